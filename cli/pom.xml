@@ -1,0 +1,16 @@
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.headwater</groupId>
+    <artifactId>headwater-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>headwater-cli</artifactId>
+  <description>The headwater command and the system tests.</description>
+
+  <dependencies>
+    <dependency><groupId>io.headwater</groupId><artifactId>headwater-bench</artifactId></dependency>
+    <dependency><groupId>io.headwater</groupId><artifactId>headwater-checker</artifactId></dependency>
+    <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId></dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,128 @@
+package io.headwater.binary;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A growable output buffer. Fixed-width integers are big-endian; varints are LEB128. */
+public final class ByteWriter {
+  static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  private byte[] buffer;
+  private int length;
+
+  public ByteWriter() {
+    this(64);
+  }
+
+  public ByteWriter(int initialCapacity) {
+    buffer = new byte[initialCapacity];
+  }
+
+  public ByteWriter writeByte(int value) {
+    reserveCapacity(1);
+    buffer[length++] = (byte) value;
+    return this;
+  }
+
+  public ByteWriter writeBoolean(boolean value) {
+    return writeByte(value ? 1 : 0);
+  }
+
+  public ByteWriter writeInt(int value) {
+    reserveCapacity(Integer.BYTES);
+    INT_VIEW.set(buffer, length, value);
+    length += Integer.BYTES;
+    return this;
+  }
+
+  public ByteWriter writeLong(long value) {
+    reserveCapacity(Long.BYTES);
+    LONG_VIEW.set(buffer, length, value);
+    length += Long.BYTES;
+    return this;
+  }
+
+  /** Writes {@code value} as unsigned, in 1 to 10 bytes. */
+  public ByteWriter writeVarint(long value) {
+    while ((value & ~0x7FL) != 0) {
+      writeByte((int) value | 0x80);
+      value >>>= 7;
+    }
+    return writeByte((int) value);
+  }
+
+  /** Writes {@code value} in zigzag encoding, so that small negative numbers are short. */
+  public ByteWriter writeSignedVarint(long value) {
+    return writeVarint((value << 1) ^ (value >> 63));
+  }
+
+  public ByteWriter writeBytes(byte[] source) {
+    return writeBytes(source, 0, source.length);
+  }
+
+  public ByteWriter writeBytes(byte[] source, int offset, int count) {
+    reserveCapacity(count);
+    System.arraycopy(source, offset, buffer, length, count);
+    length += count;
+    return this;
+  }
+
+  /** Writes the length of {@code source} as a varint, then its bytes. */
+  public ByteWriter writeSizedBytes(byte[] source) {
+    return writeVarint(source.length).writeBytes(source);
+  }
+
+  public ByteWriter writeString(String text) {
+    return writeSizedBytes(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Writes the size of {@code elements}, then each element with {@code encoder}. */
+  public <T> ByteWriter writeList(Collection<T> elements, BiConsumer<T, ByteWriter> encoder) {
+    writeVarint(elements.size());
+    for (T element : elements) {
+      encoder.accept(element, this);
+    }
+    return this;
+  }
+
+  /** Writes whether {@code value} is present and, if so, the value with {@code encoder}. */
+  public <T> ByteWriter writeNullable(@Nullable T value, BiConsumer<T, ByteWriter> encoder) {
+    writeBoolean(value != null);
+    if (value != null) {
+      encoder.accept(value, this);
+    }
+    return this;
+  }
+
+  public int getLength() {
+    return length;
+  }
+
+  /** Returns the backing array, which is valid up to {@link #getLength} until the next write. */
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
+  public void clear() {
+    length = 0;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(buffer, length);
+  }
+
+  private void reserveCapacity(int count) {
+    if (count > buffer.length - length) {
+      buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(length, count), 2 * buffer.length));
+    }
+  }
+}

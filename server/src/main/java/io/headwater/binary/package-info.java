@@ -1,0 +1,5 @@
+/** Primitives of all disk and wire formats. */
+@NullMarked
+package io.headwater.binary;
+
+import org.jspecify.annotations.NullMarked;

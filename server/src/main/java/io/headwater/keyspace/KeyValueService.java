@@ -1,0 +1,21 @@
+package io.headwater.keyspace;
+
+import java.util.List;
+
+/** Runs operations on the partitions of this node. Methods are thread-safe and do not block. */
+public interface KeyValueService {
+  /** The limit on the keys and records that one operation writes. */
+  int MAX_OPERATION_BYTES = 64 << 20;
+
+  /**
+   * Runs linearizable reads. They are not ordered with each other or with unfinished writes. One
+   * call with many operations costs much less than many calls.
+   */
+  void submitReads(int partition, boolean followerAllowed, List<? extends Operation> operations);
+
+  /**
+   * Runs operations on the source's leader, in the order of submission, and completes each once a
+   * majority has synced its changes. They may also only read.
+   */
+  void submitWrites(int partition, List<? extends Operation> operations);
+}

@@ -1,0 +1,42 @@
+package io.headwater.keyspace;
+
+import io.headwater.record.Key;
+import io.headwater.record.Version;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition as an {@link Operation} sees it, its own changes included. At the source an expired
+ * key is absent. At a sink it stays until the source's delete arrives, so its expiry time may have
+ * passed.
+ */
+public interface Keyspace {
+  /** Returns the record of {@code key}, which the caller must not modify, or null. */
+  byte @Nullable [] getRecord(Key key);
+
+  /**
+   * Returns a token that changes whenever {@code key} is written or deleted. For an absent key it
+   * may also change without that.
+   */
+  Version getChangeToken(Key key);
+
+  /** Takes ownership of {@code record}. Only an operation submitted as a write may call this. */
+  void putRecord(Key key, byte[] record);
+
+  /** Call this for a missing key too: a delete may have to override a write that arrives later. */
+  void deleteRecord(Key key);
+
+  /**
+   * Visits at least {@code minimumCount} keys, if there are that many, from {@code cursor} on. Only
+   * an operation submitted as a read may call this.
+   *
+   * @param cursor 0, or a value below 2^32 that this method returned on any replica
+   * @return the next cursor, or 0 after the last key
+   */
+  long scanKeys(long cursor, int minimumCount, Consumer<Key> visitor);
+
+  long getKeyCount();
+
+  /** Returns the wall-clock time of the operation. */
+  long getTimeMillis();
+}

@@ -1,0 +1,22 @@
+package io.headwater.keyspace;
+
+import io.headwater.record.Key;
+import java.util.List;
+
+/**
+ * A client command or transaction. It runs atomically on one partition, on a partition or read
+ * thread.
+ */
+public interface Operation {
+  /** Returns the keys that {@link #execute} accesses, other than by scanning. */
+  List<Key> getKeys();
+
+  /** Computes the result and keeps it. May run several times; only the last run counts. */
+  void execute(Keyspace keyspace);
+
+  /** The last run took effect and its result may be sent. Called on any thread; must not block. */
+  void onSuccess();
+
+  /** Called instead of {@link #onSuccess}, on any thread; must not block. */
+  void onFailure(Failure failure);
+}

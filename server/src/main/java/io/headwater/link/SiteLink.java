@@ -1,0 +1,46 @@
+package io.headwater.link;
+
+import io.headwater.codec.Packet;
+
+/**
+ * This node's channel to the partition leaders of one other site. Packets may be lost, or reordered
+ * when a route changes; sessions detect both by offset. Thread-safe.
+ */
+public interface SiteLink {
+  /**
+   * Who asks for capacity. Repairs get what the stream leaves, and at least a tenth of the link.
+   */
+  enum Traffic {
+    STREAM,
+    REPAIR
+  }
+
+  /** Receives packets for partitions that this node is believed to lead. Must not block. */
+  interface Receiver {
+    void onPacket(String remoteSite, Packet packet);
+  }
+
+  /** Returns whether the other site has answered within the link timeout. */
+  boolean isConnected();
+
+  /**
+   * Returns a number that changes whenever the connection is lost and its queued packets are
+   * dropped.
+   */
+  long getConnectionNumber();
+
+  /**
+   * Returns whether the caller should send more {@code traffic} now. Senders poll this every 25 ms,
+   * and before each packet, so the link buffers enough to stay full between polls.
+   */
+  boolean hasCapacity(Traffic traffic);
+
+  /**
+   * Queues {@code packet} behind all earlier ones, regardless of capacity; drops it if
+   * disconnected.
+   */
+  void send(Packet packet, Traffic traffic);
+
+  /** Returns the recent ratio of link bytes to {@link Packet#estimateBytes} for {@code traffic}. */
+  double getCompressionRatio(Traffic traffic);
+}

@@ -1,0 +1,24 @@
+package io.headwater.raft;
+
+import io.headwater.runtime.Scheduler;
+
+/** Hosts the Raft groups of one node. Thread-safe. */
+public interface Consensus {
+  /**
+   * Starts the local replica of {@code groupId}, which is not negative.
+   *
+   * @param initialMembership the membership when the site was created, the same on all nodes; a
+   *     later one in the log overrides it
+   * @param appliedPosition the position of {@code machine}; {@link LogPosition#START} if it is
+   *     empty
+   */
+  RaftGroup startGroup(
+      int groupId,
+      Membership initialMembership,
+      LogPosition appliedPosition,
+      StateMachine machine,
+      Scheduler machineScheduler);
+
+  /** Stops the local replica of {@code groupId} and releases its part of the log. */
+  void removeGroup(int groupId);
+}

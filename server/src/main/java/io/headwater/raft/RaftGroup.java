@@ -1,0 +1,52 @@
+package io.headwater.raft;
+
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/** The local replica of one Raft group. All methods are thread-safe and return at once. */
+public interface RaftGroup {
+  int NO_LEADER = -1;
+
+  /** The result of {@link #requestReadIndex} when no leader confirmed an index in time. */
+  long READ_FAILED = -1;
+
+  /**
+   * What this replica last knew about its group.
+   *
+   * @param currentNodeIds on the leader, the replicas that respond and have nearly all entries
+   * @param recovering whether this replica must catch up before it counts toward a quorum
+   */
+  record Status(
+      long term,
+      int leaderNodeId,
+      Membership membership,
+      List<Integer> currentNodeIds,
+      boolean recovering) {}
+
+  /**
+   * Appends the non-empty {@code payload} if this replica leads in {@code term}. Proposals of one
+   * thread keep their order. If one is dropped, so are all later ones of that term, and {@link
+   * StateMachine#onLeadershipLost} is called.
+   */
+  void propose(long term, byte[] payload);
+
+  /**
+   * Passes {@code callback} an index at or above every entry committed before this call, or {@link
+   * #READ_FAILED}. Works on leaders and followers. The callback runs on the consensus scheduler.
+   */
+  void requestReadIndex(LongConsumer callback);
+
+  /** Hands leadership to {@code nodeId}. This replica stops leading even if the transfer fails. */
+  void transferLeadership(int nodeId);
+
+  /** Asks the leader to move the group to {@code target}; {@link #getStatus} shows the progress. */
+  void changeMembership(Membership target);
+
+  /**
+   * Reports that the state machine is damaged and ignores further entries. The replica stops
+   * leading, keeps its log and vote, and gets a snapshot from the next leader.
+   */
+  void requestSnapshot();
+
+  Status getStatus();
+}

@@ -1,0 +1,56 @@
+package io.headwater.raft;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of one group. Raft calls these methods in order on the scheduler given to
+ * {@link Consensus#startGroup}, where they may block.
+ */
+public interface StateMachine {
+  /**
+   * A committed entry.
+   *
+   * @param payload empty for entries that Raft created
+   */
+  record Entry(LogPosition position, byte[] payload) {}
+
+  /** A consistent copy of the state. Its methods run on any one thread at a time, and may block. */
+  interface SnapshotReader extends AutoCloseable {
+    LogPosition getPosition();
+
+    /** Returns the next chunk, of about 1 MiB or one record, or null after the last. */
+    byte @Nullable [] readChunk();
+
+    @Override
+    void close();
+  }
+
+  /** Applies consecutive entries and stores the last position atomically with their effects. */
+  void applyEntries(List<Entry> entries);
+
+  /** This replica leads in {@code term} and has applied every entry of earlier terms. */
+  void onLeadershipGained(long term);
+
+  /** Follows each {@link #onLeadershipGained}. Proposals not yet applied may or may not commit. */
+  void onLeadershipLost();
+
+  /** Makes all applied entries durable, then passes their last position to {@code callback}. */
+  void flushState(Consumer<LogPosition> callback);
+
+  SnapshotReader openSnapshot();
+
+  /**
+   * Discards the state, also that of an unfinished installation. Until {@link #finishInstall}, the
+   * state is invalid, and a restart finds it empty or unchanged.
+   */
+  void beginInstall();
+
+  void installChunk(byte[] chunk);
+
+  /**
+   * Makes the installed state valid at {@code position}; runs {@code callback} once it is durable.
+   */
+  void finishInstall(LogPosition position, Runnable callback);
+}

@@ -1,0 +1,31 @@
+package io.headwater.record;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * An epoch is a period with one source site. It is a {@code long} that holds a number above a
+ * random 40-bit identifier, so epochs are totally ordered even if two sites choose the same number.
+ */
+public final class Epochs {
+  /** Precedes every epoch. A sink has it until it first hears from a source. */
+  public static final long NONE = 0;
+
+  private static final int IDENTIFIER_BITS = 40;
+
+  private Epochs() {}
+
+  /** Returns a new epoch whose number is one above that of {@code epoch}. */
+  public static long createSuccessor(long epoch, RandomGenerator random) {
+    return (getNumber(epoch) + 1L) << IDENTIFIER_BITS | random.nextLong(1L << IDENTIFIER_BITS);
+  }
+
+  /** Returns the number that operators see: 1 for the first epoch of a deployment. */
+  public static int getNumber(long epoch) {
+    return (int) (epoch >>> IDENTIFIER_BITS);
+  }
+
+  /** Returns the number and the identifier, for example {@code 2.9f3c01a2b4}. */
+  public static String formatEpoch(long epoch) {
+    return "%d.%010x".formatted(getNumber(epoch), epoch & ((1L << IDENTIFIER_BITS) - 1));
+  }
+}

@@ -1,0 +1,76 @@
+package io.headwater.record;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A key and its 64-bit hash. Keys sort by unsigned hash, which is also their order on disk. */
+public final class Key implements Comparable<Key> {
+  public static final int MAX_BYTES = 64 << 10;
+
+  /** The number of hash tree leaves of a partition. */
+  public static final int LEAF_COUNT = 1 << 12;
+
+  private static final int LEAF_SHIFT = Long.SIZE - Integer.numberOfTrailingZeros(LEAF_COUNT);
+  private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+  private final byte[] bytes;
+  private final long hash;
+
+  /** Takes ownership of {@code bytes}. */
+  public Key(byte[] bytes) {
+    this.bytes = bytes;
+    this.hash = HASHER.hashBytesToLong(bytes);
+  }
+
+  /** Returns the lowest hash, as an unsigned number, of a key in {@code leaf}. */
+  public static long getFirstHash(int leaf) {
+    return (long) leaf << LEAF_SHIFT;
+  }
+
+  /** Returns the leaf of a key with {@code hash}. */
+  public static int getLeaf(long hash) {
+    return (int) (hash >>> LEAF_SHIFT);
+  }
+
+  public int getLeaf() {
+    return getLeaf(hash);
+  }
+
+  /** Returns the key's bytes, which the caller must not modify. */
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  public long getHash() {
+    return hash;
+  }
+
+  @Override
+  public int compareTo(Key other) {
+    int order = Long.compareUnsigned(hash, other.hash);
+    return order != 0 ? order : Arrays.compareUnsigned(bytes, other.bytes);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Key key && hash == key.hash && Arrays.equals(bytes, key.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return (int) hash;
+  }
+
+  /** Returns the key in printable ASCII, with other bytes as {@code \xNN}, so it is safe to log. */
+  @Override
+  public String toString() {
+    StringBuilder text = new StringBuilder();
+    for (char character : new String(bytes, StandardCharsets.ISO_8859_1).toCharArray()) {
+      boolean printable = character >= ' ' && character <= '~' && character != '\\';
+      text.append(printable ? String.valueOf(character) : "\\x%02x".formatted((int) character));
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,37 @@
+package io.headwater.record;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
+
+/** The hash tree leaves from {@code start}, inclusive, to {@code end}, exclusive. Never empty. */
+public record LeafRange(int start, int end) {
+  public static final LeafRange ALL = new LeafRange(0, Key.LEAF_COUNT);
+
+  public LeafRange {
+    if (start < 0 || start >= end || end > Key.LEAF_COUNT) {
+      throw new MalformedDataException(
+          "expected 0 <= start < end <= %d; got start=%d end=%d"
+              .formatted(Key.LEAF_COUNT, start, end));
+    }
+  }
+
+  public static LeafRange readFrom(ByteReader reader) {
+    return new LeafRange(reader.readVarintAsInt(), reader.readVarintAsInt());
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarint(start).writeVarint(end);
+  }
+
+  public int getLeafCount() {
+    return end - start;
+  }
+
+  /** Returns part {@code index} of {@code partCount} nearly equal parts. */
+  public LeafRange getPart(int index, int partCount) {
+    return new LeafRange(
+        start + getLeafCount() * index / partCount,
+        start + getLeafCount() * (index + 1) / partCount);
+  }
+}

@@ -1,0 +1,38 @@
+package io.headwater.record;
+
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+
+/** The 128-bit hash of a key, its version and its record, or a sum of such hashes. */
+public record RecordHash(long high, long low) {
+  /** The sum of no hashes, and the hash of a tombstone. */
+  public static final RecordHash ZERO = new RecordHash(0, 0);
+
+  public static RecordHash computeHash(Key key, Version version, byte[] record) {
+    HashValue128 content = Hashing.xxh3_128().hashBytesTo128Bits(record);
+    ByteWriter input = new ByteWriter(4 * Long.BYTES + key.getBytes().length);
+    input.writeLong(content.getMostSignificantBits()).writeLong(content.getLeastSignificantBits());
+    input.writeLong(version.epoch()).writeLong(version.sequence()).writeBytes(key.getBytes());
+    HashValue128 hash = Hashing.xxh3_128().hashBytesTo128Bits(input.getBuffer());
+    return new RecordHash(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
+  }
+
+  public static RecordHash readFrom(ByteReader reader) {
+    return new RecordHash(reader.readLong(), reader.readLong());
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeLong(high).writeLong(low);
+  }
+
+  /** Adds each 64-bit half modulo 2^64. */
+  public RecordHash add(RecordHash other) {
+    return new RecordHash(high + other.high, low + other.low);
+  }
+
+  public RecordHash subtract(RecordHash other) {
+    return new RecordHash(high - other.high, low - other.low);
+  }
+}

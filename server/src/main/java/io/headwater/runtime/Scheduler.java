@@ -1,0 +1,23 @@
+package io.headwater.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/**
+ * Runs tasks one at a time, in submission order. Both methods are thread-safe and never run the
+ * task inline. An exception that escapes a task stops the node.
+ */
+public interface Scheduler extends Executor {
+  /** Runs {@code task} once, no earlier than {@code delay} from now. */
+  void schedule(Duration delay, Runnable task);
+
+  /** Runs {@code task} repeatedly, with {@code period} before each run, until the node stops. */
+  default void scheduleRepeatedly(Duration period, Runnable task) {
+    schedule(
+        period,
+        () -> {
+          task.run();
+          scheduleRepeatedly(period, task);
+        });
+  }
+}

@@ -1,0 +1,68 @@
+package io.headwater.storage;
+
+import io.headwater.record.LeafRange;
+import io.headwater.record.RecordHash;
+import io.headwater.record.Version;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one partition on one node. After a crash it is as of some committed batch at or
+ * after the last flush. Methods declared here run on the partition's thread, unless they say
+ * otherwise.
+ */
+public interface PartitionStore extends PartitionView {
+  /** Produces the chunks that {@link #importChunk} reads. Runs on any one thread at a time. */
+  interface Exporter extends AutoCloseable {
+    /** Returns about 1 MiB of verified data, or null after the last chunk. */
+    byte @Nullable [] readChunk();
+
+    @Override
+    void close();
+  }
+
+  /**
+   * The totals of some hash tree leaves.
+   *
+   * @param hash the sum of the hashes of their records
+   * @param keyCount the number of records, without tombstones
+   * @param maxVersion at or above the version of each of their records and tombstones
+   */
+  record TreeSummary(RecordHash hash, long keyCount, long recordBytes, Version maxVersion) {}
+
+  /**
+   * Returns the header of the last committed batch, or null if the partition is empty or invalid.
+   */
+  byte @Nullable [] getHeader();
+
+  StoreBatch beginBatch();
+
+  /** Returns the totals of {@code range} from memory. */
+  TreeSummary summarizeLeaves(LeafRange range);
+
+  /** Returns the number of records. Thread-safe. */
+  long getKeyCount();
+
+  /** Returns the approximate space that tombstones take. Thread-safe. */
+  long getTombstoneBytes();
+
+  /** Thread-safe. */
+  PartitionSnapshot openSnapshot();
+
+  /** Runs {@code callback}, on any thread, once all batches committed so far are durable. */
+  void flush(Runnable callback);
+
+  /** Starts a copy of everything committed so far, header included. */
+  Exporter openExporter();
+
+  /**
+   * Deletes everything. {@link #getHeader} is null, also after a crash, until the next batch or
+   * import ends.
+   */
+  void clear();
+
+  /** Adds the next chunk of an {@link Exporter} to a cleared store. */
+  void importChunk(byte[] chunk);
+
+  /** Ends an import and makes the exported header current. */
+  void finishImport();
+}

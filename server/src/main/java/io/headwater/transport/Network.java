@@ -1,0 +1,42 @@
+package io.headwater.transport;
+
+import io.headwater.runtime.Scheduler;
+import java.util.function.Function;
+
+/**
+ * Ordered, reliable message connections: TCP in production, queues in the simulator. A connection
+ * and its listener are confined to the scheduler that was given when it was opened.
+ */
+public interface Network {
+  /** One end of a connection. */
+  interface Connection {
+    /**
+     * Queues {@code message} and takes ownership of it. Works before the connection is established.
+     */
+    void send(byte[] message);
+
+    /** Returns the bytes that {@link #send} accepted and the operating system has not. */
+    long getQueuedBytes();
+
+    /**
+     * Closes the connection and discards queued messages. The local listener gets no further call.
+     */
+    void close();
+  }
+
+  /** Receives the events of one connection. */
+  interface Listener {
+    void onMessage(byte[] message);
+
+    /** The connection failed, could not be established, or was closed by the other end. */
+    void onClose(String cause);
+  }
+
+  /**
+   * Accepts connections on {@code address} ("host:port"); throws if the address cannot be bound.
+   */
+  void listen(String address, Scheduler scheduler, Function<Connection, Listener> acceptor);
+
+  /** Starts to connect to {@code address} and returns at once. Call it on {@code scheduler}. */
+  Connection connect(String address, Scheduler scheduler, Listener listener);
+}

@@ -1,0 +1,33 @@
+package io.headwater.transport;
+
+/**
+ * Messages between the nodes of one site. A message may be lost, but arrives at most once, and in
+ * order with the other messages of its channel to the same node.
+ */
+public interface PeerNetwork {
+  /** The subsystem that a message belongs to. */
+  enum Channel {
+    /** Raft messages. They never wait behind those of other channels. */
+    RAFT,
+    SNAPSHOT,
+    /** Cross-site packets on their way to a partition's leader. */
+    FORWARD,
+    /** Leader announcements and admin requests. */
+    CONTROL
+  }
+
+  /** Receives messages on the consensus scheduler, and must not block. */
+  interface Receiver {
+    void onMessage(int senderNodeId, byte[] message);
+  }
+
+  int getLocalNodeId();
+
+  /**
+   * Sends {@code message}, which the caller must not modify afterwards, or drops it if the node is
+   * unreachable or its queue is full. {@code nodeId} may be the local node. Thread-safe.
+   */
+  void send(int nodeId, Channel channel, byte[] message);
+
+  void setReceiver(Channel channel, Receiver receiver);
+}
