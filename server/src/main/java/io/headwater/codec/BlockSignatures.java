@@ -1,0 +1,126 @@
+package io.headwater.codec;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
+import io.headwater.record.Records;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+
+/**
+ * Deltas against a record that only the receiver has, as in rsync. The receiver sends a hash of
+ * each block of its record, and the sender finds those blocks at any offset of the target.
+ *
+ * <pre>
+ * 1 byte    format version
+ * varint    length of the base, which determines the block length
+ * 4 bytes   for each block, its hash; the last block may be shorter than the others
+ * </pre>
+ *
+ * <p>A hash collision yields a delta that produces a wrong record, so the caller must verify the
+ * result with a checksum. All methods are thread-safe.
+ */
+public final class BlockSignatures {
+  private static final int FORMAT_VERSION = 1;
+  private static final int MIN_BLOCK_BYTES = 32;
+
+  private BlockSignatures() {}
+
+  /** Returns the signatures of {@code base}. */
+  public static byte[] computeSignatures(byte[] base) {
+    int blockBytes = getBlockBytes(base.length);
+    ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION).writeVarint(base.length);
+    for (int offset = 0; offset < base.length; offset += blockBytes) {
+      int end = Math.min(base.length, offset + blockBytes);
+      writer.writeInt(truncateHash(computeHash(base, offset, end)));
+    }
+    return writer.toByteArray();
+  }
+
+  /**
+   * Returns a delta for {@link Deltas#applyDelta} from the record with {@code signatures} to {@code
+   * target}, in time linear in their lengths.
+   *
+   * @throws MalformedDataException if {@code signatures} is invalid
+   */
+  public static byte[] encodeDelta(byte[] signatures, byte[] target) {
+    ByteReader reader = new ByteReader(signatures);
+    reader.readFormatVersion("block signatures", FORMAT_VERSION);
+    int baseLength = reader.readVarintAsInt();
+    int blockBytes = getBlockBytes(baseLength);
+    int blockCount = Math.ceilDiv(baseLength, blockBytes);
+    if (baseLength > Records.MAX_RECORD_BYTES
+        || reader.getRemaining() != blockCount * Integer.BYTES) {
+      throw new MalformedDataException(
+          "%d bytes of block hashes do not fit baseLength=%d"
+              .formatted(reader.getRemaining(), baseLength));
+    }
+    int[] hashes = new int[blockCount];
+    for (int block = 0; block < blockCount; block++) {
+      hashes[block] = reader.readInt();
+    }
+    DeltaWriter writer = new DeltaWriter(baseLength, target);
+    addBlockMatches(hashes, baseLength / blockBytes, blockBytes, target, writer);
+    int tailBytes = baseLength % blockBytes;
+    int tailOffset = target.length - tailBytes;
+    if (tailBytes > 0
+        && tailOffset >= writer.getTargetEnd()
+        && truncateHash(computeHash(target, tailOffset, target.length)) == hashes[blockCount - 1]) {
+      writer.addMatch(baseLength - tailBytes, tailOffset, tailBytes);
+    }
+    return writer.finishDelta();
+  }
+
+  private static void addBlockMatches(
+      int[] hashes, int blockCount, int blockBytes, byte[] target, DeltaWriter writer) {
+    Int2IntOpenHashMap blocksByHash = new Int2IntOpenHashMap(4 * blockCount);
+    blocksByHash.defaultReturnValue(-1);
+    for (int block = blockCount - 1; block >= 0; block--) {
+      blocksByHash.put(hashes[block], block);
+    }
+    long outgoingFactor = Bytes.HASH_MULTIPLIER;
+    for (int index = 1; index < blockBytes; index++) {
+      outgoingFactor *= Bytes.HASH_MULTIPLIER;
+    }
+    int offset = 0;
+    int nextBlock = 0;
+    long hash = 0;
+    while (offset <= target.length - blockBytes) {
+      hash =
+          offset == writer.getTargetEnd()
+              ? computeHash(target, offset, offset + blockBytes)
+              : appendByte(
+                  hash - target[offset - 1] * outgoingFactor, target[offset + blockBytes - 1]);
+      int signature = truncateHash(hash);
+      boolean isNext = nextBlock < blockCount && hashes[nextBlock] == signature;
+      int block = isNext ? nextBlock : blocksByHash.get(signature);
+      if (block < 0) {
+        offset++;
+      } else {
+        writer.addMatch(block * blockBytes, offset, blockBytes);
+        offset += blockBytes;
+        nextBlock = block + 1;
+      }
+    }
+  }
+
+  private static int getBlockBytes(int baseLength) {
+    return Math.max(MIN_BLOCK_BYTES, (int) Math.sqrt(baseLength));
+  }
+
+  /** Returns a polynomial hash modulo 2^64, which can be rolled by one byte in constant time. */
+  private static long computeHash(byte[] bytes, int start, int end) {
+    long hash = 0;
+    for (int offset = start; offset < end; offset++) {
+      hash = appendByte(hash, bytes[offset]);
+    }
+    return hash;
+  }
+
+  private static long appendByte(long hash, byte next) {
+    return (hash + next) * Bytes.HASH_MULTIPLIER;
+  }
+
+  private static int truncateHash(long hash) {
+    return (int) (hash >>> Integer.SIZE);
+  }
+}

@@ -1,0 +1,9 @@
+package io.headwater.codec;
+
+/** How much CPU time to spend on a frame. One connection may mix efforts in any order. */
+public enum Effort {
+  /** For a link with spare capacity. */
+  FAST,
+  /** For a link that is the bottleneck. */
+  MAXIMUM
+}

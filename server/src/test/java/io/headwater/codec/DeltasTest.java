@@ -1,0 +1,101 @@
+package io.headwater.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
+import io.headwater.record.Records;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class DeltasTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void restoresRandomlyEditedRecords() {
+    for (int iteration = 0; iteration < 20_000; iteration++) {
+      byte[] base = RandomInputs.createBytes(random, random.nextInt(1 << random.nextInt(13)));
+      byte[] target = RandomInputs.editBytes(random, base);
+      assertThat(Deltas.applyDelta(base, Deltas.encodeDelta(base, target))).isEqualTo(target);
+      byte[] delta = BlockSignatures.encodeDelta(BlockSignatures.computeSignatures(base), target);
+      assertThat(Deltas.applyDelta(base, delta)).isEqualTo(target);
+    }
+  }
+
+  @Test
+  void encodesSwappedHalvesOfLargestRecordAsCopies() {
+    byte[] base = new byte[Records.MAX_RECORD_BYTES];
+    random.nextBytes(base);
+    int half = base.length / 2;
+    byte[] target =
+        new ByteWriter()
+            .writeBytes(base, half, base.length - half)
+            .writeBytes(base, 0, half)
+            .toByteArray();
+
+    byte[] delta = Deltas.encodeDelta(base, target);
+
+    assertThat(delta.length).isLessThan(64);
+    assertThat(Arrays.equals(Deltas.applyDelta(base, delta), target)).isTrue();
+  }
+
+  @Test
+  void findsShiftedBlocksBySignature() {
+    byte[] base = new byte[3000];
+    random.nextBytes(base);
+    byte[] target = new ByteWriter().writeInt(7).writeBytes(base).toByteArray();
+
+    byte[] delta = BlockSignatures.encodeDelta(BlockSignatures.computeSignatures(base), target);
+
+    assertThat(delta.length).isLessThan(16);
+    assertThat(Deltas.applyDelta(base, delta)).isEqualTo(target);
+  }
+
+  @Test
+  void rejectsCopyPastEndOfBase() {
+    byte[] base = new byte[100];
+    byte[] target = base.clone();
+    target[90] = 1;
+    byte[] delta = Deltas.encodeDelta(base, target);
+
+    assertThatThrownBy(() -> Deltas.applyDelta(new byte[50], delta))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("baseLength=50");
+  }
+
+  @Test
+  void rejectsTargetAboveRecordLimit() {
+    byte[] base = new byte[1 << 20];
+    ByteWriter delta = new ByteWriter().writeByte(Deltas.FORMAT_VERSION);
+    for (int copy = 0; copy < 5000; copy++) {
+      delta.writeVarint(base.length).writeSignedVarint(-base.length).writeVarint(0);
+    }
+
+    assertThatThrownBy(() -> Deltas.applyDelta(base, delta.toByteArray()))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("limit");
+  }
+
+  @Test
+  void reportsCorruptDeltasAndSignaturesAsMalformed() {
+    int rejectedCount = 0;
+    for (int iteration = 0; iteration < 20_000; iteration++) {
+      byte[] base = RandomInputs.createBytes(random, random.nextInt(500));
+      byte[] target = RandomInputs.editBytes(random, base);
+      try {
+        byte[] delta =
+            iteration % 2 == 0
+                ? RandomInputs.editBytes(random, Deltas.encodeDelta(base, target))
+                : BlockSignatures.encodeDelta(
+                    RandomInputs.editBytes(random, BlockSignatures.computeSignatures(base)),
+                    target);
+        Deltas.applyDelta(base, delta);
+      } catch (MalformedDataException expected) {
+        rejectedCount++;
+      }
+    }
+    assertThat(rejectedCount).isGreaterThan(10_000);
+  }
+}
