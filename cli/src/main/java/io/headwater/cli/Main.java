@@ -1,0 +1,93 @@
+package io.headwater.cli;
+
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/**
+ * The entry point. The exit code is 0 for success, 1 for a failed operation or check, and 2 for a
+ * usage error.
+ *
+ * <p>A subcommand reports a usage error by throwing {@link ParameterException} and a failure by
+ * throwing any other exception; both are printed as one line. It writes to {@code
+ * spec.commandLine().getOut()} and {@code getErr()}, so that tests can capture its output.
+ */
+@Command(
+    name = "headwater",
+    description = "A key-value store that streams every change from a source site to sink sites.",
+    version = "Headwater 0.1.0",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      HelpCommand.class,
+    })
+public final class Main {
+  /** The environment variable that adds a stack trace to error messages. */
+  private static final String DEBUG_VARIABLE = "HEADWATER_DEBUG";
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  /** Returns the command tree with its error handlers. */
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new Main())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler(Main::handleUsageError)
+        .setExecutionExceptionHandler(Main::handleFailure);
+  }
+
+  private static int handleUsageError(ParameterException error, String[] arguments) {
+    CommandLine command = error.getCommandLine();
+    if (arguments.length == 0) {
+      command.usage(command.getErr());
+    } else {
+      String name = command.getCommandSpec().qualifiedName();
+      printError(command, describeError(error) + " (see '" + name + " --help')");
+    }
+    return ExitCode.USAGE;
+  }
+
+  private static int handleFailure(Exception error, CommandLine command, ParseResult parseResult) {
+    printError(command, describeError(error));
+    if (System.getenv(DEBUG_VARIABLE) != null) {
+      error.printStackTrace(command.getErr());
+      command.getErr().flush();
+    }
+    return ExitCode.SOFTWARE;
+  }
+
+  private static void printError(CommandLine command, String message) {
+    command.getErr().println("error: " + message.strip().replaceAll("\\s*\\R\\s*", " "));
+    command.getErr().flush();
+  }
+
+  private static String describeError(Throwable error) {
+    Throwable cause = error.getCause();
+    String message = error.getMessage();
+    boolean wrapper =
+        error instanceof CompletionException
+            || error instanceof ExecutionException
+            || error instanceof UncheckedIOException;
+    if (wrapper && cause != null && cause.toString().equals(message)) {
+      return describeError(cause);
+    }
+    // The message of a FileSystemException can be a bare path; its class name gives the cause.
+    if (message == null || error instanceof FileSystemException) {
+      return error.getClass().getSimpleName() + (message == null ? "" : ": " + message);
+    }
+    return message;
+  }
+}

@@ -1,0 +1,156 @@
+package io.headwater.client;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+
+/**
+ * A blocking client of one node's admin HTTP API. Instances are thread-safe, share one connection
+ * pool and need no closing. Every failure is an {@link IOException} whose message names the cause.
+ */
+public final class AdminClient {
+  /** The node answered with a status other than 2xx. The message is the node's error text. */
+  public static final class RejectedException extends IOException {
+    private final int statusCode;
+
+    RejectedException(int statusCode, String message) {
+      super(message);
+      this.statusCode = statusCode;
+    }
+
+    public int getStatusCode() {
+      return statusCode;
+    }
+  }
+
+  private static final Duration DEFAULT_GET_TIMEOUT = Duration.ofSeconds(10);
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final HttpClient HTTP_CLIENT =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .proxy(HttpClient.Builder.NO_PROXY)
+          .connectTimeout(Duration.ofSeconds(5))
+          .build();
+
+  private final String address;
+  private final URI baseUri;
+  private final Duration getTimeout;
+
+  /** Creates a client of the node whose admin address is {@code address} ("host:port"). */
+  public AdminClient(String address) {
+    this(address, DEFAULT_GET_TIMEOUT);
+  }
+
+  /** Creates a client whose GET requests fail after {@code getTimeout}. */
+  public AdminClient(String address, Duration getTimeout) {
+    this.address = address;
+    this.baseUri = parseAddress(address);
+    this.getTimeout = getTimeout;
+  }
+
+  /** Returns the output of {@code status --json}. */
+  public JsonNode getStatus() throws IOException {
+    return getJson("/v1/status");
+  }
+
+  /** Returns whether the node answers and knows a serving leader for every partition. */
+  public boolean isReady() {
+    try {
+      getText("/readyz");
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Returns the parsed response to {@code GET path}. */
+  public JsonNode getJson(String path) throws IOException {
+    return parseJson(path, getText(path));
+  }
+
+  /** Returns the body of the response to {@code GET path}. */
+  public String getText(String path) throws IOException {
+    return sendRequest(HttpRequest.newBuilder(baseUri.resolve(path)).timeout(getTimeout));
+  }
+
+  /**
+   * Runs an operation such as {@code /v1/fullsync}. There is no timeout, because an operation with
+   * {@code "wait": true} lasts as long as its transfer.
+   *
+   * @param options a map or JSON tree of the command's options, with names in snake_case
+   */
+  public JsonNode postJson(String path, Object options) throws IOException {
+    return parseJson(path, sendRequest(createPost(path, options)));
+  }
+
+  /** Like {@link #postJson(String, Object)}, but fails after {@code timeout}. */
+  public JsonNode postJson(String path, Object options, Duration timeout) throws IOException {
+    return parseJson(path, sendRequest(createPost(path, options).timeout(timeout)));
+  }
+
+  private HttpRequest.Builder createPost(String path, Object options) throws IOException {
+    return HttpRequest.newBuilder(baseUri.resolve(path))
+        .header("Content-Type", "application/json")
+        .POST(HttpRequest.BodyPublishers.ofByteArray(MAPPER.writeValueAsBytes(options)));
+  }
+
+  private String sendRequest(HttpRequest.Builder request) throws IOException {
+    HttpResponse<String> response;
+    try {
+      response = HTTP_CLIENT.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the request to " + address + " was interrupted");
+    } catch (ConnectException e) {
+      throw new IOException("cannot connect to the admin address " + address, e);
+    } catch (IOException e) {
+      throw new IOException(
+          "the request to the admin address " + address + " failed: " + e.getMessage(), e);
+    }
+    if (response.statusCode() / 100 != 2) {
+      throw new RejectedException(response.statusCode(), extractError(response));
+    }
+    return response.body();
+  }
+
+  private String extractError(HttpResponse<String> response) {
+    String fallback =
+        "%s answered %s with HTTP status %d"
+            .formatted(address, response.uri().getPath(), response.statusCode());
+    try {
+      return MAPPER.readTree(response.body()).path("error").asText(fallback);
+    } catch (JsonProcessingException _) {
+      return fallback;
+    }
+  }
+
+  private JsonNode parseJson(String path, String body) throws IOException {
+    try {
+      return MAPPER.readTree(body);
+    } catch (JsonProcessingException e) {
+      throw new IOException(address + " answered " + path + " with a body that is not JSON", e);
+    }
+  }
+
+  private static URI parseAddress(String address) {
+    String message = "admin address '" + address + "' must have the form HOST:PORT";
+    try {
+      var uri = new URI("http://" + address);
+      if (uri.getPort() < 1 || uri.getPort() > 65535 || !address.equals(uri.getRawAuthority())) {
+        throw new IllegalArgumentException(message);
+      }
+      return uri;
+    } catch (URISyntaxException e) {
+      throw new IllegalArgumentException(message, e);
+    }
+  }
+}
