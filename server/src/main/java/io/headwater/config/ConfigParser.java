@@ -1,0 +1,255 @@
+package io.headwater.config;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import io.headwater.config.NodeConfig.ClusterNode;
+import io.headwater.config.NodeConfig.RemoteSite;
+import io.headwater.record.Slots;
+import io.headwater.replication.ReplicationConfig.CatchUp;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/** Defines every configuration key, its default and its valid range. */
+final class ConfigParser {
+  /** Holds the block cache of a small site and leaves a development machine usable. */
+  private static final long DEFAULT_MEMORY_BYTES = 2L << 30;
+
+  /** Below this, the JVM and RocksDB's write buffers alone exceed the budget. */
+  private static final long MIN_MEMORY_BYTES = 128L << 20;
+
+  /** Gives each of 40 nodes about six leaders. All sites must agree, so no node count enters it. */
+  private static final int DEFAULT_PARTITION_COUNT = 256;
+
+  /** Holds a 20-minute outage at 7,500 writes/s per node with five replicas. */
+  private static final long DEFAULT_QUEUE_MAX_BYTES = 8L << 30;
+
+  /** Holds about a day of deletes at 375 deletes/s per node with five replicas. */
+  private static final long DEFAULT_TOMBSTONE_MAX_BYTES = 8L << 30;
+
+  /** A fullsync of equal sites exchanges a few hashes per partition, so it can run often. */
+  private static final Duration DEFAULT_FULLSYNC_INTERVAL = Duration.ofMinutes(10);
+
+  /** Leaves room for the flushes and compactions that are in progress when writes stop. */
+  private static final long DEFAULT_MIN_FREE_BYTES = 1L << 30;
+
+  /** Reading 750 GB of replicas per node in a week averages 1.2 MB/s. */
+  private static final Duration DEFAULT_SCRUB_INTERVAL = Duration.ofDays(7);
+
+  /** About a quarter of a cloud SSD's bandwidth, which leaves the rest to foreground reads. */
+  private static final long DEFAULT_BACKGROUND_BYTES_PER_SECOND = 64L << 20;
+
+  private static final Duration MIN_INTERVAL = Duration.ofMillis(100);
+  private static final int MAX_REPLICATION_FACTOR = 9;
+  private static final List<String> PORT_NAMES = List.of("client", "admin", "peer", "link");
+
+  private ConfigParser() {}
+
+  static NodeConfig parseConfig(String text, Path file) {
+    var root =
+        new ConfigTable(
+            file,
+            "",
+            parseToml(text, file),
+            List.of("node", "cluster", "replication", "storage", "security"));
+    NodeConfig.Cluster cluster = parseCluster(root);
+    return new NodeConfig(
+        parseNode(root, cluster, file),
+        cluster,
+        parseReplication(root, cluster.site()),
+        parseStorage(root));
+  }
+
+  private static JsonNode parseToml(String text, Path file) {
+    try {
+      return new TomlMapper().readTree(text.startsWith("\uFEFF") ? text.substring(1) : text);
+    } catch (JsonProcessingException e) {
+      JsonLocation location = e.getLocation();
+      int lineNumber = location == null ? 1 : Math.max(1, location.getLineNr());
+      String line = text.lines().skip(lineNumber - 1).findFirst().orElse("").strip();
+      throw new ConfigException(
+          "%s:%d: invalid TOML (%s) at or before: %s"
+              .formatted(file, lineNumber, e.getOriginalMessage(), line));
+    }
+  }
+
+  private static NodeConfig.Node parseNode(
+      ConfigTable root, NodeConfig.Cluster cluster, Path file) {
+    ConfigTable table =
+        root.getTable(
+            "node",
+            "name",
+            "data_directory",
+            "memory",
+            "cores",
+            "client_listen",
+            "admin_listen",
+            "peer_listen",
+            "link_listen");
+    String name = table.getName("name");
+    ClusterNode member =
+        cluster.nodes().stream()
+            .filter(node -> node.name().equals(name))
+            .findFirst()
+            .orElseThrow(() -> table.createError("name", "the name of one of [[cluster.nodes]]"));
+    if (table.parseString("data_directory", "a directory path", text -> text).isBlank()) {
+      throw table.createError("data_directory", "a directory path");
+    }
+    boolean trusted =
+        root.getTable("security", "trusted_network").getBoolean("trusted_network", false);
+    Addresses advertised = member.addresses();
+    return new NodeConfig.Node(
+        name,
+        table
+            .parseString(
+                "data_directory", "a directory path", file.toAbsolutePath()::resolveSibling)
+            .normalize(),
+        table.getSize("memory", DEFAULT_MEMORY_BYTES, MIN_MEMORY_BYTES),
+        table.getInteger("cores", Runtime.getRuntime().availableProcessors(), 1, 4096),
+        new Addresses(
+            parseListenAddress(table, "client", advertised.client(), trusted, file),
+            parseListenAddress(table, "admin", advertised.admin(), trusted, file),
+            parseListenAddress(table, "peer", advertised.peer(), trusted, file),
+            parseListenAddress(table, "link", advertised.link(), trusted, file)));
+  }
+
+  private static Address parseListenAddress(
+      ConfigTable table, String portName, Address advertised, boolean trusted, Path file) {
+    String key = portName + "_listen";
+    Address address = table.hasKey(key) ? table.getAddress(key) : advertised;
+    if (!trusted && !isLoopback(address)) {
+      throw new ConfigException(
+          ("%s: %s = \"%s\" is not a loopback address, and connections are neither encrypted nor"
+                  + " authenticated; set security.trusted_network = true if only trusted hosts can"
+                  + " reach this node")
+              .formatted(
+                  file,
+                  table.hasKey(key) ? "node." + key : "cluster.nodes." + portName + "_address",
+                  address));
+    }
+    return address;
+  }
+
+  private static boolean isLoopback(Address address) {
+    try {
+      return Arrays.stream(InetAddress.getAllByName(address.host()))
+          .allMatch(InetAddress::isLoopbackAddress);
+    } catch (UnknownHostException e) {
+      return false;
+    }
+  }
+
+  private static NodeConfig.Cluster parseCluster(ConfigTable root) {
+    ConfigTable table =
+        root.getTable("cluster", "site", "partition_count", "replication_factor", "nodes");
+    List<ClusterNode> nodes = new ArrayList<>();
+    Set<Address> usedAddresses = new HashSet<>();
+    for (ConfigTable nodeTable :
+        table.getTables(
+            "nodes",
+            "name",
+            "client_address",
+            "admin_address",
+            "peer_address",
+            "link_address",
+            "zone")) {
+      String name = nodeTable.getName("name");
+      if (nodes.stream().anyMatch(node -> node.name().equals(name))) {
+        throw nodeTable.createError("name", "a name that no other node has");
+      }
+      for (String portName : PORT_NAMES) {
+        if (!usedAddresses.add(nodeTable.getAddress(portName + "_address"))) {
+          throw nodeTable.createError(portName + "_address", "an address that is used only once");
+        }
+      }
+      var addresses =
+          new Addresses(
+              nodeTable.getAddress("client_address"),
+              nodeTable.getAddress("admin_address"),
+              nodeTable.getAddress("peer_address"),
+              nodeTable.getAddress("link_address"));
+      String zone = nodeTable.hasKey("zone") ? nodeTable.getName("zone") : "";
+      nodes.add(new ClusterNode(name, addresses, zone));
+    }
+    if (nodes.isEmpty()) {
+      throw table.createError("nodes", "one [[cluster.nodes]] table for each node of this site");
+    }
+    // Five replicas keep every partition available with any two nodes down.
+    int defaultReplicationFactor = nodes.size() >= 5 ? 5 : Math.min(3, nodes.size());
+    return new NodeConfig.Cluster(
+        table.getName("site"),
+        table.getInteger("partition_count", DEFAULT_PARTITION_COUNT, 1, Slots.SLOT_COUNT),
+        table.getInteger(
+            "replication_factor",
+            defaultReplicationFactor,
+            1,
+            Math.min(nodes.size(), MAX_REPLICATION_FACTOR)),
+        List.copyOf(nodes));
+  }
+
+  private static NodeConfig.Replication parseReplication(ConfigTable root, String localSite) {
+    ConfigTable table =
+        root.getTable(
+            "replication",
+            "initial_source",
+            "queue_max_bytes",
+            "tombstone_max_bytes",
+            "fullsync_interval",
+            "catch_up",
+            "link_max_mbps",
+            "sites");
+    List<String> siteNames = new ArrayList<>(List.of(localSite));
+    List<RemoteSite> sites = new ArrayList<>();
+    for (ConfigTable siteTable : table.getTables("sites", "name", "link_addresses")) {
+      String name = siteTable.getName("name");
+      if (siteNames.contains(name)) {
+        throw siteTable.createError("name", "a name that differs from each of " + siteNames);
+      }
+      siteNames.add(name);
+      sites.add(new RemoteSite(name, siteTable.getAddresses("link_addresses")));
+    }
+    // With several sites there is no safe default: each would make itself a source.
+    boolean singleSite = sites.isEmpty() && !table.hasKey("initial_source");
+    String initialSource = singleSite ? localSite : table.getName("initial_source");
+    if (!siteNames.contains(initialSource)) {
+      throw table.createError("initial_source", "one of " + siteNames);
+    }
+    return new NodeConfig.Replication(
+        initialSource,
+        table.getSize("queue_max_bytes", DEFAULT_QUEUE_MAX_BYTES, 1 << 10),
+        table.getSize("tombstone_max_bytes", DEFAULT_TOMBSTONE_MAX_BYTES, 0),
+        table.getDuration("fullsync_interval", DEFAULT_FULLSYNC_INTERVAL, MIN_INTERVAL),
+        parseCatchUp(table),
+        table.getNonNegativeNumber("link_max_mbps", 0),
+        List.copyOf(sites));
+  }
+
+  private static CatchUp parseCatchUp(ConfigTable table) {
+    if (!table.hasKey("catch_up")) {
+      return CatchUp.AUTO;
+    }
+    return table.parseString(
+        "catch_up",
+        "one of " + Arrays.toString(CatchUp.values()).toLowerCase(Locale.ROOT),
+        text -> CatchUp.valueOf(text.toUpperCase(Locale.ROOT)));
+  }
+
+  private static NodeConfig.Storage parseStorage(ConfigTable root) {
+    ConfigTable table =
+        root.getTable("storage", "min_free_bytes", "scrub_interval", "background_bytes_per_second");
+    return new NodeConfig.Storage(
+        table.getSize("min_free_bytes", DEFAULT_MIN_FREE_BYTES, 0),
+        table.getDuration("scrub_interval", DEFAULT_SCRUB_INTERVAL, MIN_INTERVAL),
+        table.getSize(
+            "background_bytes_per_second", DEFAULT_BACKGROUND_BYTES_PER_SECOND, 64 << 10));
+  }
+}

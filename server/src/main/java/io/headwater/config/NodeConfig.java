@@ -1,0 +1,75 @@
+package io.headwater.config;
+
+import io.headwater.replication.ReplicationConfig.CatchUp;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** The configuration of one node. docs/configuration.md describes each key. */
+public record NodeConfig(Node node, Cluster cluster, Replication replication, Storage storage) {
+  /**
+   * The {@code [node]} table.
+   *
+   * @param listenAddresses the addresses to bind, which default to the advertised ones
+   */
+  public record Node(
+      String name, Path dataDirectory, long memoryBytes, int cores, Addresses listenAddresses) {}
+
+  /** The {@code [cluster]} table. A node's identifier is its index in {@code nodes}. */
+  public record Cluster(
+      String site, int partitionCount, int replicationFactor, List<ClusterNode> nodes) {}
+
+  /** One {@code [[cluster.nodes]]} table; {@code zone} is empty if the file names none. */
+  public record ClusterNode(String name, Addresses addresses, String zone) {}
+
+  /**
+   * The {@code [replication]} table. Byte bounds are for the whole node.
+   *
+   * @param linkMaxMbps the cap on what the whole site sends to other sites, or 0 for none
+   */
+  public record Replication(
+      String initialSource,
+      long queueMaxBytes,
+      long tombstoneMaxBytes,
+      Duration fullsyncInterval,
+      CatchUp catchUp,
+      double linkMaxMbps,
+      List<RemoteSite> sites) {}
+
+  /** One {@code [[replication.sites]]} table. */
+  public record RemoteSite(String name, List<Address> linkAddresses) {}
+
+  /** The {@code [storage]} table. */
+  public record Storage(long minFreeBytes, Duration scrubInterval, long backgroundBytesPerSecond) {}
+
+  /**
+   * Reads {@code file}. A relative {@code node.data_directory} is resolved against its directory.
+   *
+   * @throws ConfigException if the file is unreadable or invalid
+   */
+  public static NodeConfig load(Path file) {
+    try {
+      return parse(Files.readString(file), file);
+    } catch (NoSuchFileException e) {
+      throw new ConfigException(file + ": the configuration file does not exist");
+    } catch (CharacterCodingException e) {
+      throw new ConfigException(file + ": expected UTF-8 text; save the file in that encoding");
+    } catch (IOException e) {
+      throw new ConfigException(file + ": cannot read the configuration file: " + e);
+    }
+  }
+
+  /** Parses {@code text} as if it were the content of {@code file}. */
+  public static NodeConfig parse(String text, Path file) {
+    return ConfigParser.parseConfig(text, file);
+  }
+
+  /** Returns the index of this node in {@code cluster.nodes}. */
+  public int getNodeId() {
+    return cluster.nodes().stream().map(ClusterNode::name).toList().indexOf(node.name());
+  }
+}
