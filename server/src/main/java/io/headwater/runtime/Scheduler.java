@@ -4,12 +4,19 @@ import java.time.Duration;
 import java.util.concurrent.Executor;
 
 /**
- * Runs tasks one at a time, in submission order. Both methods are thread-safe and never run the
- * task inline. An exception that escapes a task stops the node.
+ * Runs tasks one at a time, in submission order. All methods are thread-safe and never run the task
+ * inline. An exception that escapes a task stops the node.
  */
 public interface Scheduler extends Executor {
   /** Runs {@code task} once, no earlier than {@code delay} from now. */
   void schedule(Duration delay, Runnable task);
+
+  /**
+   * Returns true only if the caller is a task of this scheduler, which lets it skip a thread hop.
+   */
+  default boolean isCurrentThread() {
+    return false;
+  }
 
   /** Runs {@code task} repeatedly, with {@code period} before each run, until the node stops. */
   default void scheduleRepeatedly(Duration period, Runnable task) {

@@ -8,6 +8,12 @@ import java.util.function.Function;
  * and its listener are confined to the scheduler that was given when it was opened.
  */
 public interface Network {
+  /** The size limit of the first message in each direction, which is the handshake. */
+  int MAX_HANDSHAKE_BYTES = 4096;
+
+  /** The size limit of later messages. A message above its limit closes the connection. */
+  int MAX_MESSAGE_BYTES = 80 << 20;
+
   /** One end of a connection. */
   interface Connection {
     /**

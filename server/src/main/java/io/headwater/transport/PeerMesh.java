@@ -1,0 +1,256 @@
+package io.headwater.transport;
+
+import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
+import io.headwater.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link PeerNetwork} with one connection per node, direction and channel, so that no channel
+ * waits behind another. {@link PeerHandshake} describes the wire format. Public methods are
+ * thread-safe; connections are confined to the consensus scheduler.
+ *
+ * <p>A {@link MalformedDataException} from a receiver closes the connection of that message.
+ */
+public final class PeerMesh implements PeerNetwork {
+  static final Duration TICK_PERIOD = Duration.ofMillis(250);
+
+  /** The bound of one channel's queue to one node. */
+  static final long MAX_QUEUED_BYTES = 32 << 20;
+
+  /** The bound of one channel's messages on their way to the consensus scheduler. */
+  private static final long MAX_SUBMITTED_BYTES = 128 << 20;
+
+  private static final int SUBMISSION_OVERHEAD_BYTES = 64;
+  private static final int HANDSHAKE_TIMEOUT_TICKS = 20;
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerMesh.class);
+
+  private final String siteName;
+  private final int localNodeId;
+  private final Network network;
+  private final Scheduler scheduler;
+  private final Map<Channel, Receiver> receivers = new ConcurrentHashMap<>();
+  private final Map<Channel, AtomicLong> submittedBytes = new EnumMap<>(Channel.class);
+  private final Map<Integer, Peer> peers = new LinkedHashMap<>();
+  private final Set<InboundConnection> inboundConnections = new LinkedHashSet<>();
+
+  /** Creates a mesh that can send once it has addresses, and receives after {@link #listen}. */
+  public PeerMesh(String siteName, int localNodeId, Network network, Scheduler consensusScheduler) {
+    this.siteName = siteName;
+    this.localNodeId = localNodeId;
+    this.network = network;
+    this.scheduler = consensusScheduler;
+    for (Channel channel : Channel.values()) {
+      submittedBytes.put(channel, new AtomicLong());
+    }
+    scheduler.scheduleRepeatedly(TICK_PERIOD, this::handleTick);
+  }
+
+  /** Accepts peer connections on {@code address}; throws if it cannot be bound. */
+  public void listen(String address) {
+    network.listen(address, scheduler, InboundConnection::new);
+  }
+
+  /** Adds a node or changes its address. Only added nodes may connect. Ignores the local node. */
+  public void setNodeAddress(int nodeId, String address) {
+    runOnScheduler(
+        () -> {
+          Peer previous = peers.get(nodeId);
+          if (nodeId != localNodeId && (previous == null || !previous.address.equals(address))) {
+            closePeer(nodeId);
+            peers.put(nodeId, new Peer(address));
+          }
+        });
+  }
+
+  /** Closes the connections to and from {@code nodeId}, and refuses new ones. */
+  public void removeNode(int nodeId) {
+    runOnScheduler(() -> closePeer(nodeId));
+  }
+
+  @Override
+  public int getLocalNodeId() {
+    return localNodeId;
+  }
+
+  @Override
+  public void setReceiver(Channel channel, Receiver receiver) {
+    receivers.put(channel, receiver);
+  }
+
+  /**
+   * @throws IllegalArgumentException if {@code message} exceeds {@link Network#MAX_MESSAGE_BYTES}
+   */
+  @Override
+  public void send(int nodeId, Channel channel, byte[] message) {
+    if (message.length > Network.MAX_MESSAGE_BYTES) {
+      throw new IllegalArgumentException(
+          "%s message has %d bytes; the limit is %d"
+              .formatted(channel, message.length, Network.MAX_MESSAGE_BYTES));
+    }
+    AtomicLong submitted = Objects.requireNonNull(submittedBytes.get(channel));
+    long backlogBytes = submitted.get();
+    // A direct send must not overtake a message that another thread submitted earlier.
+    if (backlogBytes == 0 && nodeId != localNodeId && scheduler.isCurrentThread()) {
+      dispatchMessage(nodeId, channel, message);
+    } else if (backlogBytes < MAX_SUBMITTED_BYTES) {
+      long chargedBytes = (long) message.length + SUBMISSION_OVERHEAD_BYTES;
+      submitted.addAndGet(chargedBytes);
+      scheduler.execute(
+          () -> {
+            submitted.addAndGet(-chargedBytes);
+            dispatchMessage(nodeId, channel, message);
+          });
+    }
+  }
+
+  private void runOnScheduler(Runnable task) {
+    if (scheduler.isCurrentThread()) {
+      task.run();
+    } else {
+      scheduler.execute(task);
+    }
+  }
+
+  private void dispatchMessage(int nodeId, Channel channel, byte[] message) {
+    if (nodeId == localNodeId) {
+      deliverMessage(nodeId, channel, message);
+      return;
+    }
+    Peer peer = peers.get(nodeId);
+    if (peer == null) {
+      return;
+    }
+    PeerSender sender = peer.senders.get(channel);
+    if (sender == null) {
+      var handshake = new PeerHandshake(siteName, localNodeId, nodeId, channel);
+      sender = new PeerSender(network, scheduler, peer.address, handshake, MAX_QUEUED_BYTES);
+      peer.senders.put(channel, sender);
+    }
+    sender.send(message);
+  }
+
+  private void deliverMessage(int senderNodeId, Channel channel, byte[] message) {
+    Receiver receiver = receivers.get(channel);
+    if (receiver != null) {
+      receiver.onMessage(senderNodeId, message);
+    }
+  }
+
+  private void closePeer(int nodeId) {
+    Peer peer = peers.remove(nodeId);
+    if (peer != null) {
+      peer.senders.values().forEach(PeerSender::close);
+      peer.inbound.values().forEach(InboundConnection::close);
+    }
+  }
+
+  private void handleTick() {
+    for (Peer peer : peers.values()) {
+      peer.senders.values().forEach(PeerSender::handleTick);
+    }
+    List<InboundConnection> connections = new ArrayList<>(inboundConnections);
+    connections.forEach(InboundConnection::handleTick);
+  }
+
+  private static final class Peer {
+    final String address;
+    final Map<Channel, PeerSender> senders = new EnumMap<>(Channel.class);
+    final Map<Channel, InboundConnection> inbound = new EnumMap<>(Channel.class);
+
+    Peer(String address) {
+      this.address = address;
+    }
+  }
+
+  private final class InboundConnection implements Network.Listener {
+    private final Network.Connection connection;
+    private @Nullable PeerHandshake handshake;
+    private int handshakeTickCount;
+    private long receivedCount;
+    private long acknowledgedCount;
+
+    InboundConnection(Network.Connection connection) {
+      this.connection = connection;
+      inboundConnections.add(this);
+    }
+
+    @Override
+    public void onMessage(byte[] message) {
+      PeerHandshake accepted = handshake;
+      try {
+        if (accepted == null) {
+          acceptHandshake(PeerHandshake.decode(message));
+        } else {
+          receivedCount++;
+          deliverMessage(accepted.senderNodeId(), accepted.channel(), message);
+        }
+      } catch (MalformedDataException exception) {
+        String cause = LogText.escape(String.valueOf(exception.getMessage()));
+        if (accepted == null) {
+          // The other node logs the refusal once; it retries too often to log it here.
+          connection.send(new ByteWriter().writeString(cause).toByteArray());
+        } else {
+          LOGGER.warn(
+              "malformed {} message from node {}: {}",
+              accepted.channel(),
+              accepted.senderNodeId(),
+              cause);
+        }
+        close();
+      }
+    }
+
+    @Override
+    public void onClose(String cause) {
+      inboundConnections.remove(this);
+    }
+
+    void close() {
+      connection.close();
+      inboundConnections.remove(this);
+    }
+
+    void handleTick() {
+      if (handshake == null && ++handshakeTickCount > HANDSHAKE_TIMEOUT_TICKS) {
+        close();
+      } else if (receivedCount > acknowledgedCount) {
+        acknowledgedCount = receivedCount;
+        connection.send(new ByteWriter(10).writeVarint(receivedCount).toByteArray());
+      }
+    }
+
+    private void acceptHandshake(PeerHandshake offered) {
+      if (!offered.siteName().equals(siteName) || offered.receiverNodeId() != localNodeId) {
+        throw new MalformedDataException(
+            "this is node %d of site %s; the handshake expected node %d of site %s"
+                .formatted(localNodeId, siteName, offered.receiverNodeId(), offered.siteName()));
+      }
+      Peer peer = peers.get(offered.senderNodeId());
+      if (peer == null) {
+        throw new MalformedDataException(
+            "node %d is not a peer of node %d of site %s"
+                .formatted(offered.senderNodeId(), localNodeId, siteName));
+      }
+      InboundConnection previous = peer.inbound.put(offered.channel(), this);
+      if (previous != null) {
+        previous.close();
+      }
+      handshake = offered;
+      connection.send(new ByteWriter().writeString("").toByteArray());
+    }
+  }
+}

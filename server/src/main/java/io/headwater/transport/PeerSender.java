@@ -1,0 +1,173 @@
+package io.headwater.transport;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.MalformedDataException;
+import io.headwater.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends one channel's messages to one node, over a connection that it opens on demand. Confined to
+ * the consensus scheduler.
+ *
+ * <p>Messages wait until the handshake is accepted. The receiver closes the previous connection
+ * before it accepts, so no message of an old connection arrives after one of a new connection.
+ */
+final class PeerSender implements Network.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerSender.class);
+
+  /** Timeouts count ticks, not time, so that a pause of this process does not expire them. */
+  private static final int HANDSHAKE_TIMEOUT_TICKS = 4;
+
+  private static final int ACKNOWLEDGEMENT_TIMEOUT_TICKS = 8;
+
+  /** A message is acknowledged only once complete, so each of these extends the timeout. */
+  private static final int MIN_BYTES_PER_TICK = 1 << 20;
+
+  private static final int MESSAGE_OVERHEAD_BYTES = 32;
+  private static final long MIN_BACKOFF_MILLIS = 10;
+  private static final long MAX_BACKOFF_MILLIS = 200;
+
+  private final Network network;
+  private final Scheduler scheduler;
+  private final String address;
+  private final PeerHandshake handshake;
+  private final long maxQueuedBytes;
+  private final List<byte[]> waitingMessages = new ArrayList<>();
+  private Network.@Nullable Connection connection;
+  private long waitingBytes;
+  private boolean accepted;
+  private boolean backingOff;
+  private long backoffMillis = MIN_BACKOFF_MILLIS;
+  private long sentCount;
+  private long acknowledgedCount;
+  private int largestUnacknowledgedBytes;
+  private int silentTickCount;
+  private String lastRefusal = "";
+
+  PeerSender(
+      Network network,
+      Scheduler scheduler,
+      String address,
+      PeerHandshake handshake,
+      long maxQueuedBytes) {
+    this.network = network;
+    this.scheduler = scheduler;
+    this.address = address;
+    this.handshake = handshake;
+    this.maxQueuedBytes = maxQueuedBytes;
+  }
+
+  /** Drops {@code message} if the queue was already full, so a message of any size can pass. */
+  void send(byte[] message) {
+    if (accepted && connection != null) {
+      if (connection.getQueuedBytes() < maxQueuedBytes) {
+        transmit(connection, message);
+      }
+    } else if (waitingBytes < maxQueuedBytes) {
+      waitingMessages.add(message);
+      waitingBytes += message.length + MESSAGE_OVERHEAD_BYTES;
+      connectIfNeeded();
+    }
+  }
+
+  /** Detects a connection that has failed silently. */
+  void handleTick() {
+    if (connection == null || (accepted && acknowledgedCount == sentCount)) {
+      return;
+    }
+    int timeoutTicks =
+        accepted
+            ? ACKNOWLEDGEMENT_TIMEOUT_TICKS + largestUnacknowledgedBytes / MIN_BYTES_PER_TICK
+            : HANDSHAKE_TIMEOUT_TICKS;
+    if (++silentTickCount > timeoutTicks) {
+      onClose("no reply within " + PeerMesh.TICK_PERIOD.multipliedBy(timeoutTicks));
+    }
+  }
+
+  /** Closes the connection and drops the queued messages. */
+  void close() {
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
+    accepted = false;
+    waitingMessages.clear();
+    waitingBytes = 0;
+  }
+
+  @Override
+  public void onMessage(byte[] message) {
+    silentTickCount = 0;
+    try {
+      if (accepted) {
+        acknowledgedCount = new ByteReader(message).readVarint();
+        if (acknowledgedCount == sentCount) {
+          largestUnacknowledgedBytes = 0;
+        }
+      } else if (connection != null) {
+        handleHandshakeReply(connection, new ByteReader(message).readString());
+      }
+    } catch (MalformedDataException exception) {
+      onClose("malformed reply: " + exception.getMessage());
+    }
+  }
+
+  @Override
+  public void onClose(String cause) {
+    if (accepted) {
+      LOGGER.info(
+          "{} connection to node {} at {} closed: {}",
+          handshake.channel(),
+          handshake.receiverNodeId(),
+          address,
+          cause);
+    }
+    close();
+    backingOff = true;
+    scheduler.schedule(
+        Duration.ofMillis(backoffMillis),
+        () -> {
+          backingOff = false;
+          connectIfNeeded();
+        });
+    backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+  }
+
+  private void connectIfNeeded() {
+    if (connection == null && !backingOff && !waitingMessages.isEmpty()) {
+      sentCount = 0;
+      acknowledgedCount = 0;
+      largestUnacknowledgedBytes = 0;
+      silentTickCount = 0;
+      connection = network.connect(address, scheduler, this);
+      connection.send(handshake.encode());
+    }
+  }
+
+  private void handleHandshakeReply(Network.Connection connection, String refusal) {
+    if (refusal.isEmpty()) {
+      accepted = true;
+      backoffMillis = MIN_BACKOFF_MILLIS;
+      waitingMessages.forEach(message -> transmit(connection, message));
+      waitingMessages.clear();
+      waitingBytes = 0;
+    } else {
+      if (!refusal.equals(lastRefusal)) {
+        LOGGER.warn("{} refused the peer connection: {}", address, LogText.escape(refusal));
+      }
+      onClose(refusal);
+    }
+    lastRefusal = refusal;
+  }
+
+  private void transmit(Network.Connection connection, byte[] message) {
+    sentCount++;
+    largestUnacknowledgedBytes = Math.max(largestUnacknowledgedBytes, message.length);
+    connection.send(message);
+  }
+}

@@ -1,0 +1,218 @@
+package io.headwater.simulation;
+
+import io.headwater.runtime.BackgroundExecutor;
+import io.headwater.runtime.Clock;
+import io.headwater.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * One run of a node's process, from start to crash. A restart is a new instance with the same
+ * {@code hostName}.
+ */
+public final class SimulatedProcess {
+  private static final long WALL_TIME_ORIGIN_MILLIS = 1_800_000_000_000L;
+  private static final long MIN_DELAY_NANOS = 1_000;
+  private static final long USUAL_MAX_DELAY_NANOS = 50_000;
+  private static final int TASKS_PER_LONG_DELAY = 64;
+
+  private final Simulator simulator;
+  private final RandomGenerator random;
+  private final String hostName;
+  private final Clock clock;
+  private final List<Runnable> crashListeners = new ArrayList<>();
+  private final List<Runnable> deferredActions = new ArrayList<>();
+  private Consumer<RuntimeException> fatalErrorHandler;
+  private Scheduler runningScheduler;
+  private long maxDelayNanos = 2_000_000;
+  private long wallClockOffsetMillis;
+  private boolean paused;
+  private boolean crashed;
+
+  public SimulatedProcess(Simulator simulator, String hostName) {
+    this.simulator = simulator;
+    this.random = simulator.getRandom();
+    this.hostName = hostName;
+    long nanoTimeOrigin = random.nextLong(-(1L << 50), 1L << 50);
+    this.clock =
+        new Clock() {
+          @Override
+          public long getNanoTime() {
+            return nanoTimeOrigin + simulator.getNanoTime();
+          }
+
+          @Override
+          public long getWallTimeMillis() {
+            return WALL_TIME_ORIGIN_MILLIS
+                + wallClockOffsetMillis
+                + simulator.getNanoTime() / 1_000_000;
+          }
+        };
+    this.fatalErrorHandler =
+        failure -> {
+          throw new AssertionError("task failed on " + hostName + ": " + failure, failure);
+        };
+  }
+
+  public String getHostName() {
+    return hostName;
+  }
+
+  public Simulator getSimulator() {
+    return simulator;
+  }
+
+  /** Returns this process's clock. Its nanosecond origin is random and may be negative. */
+  public Clock getClock() {
+    return clock;
+  }
+
+  /** Moves the wall clock by {@code offset}, which may be negative. */
+  public void jumpWallClock(Duration offset) {
+    wallClockOffsetMillis += offset.toMillis();
+  }
+
+  /** Sets the longest scheduling delay (default 2 ms). Most delays are below 50 microseconds. */
+  public void setMaxSchedulingDelay(Duration maxDelay) {
+    maxDelayNanos = Math.max(maxDelay.toNanos(), MIN_DELAY_NANOS + 1);
+  }
+
+  /** Sets the receiver of exceptions that escape a task. By default they fail the simulation. */
+  public void setFatalErrorHandler(Consumer<RuntimeException> handler) {
+    fatalErrorHandler = handler;
+  }
+
+  /** Returns a new simulated thread. */
+  public Scheduler createScheduler() {
+    return new SimulatedScheduler();
+  }
+
+  /** Returns a simulated thread pool, whose tasks run in any order. */
+  public Executor createExecutor() {
+    return task -> runAfterNanos(drawDelayNanos(), task);
+  }
+
+  /** Returns an executor whose tasks run in any order, each after up to 2 ms of throttling. */
+  public BackgroundExecutor createBackgroundExecutor() {
+    return task ->
+        runAfterNanos(
+            drawDelayNanos() + random.nextLong(2_000_000),
+            () -> simulator.addToTrace(task.getAsLong()));
+  }
+
+  /** Stops all tasks, as SIGSTOP does. Clocks advance, and connections stay open. */
+  public void pause() {
+    paused = true;
+  }
+
+  /** Continues after {@link #pause}. */
+  public void resume() {
+    paused = false;
+    for (Runnable action : deferredActions) {
+      simulator.scheduleAfterNanos(drawDelayNanos(), action);
+    }
+    deferredActions.clear();
+  }
+
+  /** Drops all tasks and closes all connections, as SIGKILL does. A running task finishes. */
+  public void crash() {
+    if (!crashed) {
+      crashed = true;
+      deferredActions.clear();
+      crashListeners.forEach(Runnable::run);
+      crashListeners.clear();
+    }
+  }
+
+  /** Runs {@code listener} inside {@link #crash}. */
+  public void addCrashListener(Runnable listener) {
+    crashListeners.add(listener);
+  }
+
+  public boolean isPaused() {
+    return paused;
+  }
+
+  public boolean isCrashed() {
+    return crashed;
+  }
+
+  private long drawDelayNanos() {
+    boolean isLong = random.nextInt(TASKS_PER_LONG_DELAY) == 0;
+    return random.nextLong(
+        MIN_DELAY_NANOS, isLong ? maxDelayNanos : Math.min(maxDelayNanos, USUAL_MAX_DELAY_NANOS));
+  }
+
+  private void runAfterNanos(long delayNanos, Runnable task) {
+    simulator.scheduleAfterNanos(delayNanos, () -> runUnlessStopped(task));
+  }
+
+  private void runUnlessStopped(Runnable task) {
+    if (crashed) {
+      return;
+    }
+    if (paused) {
+      deferredActions.add(() -> runUnlessStopped(task));
+      return;
+    }
+    try {
+      task.run();
+    } catch (RuntimeException failure) {
+      fatalErrorHandler.accept(failure);
+      crash();
+    }
+  }
+
+  private final class SimulatedScheduler implements Scheduler {
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private boolean turnScheduled;
+
+    @Override
+    public void execute(Runnable task) {
+      if (!crashed) {
+        tasks.add(task);
+        scheduleTurn();
+      }
+    }
+
+    @Override
+    public void schedule(Duration delay, Runnable task) {
+      simulator.schedule(delay, () -> execute(task));
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public boolean isCurrentThread() {
+      return runningScheduler == this;
+    }
+
+    private void scheduleTurn() {
+      if (!turnScheduled && !tasks.isEmpty()) {
+        turnScheduled = true;
+        runAfterNanos(drawDelayNanos(), this::runTurn);
+      }
+    }
+
+    /**
+     * Runs a random prefix of the queue, so that other schedulers can run between any two tasks.
+     */
+    private void runTurn() {
+      int taskCount = tasks.size() == 1 ? 1 : 1 + random.nextInt(tasks.size());
+      runningScheduler = this;
+      try {
+        for (int index = 0; index < taskCount && !paused && !crashed; index++) {
+          tasks.remove().run();
+        }
+      } finally {
+        runningScheduler = null;
+      }
+      turnScheduled = false;
+      scheduleTurn();
+    }
+  }
+}
