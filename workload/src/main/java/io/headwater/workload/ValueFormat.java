@@ -1,0 +1,21 @@
+package io.headwater.workload;
+
+/** The serialization of values. Keys and the fields that each write changes are the same in all. */
+public enum ValueFormat {
+  /** Compact JSON; a profile has about 3 KB. */
+  JSON,
+  /** The Protocol Buffers wire format. */
+  BINARY,
+  /** One {@code path=value} line for each scalar. */
+  TEXT,
+  /** The lengths of {@link #JSON}, but every written value consists of new random bytes. */
+  INCOMPRESSIBLE;
+
+  DocumentWriter createWriter() {
+    return switch (this) {
+      case JSON, INCOMPRESSIBLE -> new JsonDocumentWriter();
+      case BINARY -> new BinaryDocumentWriter();
+      case TEXT -> new TextDocumentWriter();
+    };
+  }
+}
