@@ -1,0 +1,230 @@
+package io.headwater.client;
+
+import io.headwater.client.Reply.Outcome;
+import io.headwater.client.Reply.ServerError;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pipelined TCP connection, which is replaced after it fails. Commands sent within one
+ * iteration of the event loop share a flush. All methods run on that event loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // channelInactive handles every channel failure
+final class NodeConnection {
+  /** Receives the result of one transmission of a command. */
+  interface ResultHandler {
+    void onReply(@Nullable Object value);
+
+    void onFailure(Outcome outcome, String cause);
+  }
+
+  private record Transmission(byte[][] command, ResultHandler handler, long deadlineNanos) {}
+
+  private static final int CRLF = ('\r' << 8) | '\n';
+
+  private final InetSocketAddress address;
+  private final IoEventLoop eventLoop;
+  private final ClientOptions options;
+  private final ArrayDeque<Transmission> unsent = new ArrayDeque<>();
+  private final ArrayDeque<Transmission> inFlight = new ArrayDeque<>();
+  private @Nullable Channel channel;
+  private boolean flushScheduled;
+  private @Nullable String failureCause;
+  private long failureNanos;
+
+  NodeConnection(InetSocketAddress address, IoEventLoop eventLoop, ClientOptions options) {
+    this.address = address;
+    this.eventLoop = eventLoop;
+    this.options = options;
+    if (options.password() != null) {
+      enqueueHandshake(ClusterClient.encodeCommand("AUTH", options.password()), true);
+    }
+    if (options.replicaReads()) {
+      enqueueHandshake(ClusterClient.encodeCommand("READONLY"), false);
+    }
+  }
+
+  void sendCommand(byte[][] command, ResultHandler handler) {
+    if (failureCause != null) {
+      handler.onFailure(Outcome.NOT_APPLIED, failureCause);
+      return;
+    }
+    unsent.add(createTransmission(command, handler));
+    if (channel == null) {
+      openChannel();
+    } else if (!flushScheduled) {
+      flushScheduled = true;
+      eventLoop.execute(this::flushCommands);
+    }
+  }
+
+  boolean hasFailed() {
+    return failureCause != null;
+  }
+
+  long getFailureNanos() {
+    return failureNanos;
+  }
+
+  void checkTimeout(long nowNanos) {
+    Transmission oldest = inFlight.isEmpty() ? unsent.peek() : inFlight.peek();
+    if (oldest != null && nowNanos - oldest.deadlineNanos() > 0) {
+      failConnection("timeout after " + options.replyTimeout().toMillis() + " ms");
+    }
+  }
+
+  /** Closes the connection and fails its commands. */
+  void failConnection(String reason) {
+    if (failureCause != null) {
+      return;
+    }
+    String cause = address.getHostString() + ":" + address.getPort() + ": " + reason;
+    failureCause = cause;
+    failureNanos = System.nanoTime();
+    if (channel != null) {
+      channel.close();
+    }
+    while (!inFlight.isEmpty()) {
+      inFlight.remove().handler().onFailure(Outcome.UNKNOWN, cause);
+    }
+    while (!unsent.isEmpty()) {
+      unsent.remove().handler().onFailure(Outcome.NOT_APPLIED, cause);
+    }
+  }
+
+  private Transmission createTransmission(byte[][] command, ResultHandler handler) {
+    return new Transmission(command, handler, System.nanoTime() + options.replyTimeout().toNanos());
+  }
+
+  /** {@code required} is false for a command that a server without cluster support rejects. */
+  private void enqueueHandshake(byte[][] command, boolean required) {
+    var handler =
+        new ResultHandler() {
+          @Override
+          public void onReply(@Nullable Object value) {
+            if (required && value instanceof ServerError(String message)) {
+              failConnection(message);
+            }
+          }
+
+          @Override
+          public void onFailure(Outcome outcome, String cause) {}
+        };
+    unsent.add(createTransmission(command, handler));
+  }
+
+  private void openChannel() {
+    boolean epoll = eventLoop.isIoType(EpollIoHandler.class);
+    ChannelFuture connection =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
+            .option(ChannelOption.TCP_NODELAY, true)
+            .handler(new PipelineInitializer())
+            .connect(address);
+    channel = connection.channel();
+    connection.addListener(
+        result -> {
+          if (result.isSuccess()) {
+            flushCommands();
+          } else {
+            failConnection(String.valueOf(result.cause().getMessage()));
+          }
+        });
+  }
+
+  private void flushCommands() {
+    flushScheduled = false;
+    if (channel == null || !channel.isActive() || unsent.isEmpty()) {
+      return;
+    }
+    int capacity = 0;
+    for (Transmission transmission : unsent) {
+      capacity += estimateEncodedBytes(transmission.command());
+    }
+    ByteBuf output = channel.alloc().ioBuffer(capacity);
+    while (!unsent.isEmpty()) {
+      Transmission transmission = unsent.remove();
+      writeHeader(output, '*', transmission.command().length);
+      for (byte[] argument : transmission.command()) {
+        writeHeader(output, '$', argument.length);
+        output.writeBytes(argument).writeShort(CRLF);
+      }
+      inFlight.add(transmission);
+    }
+    channel.writeAndFlush(output, channel.voidPromise());
+  }
+
+  /** Returns an upper bound of the encoded size of {@code command}. */
+  static int estimateEncodedBytes(byte[][] command) {
+    int size = 16;
+    for (byte[] argument : command) {
+      size += argument.length + 16;
+    }
+    return size;
+  }
+
+  private static void writeHeader(ByteBuf output, char type, int length) {
+    output.writeByte(type);
+    writeDecimal(output, length);
+    output.writeShort(CRLF);
+  }
+
+  private static void writeDecimal(ByteBuf output, int number) {
+    if (number >= 10) {
+      writeDecimal(output, number / 10);
+    }
+    output.writeByte('0' + number % 10);
+  }
+
+  private void handleReply(@Nullable Object value) {
+    Transmission transmission = inFlight.poll();
+    if (transmission == null) {
+      failConnection("reply without a command");
+    } else {
+      transmission.handler().onReply(value);
+    }
+  }
+
+  private final class PipelineInitializer extends ChannelInitializer<Channel> {
+    @Override
+    protected void initChannel(Channel newChannel) {
+      if (options.sslContext() != null) {
+        newChannel
+            .pipeline()
+            .addLast(
+                options
+                    .sslContext()
+                    .newHandler(newChannel.alloc(), address.getHostString(), address.getPort()));
+      }
+      newChannel
+          .pipeline()
+          .addLast(new ReplyDecoder(NodeConnection.this::handleReply), new FailureHandler());
+    }
+  }
+
+  private final class FailureHandler extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      failConnection("connection closed");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      failConnection(cause.toString());
+    }
+  }
+}
