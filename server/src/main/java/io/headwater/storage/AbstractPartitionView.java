@@ -1,0 +1,170 @@
+package io.headwater.storage;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
+import io.headwater.record.LeafRange;
+import io.headwater.record.Records;
+import io.headwater.storage.RowKeys.Section;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The reads that a partition and its snapshots have in common. */
+abstract class AbstractPartitionView implements PartitionView {
+  /** A poll that finds no expiry within this time makes the polls until then free. */
+  private static final long EXPIRY_LOOKAHEAD_MILLIS = 10_000;
+
+  private static final byte[] EMPTY_KEY = {};
+
+  final RowKeys rowKeys;
+  private final EngineView view;
+
+  AbstractPartitionView(EngineView view, RowKeys rowKeys) {
+    this.view = view;
+    this.rowKeys = rowKeys;
+  }
+
+  static Family getFamily(Table table) {
+    return table == Table.QUEUE ? Family.QUEUE : Family.INDEXES;
+  }
+
+  abstract QueueBounds.Range getQueueRange();
+
+  /** Returns {@link IndexHead#findFirstRow} of the index in {@code section}. */
+  abstract IndexHead.@Nullable Row findFirstRow(
+      Section section, byte[] endKey, byte[] searchEndKey);
+
+  @Override
+  public List<@Nullable KeyState> getStates(List<Key> keys) {
+    List<@Nullable KeyState> states = new ArrayList<>(keys.size());
+    for (Key key : keys) {
+      states.add(getState(key));
+    }
+    return states;
+  }
+
+  @Override
+  public byte @Nullable [] getRecord(Key key) {
+    KeyState state = getState(key);
+    return state == null ? null : state.record();
+  }
+
+  @Override
+  public @Nullable KeyMetadata getMetadata(Key key) {
+    byte[] rowKey = rowKeys.encodeKey(key);
+    byte[] value = view.getValue(Family.METADATA, rowKey);
+    return value == null ? null : MetadataRow.decodeMetadata(rowKey, value);
+  }
+
+  @Override
+  public void scanMetadata(LeafRange range, BiPredicate<Key, KeyMetadata> visitor) {
+    scanRows(
+        Family.METADATA,
+        rowKeys.getLeafStart(range.start()),
+        rowKeys.getLeafStart(range.end()),
+        (rowKey, value) ->
+            visitor.test(
+                RowKeys.decodeKey(rowKey, RowKeys.KEY_OFFSET),
+                MetadataRow.decodeMetadata(rowKey, value)));
+  }
+
+  @Override
+  public void scanTombstones(BiPredicate<Key, KeyMetadata> visitor) {
+    byte[] endKey = rowKeys.getSectionEnd(Section.TOMBSTONES);
+    scanIndex(
+        Section.TOMBSTONES,
+        endKey,
+        endKey,
+        (rowKey, value) ->
+            visitor.test(
+                RowKeys.decodeKey(rowKey, RowKeys.TOMBSTONE_KEY_OFFSET),
+                MetadataRow.decodeMetadata(rowKey, value)));
+  }
+
+  @Override
+  public List<Key> findExpiredKeys(long timeMillis, int limit) {
+    List<Key> keys = new ArrayList<>();
+    if (limit > 0) {
+      scanIndex(
+          Section.EXPIRY,
+          encodeExpiryBound(timeMillis, 1),
+          encodeExpiryBound(timeMillis, EXPIRY_LOOKAHEAD_MILLIS),
+          (rowKey, value) -> {
+            RowChecksums.verifyChecksum(rowKey, value);
+            keys.add(RowKeys.decodeKey(rowKey, RowKeys.EXPIRY_KEY_OFFSET));
+            return keys.size() < limit;
+          });
+    }
+    return keys;
+  }
+
+  @Override
+  public void scanTable(Table table, byte[] firstKey, BiPredicate<byte[], byte[]> visitor) {
+    Section section = Section.getSection(table);
+    byte[] startKey = rowKeys.encodeSectionKey(section, firstKey);
+    byte[] endKey = rowKeys.getSectionEnd(section);
+    if (table == Table.QUEUE) {
+      QueueBounds.Range range = getQueueRange();
+      startKey = Arrays.compareUnsigned(startKey, range.start()) < 0 ? range.start() : startKey;
+      endKey = range.end();
+    }
+    scanRows(
+        getFamily(table),
+        startKey,
+        endKey,
+        (rowKey, value) -> {
+          ByteReader content = RowChecksums.verifyChecksum(rowKey, value);
+          return visitor.test(
+              Arrays.copyOfRange(rowKey, RowKeys.SUFFIX_OFFSET, rowKey.length),
+              content.readBytes(content.getRemaining()));
+        });
+  }
+
+  /** Reads the metadata row of {@code key} from {@code source}. */
+  final @Nullable MetadataRow readMetadataRow(EngineView source, byte[] rowKey) {
+    byte[] value = source.getValue(Family.METADATA, rowKey);
+    return value == null ? null : MetadataRow.decodeRow(rowKey, value);
+  }
+
+  /** Reads and verifies the state of {@code key}, with up to two reads of {@code source}. */
+  final @Nullable KeyState readState(EngineView source, Key key) {
+    byte[] rowKey = rowKeys.encodeKey(key);
+    MetadataRow row = readMetadataRow(source, rowKey);
+    if (row == null) {
+      return null;
+    }
+    boolean hasRecordRow = MetadataRow.hasRecordRow(row.metadata());
+    return row.assembleState(key, hasRecordRow ? source.getValue(Family.RECORDS, rowKey) : null);
+  }
+
+  private byte[] encodeExpiryBound(long timeMillis, long offsetMillis) {
+    long boundMillis = Math.min(timeMillis, Records.NO_EXPIRY - offsetMillis) + offsetMillis;
+    return rowKeys.encodeExpiryKey(boundMillis, EMPTY_KEY);
+  }
+
+  private void scanIndex(
+      Section section, byte[] endKey, byte[] searchEndKey, BiPredicate<byte[], byte[]> visitor) {
+    IndexHead.Row firstRow = findFirstRow(section, endKey, searchEndKey);
+    if (firstRow != null && visitor.test(firstRow.key(), firstRow.value())) {
+      scanRows(Family.INDEXES, RowKeys.getSuccessor(firstRow.key()), endKey, visitor);
+    }
+  }
+
+  private void scanRows(
+      Family family, byte[] startKey, byte[] endKey, BiPredicate<byte[], byte[]> visitor) {
+    if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
+      return;
+    }
+    try (EngineView.Cursor cursor = view.openCursor(family, startKey, endKey)) {
+      while (cursor.advanceRow()) {
+        if (!visitor.test(cursor.getKey(), cursor.getValue())) {
+          return;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package io.headwater.storage;
+
+import java.util.List;
+
+/**
+ * An ordered key-value store without a log of its own. After a crash it holds a prefix of its
+ * writes, across all families, that includes every flushed write. Thread-safe.
+ */
+public interface Engine extends EngineView, AutoCloseable {
+  /** An immutable view. No read may run during or after {@link #close}. */
+  interface Snapshot extends EngineView, AutoCloseable {
+    @Override
+    void close();
+  }
+
+  /** Applies {@code mutations} atomically and in order. Takes ownership of their arrays. */
+  void writeBatch(List<Mutation> mutations);
+
+  Snapshot openSnapshot();
+
+  /** Runs {@code callback}, on any thread, once all earlier writes are durable. Does not block. */
+  void flush(Runnable callback);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,65 @@
+package io.headwater.storage;
+
+import io.headwater.binary.ByteReader;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Stores all partitions of a node in one {@link Engine}, which it owns. */
+public final class EngineNodeStore implements NodeStore {
+  /** Covers {@link RowKeys} and the values of all families. */
+  static final int FORMAT_VERSION = 1;
+
+  private final Engine engine;
+  private final Map<Integer, EnginePartitionStore> partitions = new ConcurrentHashMap<>();
+
+  /**
+   * Opens a store without a record cache.
+   *
+   * @throws io.headwater.binary.MalformedDataException if the stored format version is unknown
+   */
+  public EngineNodeStore(Engine engine) {
+    this.engine = engine;
+    try {
+      byte[] format = engine.getValue(Family.STATE, RowKeys.FORMAT_KEY);
+      if (format == null) {
+        engine.writeBatch(
+            List.of(
+                new Mutation.Put(Family.STATE, RowKeys.FORMAT_KEY, new byte[] {FORMAT_VERSION})));
+      } else {
+        new ByteReader(format).readFormatVersion("the node's store", FORMAT_VERSION);
+      }
+    } catch (RuntimeException exception) {
+      engine.close();
+      throw exception;
+    }
+  }
+
+  /**
+   * Opens a store in {@code engine}, with the record cache that the engine's memory budget leaves
+   * room for.
+   */
+  public static EngineNodeStore openStore(RocksEngine engine) {
+    return new EngineNodeStore(engine);
+  }
+
+  /**
+   * {@inheritDoc} Returns the same object for the same {@code groupId}. A partition whose header or
+   * hash tree is damaged opens empty.
+   */
+  @Override
+  public PartitionStore openPartition(int groupId) {
+    return partitions.computeIfAbsent(
+        groupId,
+        _ -> {
+          EnginePartitionStore store = new EnginePartitionStore(engine, groupId);
+          store.loadState();
+          return store;
+        });
+  }
+
+  @Override
+  public void close() {
+    engine.close();
+  }
+}

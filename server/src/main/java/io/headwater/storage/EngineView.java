@@ -1,0 +1,33 @@
+package io.headwater.storage;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Read access to an {@link Engine}. Methods are thread-safe, may block on the disk, and throw
+ * {@link DamagedDataException} if the engine finds corruption. Callers must not modify the arrays
+ * that they receive.
+ */
+public interface EngineView {
+  /**
+   * Iterates over rows as of its creation, in unsigned byte order. Used by one thread at a time.
+   */
+  interface Cursor extends AutoCloseable {
+    /** Moves to the first or next row; returns false if there is none. */
+    boolean advanceRow();
+
+    byte[] getKey();
+
+    byte[] getValue();
+
+    @Override
+    void close();
+  }
+
+  byte @Nullable [] getValue(Family family, byte[] key);
+
+  /**
+   * Opens a cursor over the keys from {@code startKey}, inclusive, to {@code endKey}, exclusive.
+   * The rows that it reads are not cached.
+   */
+  Cursor openCursor(Family family, byte[] startKey, byte[] endKey);
+}

@@ -1,0 +1,17 @@
+package io.headwater.storage;
+
+/** One change in a batch of an {@link Engine}. */
+public sealed interface Mutation {
+  Family family();
+
+  /** Inserts or replaces a row. */
+  record Put(Family family, byte[] key, byte[] value) implements Mutation {}
+
+  /** Deletes a row, if it exists. */
+  record Delete(Family family, byte[] key) implements Mutation {}
+
+  /**
+   * Deletes the rows from {@code startKey}, inclusive, to the greater {@code endKey}, exclusive.
+   */
+  record DeleteRange(Family family, byte[] startKey, byte[] endKey) implements Mutation {}
+}

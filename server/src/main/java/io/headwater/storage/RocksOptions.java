@@ -1,0 +1,130 @@
+package io.headwater.storage;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.rocksdb.AbstractEventListener;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.LRUCache;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RateLimiterMode;
+import org.rocksdb.RocksDB;
+import org.rocksdb.WriteBufferManager;
+
+/**
+ * RocksDB's settings, and the native objects behind them. The measurements that chose them are in
+ * journal/storage-layout.md.
+ */
+final class RocksOptions implements AutoCloseable {
+  /** RocksDB adjusts the rate to the demand, between a twentieth of this and all of it. */
+  private static final long MAX_BACKGROUND_BYTES_PER_SECOND = 512L << 20;
+
+  private static final long RATE_LIMITER_PERIOD_MICROS = 10_000;
+  private static final int BLOOM_BITS_PER_KEY = 10;
+
+  private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
+  private final MemoryBudget budget;
+  private final Cache cache;
+  private final DBOptions databaseOptions;
+  private final List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
+
+  /** {@code adjuster} lets a benchmark change the options of each family. */
+  RocksOptions(
+      MemoryBudget budget,
+      AbstractEventListener listener,
+      BiConsumer<Family, ColumnFamilyOptions> adjuster) {
+    this.budget = budget;
+    cache = addResource(new LRUCache(budget.getBlockCacheBytes(), -1, false, 0.5));
+    databaseOptions =
+        addResource(new DBOptions())
+            .setCreateIfMissing(true)
+            .setCreateMissingColumnFamilies(true)
+            .setAtomicFlush(true)
+            .setWriteBufferManager(
+                addResource(new WriteBufferManager(budget.getMemtableBytes(), cache)))
+            .setRateLimiter(
+                addResource(
+                    new RateLimiter(
+                        MAX_BACKGROUND_BYTES_PER_SECOND,
+                        RATE_LIMITER_PERIOD_MICROS,
+                        RateLimiter.DEFAULT_FAIRNESS,
+                        RateLimiterMode.WRITES_ONLY,
+                        true)))
+            // Without it a whole file is written back at once, ahead of the Raft log's syncs.
+            .setBytesPerSync(1 << 20)
+            .setMaxBackgroundJobs(4)
+            .setEnableWriteThreadAdaptiveYield(false)
+            .setAvoidUnnecessaryBlockingIO(true)
+            .setAllowFAllocate(false)
+            .setMaxLogFileSize(16 << 20)
+            .setKeepLogFileNum(4)
+            .setListeners(List.of(addResource(listener)));
+    for (Family family : Family.values()) {
+      ColumnFamilyOptions options = createFamilyOptions(family);
+      adjuster.accept(family, options);
+      byte[] name =
+          family == Family.STATE
+              ? RocksDB.DEFAULT_COLUMN_FAMILY
+              : family.name().getBytes(StandardCharsets.US_ASCII);
+      descriptors.add(new ColumnFamilyDescriptor(name, options));
+    }
+  }
+
+  DBOptions getDatabaseOptions() {
+    return databaseOptions;
+  }
+
+  /** Returns one descriptor per {@link Family}, in its order. */
+  List<ColumnFamilyDescriptor> getDescriptors() {
+    return descriptors;
+  }
+
+  @Override
+  public void close() {
+    while (!resources.isEmpty()) {
+      resources.pop().close();
+    }
+  }
+
+  private ColumnFamilyOptions createFamilyOptions(Family family) {
+    long memtableBytes = budget.getMemtableBytes() / 2;
+    BlockBasedTableConfig table =
+        new BlockBasedTableConfig()
+            .setBlockCache(cache)
+            .setCacheIndexAndFilterBlocks(true)
+            .setPinL0FilterAndIndexBlocksInCache(true)
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setBlockSize(family == Family.METADATA ? 4 << 10 : 16 << 10);
+    ColumnFamilyOptions options =
+        addResource(new ColumnFamilyOptions())
+            .setWriteBufferSize(memtableBytes)
+            // Every flush takes all families, so a small one may have several memtables waiting.
+            .setMaxWriteBufferNumber(4)
+            .setMaxBytesForLevelBase(Math.max(memtableBytes, 64L << 20))
+            .setCompressionType(CompressionType.LZ4_COMPRESSION);
+    if (family == Family.METADATA || family == Family.RECORDS) {
+      table.setFilterPolicy(addResource(new BloomFilter(BLOOM_BITS_PER_KEY)));
+      table.setPartitionFilters(true);
+      options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.01);
+      // A record row is read only if its metadata says that it exists.
+      options.setOptimizeFiltersForHits(family == Family.RECORDS);
+    }
+    return options.setTableFormatConfig(table);
+  }
+
+  private <T extends AbstractNativeReference> T addResource(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+}

@@ -1,0 +1,185 @@
+package io.headwater.storage;
+
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.LeafRange;
+import io.headwater.record.RecordHash;
+import io.headwater.record.Version;
+import io.headwater.runtime.BackgroundExecutor;
+import io.headwater.storage.EnginePartitionStore.TreeSnapshot;
+import io.headwater.storage.PartitionStore.TreeSummary;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over a partition that verifies each record against its hash, records against metadata,
+ * and recomputed leaves against the hash tree, while writes continue. Each step checks a few leaves
+ * in a snapshot of its own, in as many short tasks as it needs.
+ */
+public final class Scrubber {
+  /**
+   * Called on background threads, one call at a time. Unless the pass is cancelled, it ends with
+   * either {@link #onFinished} or {@link #onDamageFound}.
+   */
+  public interface Listener {
+    /**
+     * The leaves below {@code nextLeaf}, of {@link Key#LEAF_COUNT}, are intact.
+     *
+     * @param keyCount the number of records that this pass has verified
+     */
+    void onProgress(int nextLeaf, long keyCount);
+
+    /** The replica must be replaced. */
+    void onDamageFound(String cause);
+
+    void onFinished();
+  }
+
+  /** About two milliseconds of reading, decompressing and hashing. */
+  private static final int TASK_BYTES = 512 << 10;
+
+  private final EnginePartitionStore store;
+  private final BackgroundExecutor executor;
+  private final Listener listener;
+  private int nextLeaf;
+  private int stepLeafCount = 1;
+  private long verifiedKeyCount;
+  private @Nullable Step step;
+  private volatile boolean cancelled;
+
+  private Scrubber(
+      EnginePartitionStore store, int firstLeaf, BackgroundExecutor executor, Listener listener) {
+    this.store = store;
+    this.nextLeaf = firstLeaf;
+    this.executor = executor;
+    this.listener = listener;
+  }
+
+  /**
+   * Starts a pass. Thread-safe.
+   *
+   * @param store a partition of an {@link EngineNodeStore}
+   * @param firstLeaf 0, or the {@code nextLeaf} that an interrupted pass reported last
+   */
+  public static Scrubber startPass(
+      PartitionStore store, int firstLeaf, BackgroundExecutor executor, Listener listener) {
+    if (firstLeaf < 0 || firstLeaf > Key.LEAF_COUNT) {
+      throw new IllegalArgumentException(
+          "firstLeaf=%d must be between 0 and %d".formatted(firstLeaf, Key.LEAF_COUNT));
+    }
+    Scrubber scrubber = new Scrubber((EnginePartitionStore) store, firstLeaf, executor, listener);
+    executor.submit(scrubber::runTask);
+    return scrubber;
+  }
+
+  /** Ends the pass at its next task. Thread-safe. */
+  public void cancelPass() {
+    cancelled = true;
+  }
+
+  private long runTask() {
+    if (cancelled) {
+      closeStep();
+      return 0;
+    }
+    if (nextLeaf == Key.LEAF_COUNT) {
+      listener.onFinished();
+      return 0;
+    }
+    long readBytes;
+    try {
+      readBytes = continueStep();
+    } catch (DamagedDataException exception) {
+      closeStep();
+      listener.onDamageFound(String.valueOf(exception.getMessage()));
+      return TASK_BYTES;
+    }
+    executor.submit(this::runTask);
+    return readBytes;
+  }
+
+  private long continueStep() {
+    if (step == null) {
+      step = new Step(new LeafRange(nextLeaf, Math.min(Key.LEAF_COUNT, nextLeaf + stepLeafCount)));
+    }
+    Step current = step;
+    long startBytes = current.readBytes;
+    while (current.readBytes - startBytes < TASK_BYTES) {
+      StateCursor.Entry entry = current.cursor.readEntry();
+      if (entry == null) {
+        verifiedKeyCount += current.verifyLeaves();
+        nextLeaf = current.range.end();
+        // Keys are spread evenly, so this step's size predicts the leaves that fill one task.
+        long fittingLeafCount = (long) stepLeafCount * TASK_BYTES / (current.readBytes + 1);
+        stepLeafCount = Math.clamp(fittingLeafCount, 1, 16 * stepLeafCount);
+        closeStep();
+        listener.onProgress(nextLeaf, verifiedKeyCount);
+        break;
+      }
+      current.addEntry(entry);
+    }
+    return current.readBytes - startBytes;
+  }
+
+  private void closeStep() {
+    if (step != null) {
+      step.cursor.close();
+      step.treeSnapshot.snapshot().close();
+      step = null;
+    }
+  }
+
+  /** The verification of {@code range} in one snapshot. */
+  private final class Step {
+    private static final TreeSummary EMPTY_LEAF =
+        new TreeSummary(RecordHash.ZERO, 0, 0, Version.ZERO);
+
+    private final LeafRange range;
+    private final TreeSnapshot treeSnapshot;
+    private final StateCursor cursor;
+    private final TreeSummary[] recomputedLeaves;
+    private long readBytes;
+
+    Step(LeafRange range) {
+      this.range = range;
+      treeSnapshot = store.openTreeSnapshot(range);
+      cursor = treeSnapshot.snapshot().openStateCursor(range);
+      recomputedLeaves = new TreeSummary[range.getLeafCount()];
+      Arrays.fill(recomputedLeaves, EMPTY_LEAF);
+    }
+
+    void addEntry(StateCursor.Entry entry) {
+      KeyMetadata metadata = entry.state().metadata();
+      int index = entry.key().getLeaf() - range.start();
+      TreeSummary sum = recomputedLeaves[index];
+      recomputedLeaves[index] =
+          new TreeSummary(
+              sum.hash().add(metadata.hash()),
+              sum.keyCount() + (metadata.isTombstone() ? 0 : 1),
+              sum.recordBytes() + metadata.recordBytes(),
+              Version.max(sum.maxVersion(), metadata.version()));
+      readBytes += entry.getSizeBytes();
+    }
+
+    /** Returns the number of records in the range. */
+    long verifyLeaves() {
+      List<TreeSummary> storedLeaves = treeSnapshot.leaves();
+      long keyCount = 0;
+      for (int index = 0; index < recomputedLeaves.length; index++) {
+        TreeSummary stored = storedLeaves.get(index);
+        TreeSummary recomputed = recomputedLeaves[index];
+        if (!stored.hash().equals(recomputed.hash())
+            || stored.keyCount() != recomputed.keyCount()
+            || stored.recordBytes() != recomputed.recordBytes()
+            || recomputed.maxVersion().isAfter(stored.maxVersion())) {
+          throw new DamagedDataException(
+              "hash tree leaf=%d is %s, but its records give %s"
+                  .formatted(range.start() + index, stored, recomputed));
+        }
+        keyCount += stored.keyCount();
+      }
+      return keyCount;
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package io.headwater.simulation;
+
+import io.headwater.record.Key;
+import io.headwater.storage.Engine;
+import io.headwater.storage.Family;
+import io.headwater.storage.Mutation;
+import io.headwater.storage.RowKeys;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+
+/**
+ * A deterministic engine for one run of a process. Its state is immutable, so snapshots, flushes,
+ * crashes and copies take constant time. To restart after a crash, pass {@link #getDurableImage} to
+ * a new engine; to roll a disk back, pass an image that was taken earlier.
+ */
+public final class MemoryEngine implements Engine {
+  /** The immutable contents of an engine. */
+  public static final class Image {
+    public static final Image EMPTY = new Image(new EnumMap<>(Family.class));
+
+    private final Map<Family, PersistentMap> families;
+
+    private Image(Map<Family, PersistentMap> families) {
+      this.families = families;
+    }
+
+    private PersistentMap getRows(Family family) {
+      return families.getOrDefault(family, PersistentMap.EMPTY);
+    }
+
+    private Image applyMutations(List<Mutation> mutations) {
+      Image next = new Image(new EnumMap<>(families));
+      for (Mutation mutation : mutations) {
+        PersistentMap rows = next.getRows(mutation.family());
+        next.families.put(
+            mutation.family(),
+            switch (mutation) {
+              case Mutation.Put put -> rows.putRow(put.key(), put.value());
+              case Mutation.Delete delete -> rows.deleteRow(delete.key());
+              case Mutation.DeleteRange range -> {
+                if (Arrays.compareUnsigned(range.startKey(), range.endKey()) >= 0) {
+                  throw new IllegalArgumentException("startKey must be below endKey");
+                }
+                yield rows.deleteRange(range.startKey(), range.endKey());
+              }
+            });
+      }
+      return next;
+    }
+
+    private Image flipBit(Family family, byte[] rowKey, int bitSelector) {
+      byte[] value = getRows(family).getValue(rowKey);
+      if (value == null) {
+        return this;
+      }
+      byte[] damaged = value.clone();
+      int bitIndex = bitSelector % (value.length * Byte.SIZE);
+      damaged[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+      return applyMutations(List.of(new Mutation.Put(family, rowKey, damaged)));
+    }
+  }
+
+  private static final int MEAN_BATCHES_PER_FLUSH = 64;
+
+  private final SplittableRandom random;
+  private final Executor flushExecutor;
+  private volatile Image current;
+  private Image durable;
+  private int openSnapshotCount;
+
+  /** Creates an empty engine. */
+  public MemoryEngine(long seed, Executor flushExecutor) {
+    this(Image.EMPTY, seed, flushExecutor);
+  }
+
+  /**
+   * Creates an engine that holds {@code image}.
+   *
+   * @param seed selects the batches after which the engine flushes by itself
+   * @param flushExecutor runs requested flushes and their callbacks
+   */
+  public MemoryEngine(Image image, long seed, Executor flushExecutor) {
+    this.random = new SplittableRandom(seed);
+    this.flushExecutor = flushExecutor;
+    current = image;
+    durable = image;
+  }
+
+  /** Returns what a crash at this moment would leave. */
+  public synchronized Image getDurableImage() {
+    return durable;
+  }
+
+  public synchronized int getOpenSnapshotCount() {
+    return openSnapshotCount;
+  }
+
+  /**
+   * Flips a bit in the row that holds the record of {@code key}; returns false if there is none.
+   */
+  public boolean damageRecord(int partition, Key key) {
+    return damageRow(Family.RECORDS, new RowKeys(partition).encodeKey(key))
+        || damageMetadata(partition, key);
+  }
+
+  /** Flips a bit in the metadata row of {@code key}; returns false if there is none. */
+  public boolean damageMetadata(int partition, Key key) {
+    return damageRow(Family.METADATA, new RowKeys(partition).encodeKey(key));
+  }
+
+  /** Flips a bit in a value and in its durable version; returns false if there is no such row. */
+  public synchronized boolean damageRow(Family family, byte[] rowKey) {
+    if (getValue(family, rowKey) == null) {
+      return false;
+    }
+    int bitSelector = random.nextInt(Integer.MAX_VALUE);
+    current = current.flipBit(family, rowKey, bitSelector);
+    durable = durable.flipBit(family, rowKey, bitSelector);
+    return true;
+  }
+
+  @Override
+  public byte[] getValue(Family family, byte[] key) {
+    return current.getRows(family).getValue(key);
+  }
+
+  @Override
+  public Cursor openCursor(Family family, byte[] startKey, byte[] endKey) {
+    return current.getRows(family).openCursor(startKey, endKey);
+  }
+
+  @Override
+  public synchronized void writeBatch(List<Mutation> mutations) {
+    current = current.applyMutations(mutations);
+    if (random.nextInt(MEAN_BATCHES_PER_FLUSH) == 0) {
+      durable = current;
+    }
+  }
+
+  @Override
+  public synchronized Snapshot openSnapshot() {
+    openSnapshotCount++;
+    return new Snapshot() {
+      private Image image = current;
+
+      @Override
+      public byte[] getValue(Family family, byte[] key) {
+        return getRows(family).getValue(key);
+      }
+
+      @Override
+      public Cursor openCursor(Family family, byte[] startKey, byte[] endKey) {
+        return getRows(family).openCursor(startKey, endKey);
+      }
+
+      @Override
+      public void close() {
+        synchronized (MemoryEngine.this) {
+          openSnapshotCount -= image == null ? 0 : 1;
+          image = null;
+        }
+      }
+
+      private PersistentMap getRows(Family family) {
+        if (image == null) {
+          throw new IllegalStateException("the snapshot is closed");
+        }
+        return image.getRows(family);
+      }
+    };
+  }
+
+  @Override
+  public void flush(Runnable callback) {
+    flushExecutor.execute(
+        () -> {
+          makeDurable();
+          callback.run();
+        });
+  }
+
+  /** Flushes, as a clean shutdown does. */
+  @Override
+  public void close() {
+    makeDurable();
+  }
+
+  private synchronized void makeDurable() {
+    durable = current;
+  }
+}

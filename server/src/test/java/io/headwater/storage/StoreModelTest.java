@@ -1,0 +1,261 @@
+package io.headwater.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.binary.ByteWriter;
+import io.headwater.codec.Deltas;
+import io.headwater.record.Key;
+import io.headwater.record.KeyState;
+import io.headwater.record.Records;
+import io.headwater.record.Version;
+import io.headwater.simulation.MemoryEngine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDBException;
+
+/** Compares both engines with {@link PartitionModel} under random operations and crashes. */
+class StoreModelTest {
+  /** Returns an engine that holds what a crash of {@code engine} would leave, and closes that. */
+  private interface CrashInjector {
+    Engine crashEngine(Engine engine) throws Exception;
+  }
+
+  private static final int[] PARTITIONS = {255, 256, 16384};
+  private static final List<Key> KEYS =
+      IntStream.range(0, 40)
+          .mapToObj(index -> new Key((index == 0 ? "" : "key:" + index).getBytes(UTF_8)))
+          .toList();
+
+  @TempDir Path directory;
+
+  private final PartitionStore[] stores = new PartitionStore[PARTITIONS.length];
+  private final PartitionModel[] models = new PartitionModel[PARTITIONS.length];
+
+  /** The states of all partitions since the last flush; a crash leaves one of them. */
+  private final List<PartitionModel[]> history = new ArrayList<>();
+
+  private SplittableRandom random;
+  private Engine engine;
+  private long sequence;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void memoryEngineMatchesModel(long seed) throws Exception {
+    engine = new MemoryEngine(seed, Runnable::run);
+    runOperations(
+        seed,
+        crashed ->
+            new MemoryEngine(
+                ((MemoryEngine) crashed).getDurableImage(), random.nextLong(), Runnable::run));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {7, 8})
+  void rocksEngineMatchesModel(long seed) throws Exception {
+    engine = openRocksEngine(directory.resolve("initial"));
+    runOperations(seed, this::crashRocksEngine);
+  }
+
+  private void runOperations(long seed, CrashInjector crashInjector) throws Exception {
+    random = new SplittableRandom(seed);
+    Arrays.setAll(models, _ -> new PartitionModel());
+    history.add(models.clone());
+    openStores();
+    PartitionSnapshot snapshot = stores[0].openSnapshot();
+    PartitionModel snapshotModel = models[0];
+    try {
+      for (int step = 0; step < 2500; step++) {
+        int index = random.nextInt(PARTITIONS.length);
+        int choice = random.nextInt(1000);
+        if (choice < 8) {
+          snapshot.close();
+          engine = crashInjector.crashEngine(engine);
+          openStores();
+          restoreModels();
+          snapshot = stores[index].openSnapshot();
+          snapshotModel = models[index];
+        } else if (choice < 14) {
+          CompletableFuture<Void> flushed = new CompletableFuture<>();
+          stores[index].flush(() -> flushed.complete(null));
+          flushed.get(1, TimeUnit.MINUTES);
+          history.subList(0, history.size() - 1).clear();
+        } else if (choice < 22) {
+          copyPartition((index + 1) % PARTITIONS.length, index);
+        } else if (choice < 50) {
+          snapshotModel.verifyView(snapshot, KEYS, random);
+          snapshot.close();
+          snapshot = stores[index].openSnapshot();
+          snapshotModel = models[index];
+        } else if (choice < 350) {
+          int start = random.nextInt(KEYS.size());
+          models[index].verifyStore(stores[index], KEYS.subList(start, KEYS.size()), random);
+        } else {
+          commitBatch(index);
+        }
+      }
+    } finally {
+      engine.close();
+    }
+  }
+
+  private void openStores() {
+    NodeStore nodeStore = new EngineNodeStore(engine);
+    Arrays.setAll(stores, index -> nodeStore.openPartition(PARTITIONS[index]));
+  }
+
+  private void restoreModels() {
+    PartitionModel[] recovered =
+        history.stream()
+            .filter(
+                candidate ->
+                    IntStream.range(0, stores.length)
+                        .allMatch(
+                            index ->
+                                Arrays.equals(candidate[index].header, stores[index].getHeader())))
+            .findFirst()
+            .orElse(null);
+    assertThat(recovered).as("a state at or after the last flush").isNotNull();
+    history.clear();
+    history.add(recovered);
+    for (int index = 0; index < stores.length; index++) {
+      models[index] = recovered[index];
+      models[index].verifyStore(stores[index], KEYS, random);
+    }
+  }
+
+  private void recordModel(int index, PartitionModel model) {
+    models[index] = model;
+    history.add(models.clone());
+  }
+
+  private void copyPartition(int sourceIndex, int targetIndex) {
+    stores[targetIndex].clear();
+    recordModel(targetIndex, new PartitionModel());
+    try (PartitionStore.Exporter exporter = stores[sourceIndex].openExporter()) {
+      PartitionModel exported = models[sourceIndex];
+      commitBatch(sourceIndex);
+      for (byte[] chunk = exporter.readChunk(); chunk != null; chunk = exporter.readChunk()) {
+        stores[targetIndex].importChunk(chunk);
+        assertThat(stores[targetIndex].getHeader()).isNull();
+      }
+      stores[targetIndex].finishImport();
+      recordModel(targetIndex, exported);
+    }
+  }
+
+  private void commitBatch(int index) {
+    PartitionModel model = models[index].copyModel();
+    StoreBatch batch = stores[index].beginBatch();
+    for (int count = random.nextInt(random.nextInt(8) == 0 ? 80 : 6); count > 0; count--) {
+      if (random.nextInt(3) == 0) {
+        changeTable(model, batch);
+      } else {
+        changeKey(model, batch);
+      }
+    }
+    if (random.nextInt(50) > 0) {
+      model.header = new ByteWriter().writeLong(++sequence).toByteArray();
+      batch.commit(model.header);
+      recordModel(index, model);
+    }
+  }
+
+  private void changeKey(PartitionModel model, StoreBatch batch) {
+    Key key = KEYS.get(random.nextInt(1 + random.nextInt(KEYS.size())));
+    KeyState previous = model.states.get(key);
+    byte[] previousRecord = previous == null ? null : previous.record();
+    int choice = random.nextInt(20);
+    byte[] record = choice < 2 ? null : createRecord(choice < 4 ? null : previousRecord);
+    Version version = new Version(1 + random.nextInt(2), ++sequence);
+    Version origin = random.nextInt(4) == 0 ? Version.ZERO : version;
+    KeyState next = choice == 0 ? null : KeyState.createState(key, version, origin, record);
+    boolean hasDelta = record != null && previousRecord != null && random.nextInt(8) > 0;
+    batch.changeKey(
+        key,
+        previous == null ? null : previous.metadata(),
+        next,
+        hasDelta ? Deltas.encodeDelta(previousRecord, record) : null);
+    model.changeKey(key, next);
+  }
+
+  /** Returns a new record, or {@code base} with a few bytes replaced, inserted or removed. */
+  private byte[] createRecord(byte[] base) {
+    if (base == null) {
+      byte[] payload = createBytes(random.nextInt(random.nextBoolean() ? 200 : 4000));
+      long expiryMillis =
+          random.nextInt(3) == 0 ? 1000L * random.nextInt(-5, 60) : Records.NO_EXPIRY;
+      return Records.createRecord(1, expiryMillis, payload, 0, payload.length);
+    }
+    int start = random.nextInt(Records.getPayloadOffset(base), base.length + 1);
+    int end = Math.min(base.length, start + random.nextInt(20));
+    return new ByteWriter()
+        .writeBytes(base, 0, start)
+        .writeBytes(createBytes(random.nextInt(20)))
+        .writeBytes(base, end, base.length - end)
+        .toByteArray();
+  }
+
+  private void changeTable(PartitionModel model, StoreBatch batch) {
+    Table table = List.of(Table.values()).get(random.nextInt(Table.values().length));
+    byte[] key = createBytes(random.nextInt(20) == 0 ? 0 : 1);
+    switch (random.nextInt(6)) {
+      case 0 -> {
+        batch.deleteRow(table, key);
+        model.tables.get(table).remove(key);
+      }
+      case 1 -> {
+        batch.deleteRowsBefore(table, key);
+        model.tables.get(table).headMap(key).clear();
+      }
+      default -> {
+        byte[] value = createBytes(random.nextInt(40));
+        batch.putRow(table, key, value);
+        model.tables.get(table).put(key, value);
+      }
+    }
+  }
+
+  private byte[] createBytes(int length) {
+    byte[] bytes = new byte[length];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+
+  /** Copies the files of the open database, which lack the contents of its memtables. */
+  private Engine crashRocksEngine(Engine crashed) throws IOException, RocksDBException {
+    RocksEngine rocksEngine = (RocksEngine) crashed;
+    rocksEngine.getDatabase().pauseBackgroundWork();
+    rocksEngine.getDatabase().disableFileDeletions();
+    Path copy = Files.createTempDirectory(directory, "crash");
+    try (Stream<Path> files = Files.list(Path.of(rocksEngine.getDatabase().getName()))) {
+      for (Path file : files.toList()) {
+        try {
+          Files.copy(file, copy.resolve(file.getFileName()));
+        } catch (NoSuchFileException exception) {
+          // The deletion of this obsolete file was already scheduled.
+        }
+      }
+    }
+    rocksEngine.getDatabase().continueBackgroundWork();
+    rocksEngine.close();
+    return openRocksEngine(copy);
+  }
+
+  private static RocksEngine openRocksEngine(Path path) {
+    return RocksEngine.openEngine(path, MemoryBudget.MIN_BYTES, Throwable::printStackTrace);
+  }
+}
