@@ -1,5 +1,6 @@
 package io.headwater.cli;
 
+import io.headwater.local.LocalCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.util.concurrent.CompletionException;
@@ -28,6 +29,7 @@ import picocli.CommandLine.ScopeType;
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      LocalCommand.class,
       HelpCommand.class,
     })
 public final class Main {

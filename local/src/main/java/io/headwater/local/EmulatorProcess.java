@@ -1,0 +1,101 @@
+package io.headwater.local;
+
+import io.headwater.local.emulator.LinkEmulator;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The link emulator's process, and both ends of its control protocol.
+ *
+ * <p>The control port takes no input. On each connection the emulator applies the link conditions
+ * in {@code deployment.json}, replies with its byte counters as a JSON matrix indexed by sending
+ * and receiving site, and closes. Only those who can write that file can change the link.
+ */
+final class EmulatorProcess {
+  private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(60);
+
+  private final Path directory;
+  private final DeploymentLayout layout;
+
+  EmulatorProcess(Path directory, DeploymentLayout layout) {
+    this.directory = directory;
+    this.layout = layout;
+  }
+
+  /** Runs the emulator of the deployment whose directory is the only argument. */
+  public static void main(String[] arguments) {
+    try {
+      runEmulator(Path.of(arguments[0]));
+    } catch (IOException | RuntimeException e) {
+      ManagedProcess.exitWithError(e);
+    }
+  }
+
+  ManagedProcess getProcess() {
+    return new ManagedProcess("link-emulator", directory.resolve("link-emulator"));
+  }
+
+  void start() throws IOException {
+    List<String> options = new ArrayList<>(NodeJvmOptions.COMMON_OPTIONS);
+    // Payload is in direct buffers, so the heap stays small and its collections short.
+    options.addAll(List.of("-Xmx128m", "-Xmn8m", "-XX:+UseSerialGC", "-XX:MaxDirectMemorySize=4g"));
+    getProcess().start(options, EmulatorProcess.class.getName(), directory.toString());
+  }
+
+  /** Makes a running emulator apply the saved link conditions, and returns its byte counters. */
+  long[][] synchronize() throws IOException {
+    if (!getProcess().isAlive()) {
+      return new long[layout.siteCount()][layout.siteCount()];
+    }
+    try (var socket = new Socket(NetUtil.LOCALHOST4, layout.getControlPort())) {
+      socket.setSoTimeout((int) CONTROL_TIMEOUT.toMillis());
+      return Json.MAPPER.readValue(socket.getInputStream(), long[][].class);
+    } catch (IOException e) {
+      throw new IOException(
+          "the link emulator does not answer on port %d: %s"
+              .formatted(layout.getControlPort(), e.getMessage()),
+          e);
+    }
+  }
+
+  /** Waits until the emulator has bound its ports, or throws its error. */
+  void awaitListening() throws IOException {
+    Polling.Condition listening =
+        () -> {
+          getProcess().checkAlive();
+          try {
+            new Socket(NetUtil.LOCALHOST4, layout.getControlPort()).close();
+            return true;
+          } catch (IOException _) {
+            return false;
+          }
+        };
+    if (!Polling.waitUntil(CONTROL_TIMEOUT, listening)) {
+      throw new IOException("the link emulator did not start; see " + getProcess().getLogFile());
+    }
+  }
+
+  private static void runEmulator(Path directory) throws IOException {
+    DeploymentSettings settings = DeploymentSettings.load(directory);
+    DeploymentLayout layout = settings.layout();
+    try (var emulator =
+            new LinkEmulator(layout.siteCount(), layout.getRoutes(directory), settings.link());
+        var server = new ServerSocket(layout.getControlPort(), 0, NetUtil.LOCALHOST4)) {
+      while (true) {
+        Socket socket = server.accept();
+        try (socket) {
+          emulator.setConditions(DeploymentSettings.load(directory).link());
+          Json.MAPPER.writeValue(socket.getOutputStream(), emulator.getDeliveredBytes());
+        } catch (IOException e) {
+          System.err.println("control request failed: " + e.getMessage());
+        }
+      }
+    }
+  }
+}

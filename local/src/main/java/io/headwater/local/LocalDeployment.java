@@ -1,0 +1,229 @@
+package io.headwater.local;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.headwater.local.emulator.LinkConditions;
+import io.headwater.local.emulator.LinkConditions.Cut;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deployment in one directory. This class holds no state and is thread-safe. Each method
+ * returns after its effect has been applied.
+ *
+ * <p>An invalid argument, such as an unknown node name, causes an {@link IllegalArgumentException},
+ * and a failed operation an {@link IOException}. The processes outlive this JVM, so a caller that
+ * owns the deployment calls {@link #stop} or {@link #destroy}, also from a shutdown hook.
+ */
+public final class LocalDeployment {
+  private final Path directory;
+
+  public LocalDeployment(Path directory) {
+    this.directory = directory.toAbsolutePath().normalize();
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  /** Returns whether a deployment has been created in the directory. */
+  public boolean exists() {
+    return Files.exists(DeploymentSettings.getFile(directory));
+  }
+
+  /**
+   * Creates the deployment if necessary and starts the processes that are not running. Returns once
+   * every partition serves requests and every sink that is not cut off streams or, in an existing
+   * deployment, runs a fullsync. If a process exits, this method stops those that it started and
+   * throws that process's error.
+   */
+  public void start(DeploymentOptions options) throws IOException {
+    new DeploymentStarter(directory).startDeployment(options);
+  }
+
+  /** Stops all processes, if any, and ends node isolations. Data, settings and link cuts remain. */
+  public void stop() throws IOException {
+    if (exists()) {
+      StateFiles.runLocked(
+          directory,
+          () -> {
+            ManagedProcess.stopAll(getProcesses());
+            for (LocalNode node : getNodes()) {
+              if (node.getIsolationFlag().isIsolated()) {
+                node.getIsolationFlag().setIsolated(false);
+              }
+            }
+          });
+    }
+  }
+
+  /** Kills all processes and deletes the deployment's data, logs and settings, if it exists. */
+  public void destroy() throws IOException {
+    if (!exists()) {
+      return;
+    }
+    StateFiles.runLocked(
+        directory,
+        () -> {
+          List<ManagedProcess> processes = getProcesses();
+          ManagedProcess.killAll(processes);
+          for (ManagedProcess process : processes) {
+            StateFiles.deleteRecursively(process.directory());
+          }
+          Files.delete(DeploymentSettings.getFile(directory));
+        });
+    StateFiles.deleteIfUnused(directory);
+  }
+
+  /** Returns the process states and the link's byte counters. */
+  public DeploymentStatus getStatus() throws IOException {
+    return StatusReader.readStatus(directory);
+  }
+
+  /** Returns "site-a", which is the initial source, "site-b", and so on. */
+  public List<String> getSiteNames() throws IOException {
+    return loadLayout().getSiteNames();
+  }
+
+  /** Returns the nodes of all sites. */
+  public List<LocalNode> getNodes() throws IOException {
+    return loadLayout().getNodes(directory);
+  }
+
+  /** Returns the nodes of {@code site}. */
+  public List<LocalNode> getNodes(String site) throws IOException {
+    var _ = loadLayout().findSiteIndex(site);
+    return getNodes().stream().filter(node -> node.site().equals(site)).toList();
+  }
+
+  /** Returns the node named {@code name}, such as "site-a-1". */
+  public LocalNode getNode(String name) throws IOException {
+    List<LocalNode> nodes = getNodes();
+    return nodes.stream()
+        .filter(node -> node.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "unknown node '%s'; expected a name from %s to %s"
+                        .formatted(name, nodes.getFirst().name(), nodes.getLast().name())));
+  }
+
+  /** Returns the "host:port" client addresses of the nodes of {@code site}. */
+  public List<String> getClientAddresses(String site) throws IOException {
+    return getNodes(site).stream().map(LocalNode::getClientAddress).toList();
+  }
+
+  /** Returns the "host:port" admin addresses of the nodes of {@code site}. */
+  public List<String> getAdminAddresses(String site) throws IOException {
+    return getNodes(site).stream().map(LocalNode::getAdminAddress).toList();
+  }
+
+  /** Cuts {@code site} off from the others: silently, or by resetting connections. */
+  public void cutLink(String site, boolean reset) throws IOException {
+    int siteIndex = loadLayout().findSiteIndex(site);
+    updateLink(link -> link.withCut(siteIndex, reset ? Cut.RESET : Cut.SILENT));
+  }
+
+  /** Ends the cut of {@code site}, if any. */
+  public void healLink(String site) throws IOException {
+    int siteIndex = loadLayout().findSiteIndex(site);
+    updateLink(link -> link.withCut(siteIndex, Cut.NONE));
+  }
+
+  /** Ends all cuts. */
+  public void healAllLinks() throws IOException {
+    updateLink(link -> new LinkConditions(link.mbps(), link.rttMillis(), Map.of()));
+  }
+
+  /** Changes the cap and the round-trip times; null keeps the current value. */
+  public void setLink(@Nullable Double linkMbps, @Nullable List<Double> rttMillis)
+      throws IOException {
+    updateLink(
+        link ->
+            new LinkConditions(
+                requireNonNullElse(linkMbps, link.mbps()),
+                requireNonNullElse(rttMillis, link.rttMillis()),
+                link.cuts()));
+  }
+
+  /** Sends SIGKILL to the node, if it is running. */
+  public void killNode(String name) throws IOException {
+    killNodes(List.of(name));
+  }
+
+  /** Sends SIGKILL to several nodes at the same time. */
+  public void killNodes(List<String> names) throws IOException {
+    ManagedProcess.killAll(findNodes(names).stream().map(LocalNode::getProcess).toList());
+  }
+
+  /**
+   * Starts the node on its data directory, unless it is running. Returns once its ports are open,
+   * which is before it has caught up.
+   */
+  public void startNode(String name) throws IOException {
+    startNodes(List.of(name));
+  }
+
+  /** Like {@link #startNode}, for several nodes in parallel. */
+  public void startNodes(List<String> names) throws IOException {
+    new DeploymentStarter(directory).startNodes(findNodes(names));
+  }
+
+  /** Sends SIGSTOP to the node. */
+  public void pauseNode(String name) throws IOException {
+    getNode(name).getProcess().setPaused(true);
+  }
+
+  /** Sends SIGCONT to the node. */
+  public void resumeNode(String name) throws IOException {
+    getNode(name).getProcess().setPaused(false);
+  }
+
+  /** Silently stalls the node's traffic with all other nodes, across restarts. Clients reach it. */
+  public void isolateNode(String name) throws IOException {
+    getNode(name).getIsolationFlag().setIsolated(true);
+  }
+
+  /** Ends the node's isolation, if any. */
+  public void reconnectNode(String name) throws IOException {
+    getNode(name).getIsolationFlag().setIsolated(false);
+  }
+
+  private DeploymentLayout loadLayout() throws IOException {
+    return DeploymentSettings.load(directory).layout();
+  }
+
+  private List<LocalNode> findNodes(List<String> names) throws IOException {
+    List<LocalNode> nodes = new ArrayList<>();
+    for (String name : names.stream().distinct().toList()) {
+      nodes.add(getNode(name));
+    }
+    return nodes;
+  }
+
+  private List<ManagedProcess> getProcesses() throws IOException {
+    return Stream.concat(
+            getNodes().stream().map(LocalNode::getProcess),
+            Stream.of(new EmulatorProcess(directory, loadLayout()).getProcess()))
+        .toList();
+  }
+
+  private void updateLink(Function<LinkConditions, LinkConditions> update) throws IOException {
+    var emulator = new EmulatorProcess(directory, loadLayout());
+    StateFiles.runLocked(
+        directory,
+        () -> {
+          DeploymentSettings settings = DeploymentSettings.load(directory);
+          settings.withLink(update.apply(settings.link())).save(directory);
+          emulator.synchronize();
+        });
+  }
+}

@@ -1,0 +1,39 @@
+package io.headwater.local;
+
+import io.headwater.config.NodeConfig;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The JVM options of a node, for both {@code bin/headwater server} and {@code local}. */
+public final class NodeJvmOptions {
+  /** Netty, RocksDB and zstd load native libraries, and Netty uses {@code sun.misc.Unsafe}. */
+  static final List<String> COMMON_OPTIONS =
+      List.of(
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          // After an OutOfMemoryError any thread may be dead; a restart recovers from the log.
+          "-XX:+ExitOnOutOfMemoryError",
+          // Writes to the memory-mapped statistics file block safepoints while the disk is busy.
+          "-XX:+PerfDisableSharedMem");
+
+  /** Additional options, separated by whitespace, that take precedence over the others. */
+  private static final String EXTRA_OPTIONS_VARIABLE = "HEADWATER_JAVA_OPTIONS";
+
+  private NodeJvmOptions() {}
+
+  /** Returns the options for a node with {@code config}. */
+  public static List<String> createOptions(NodeConfig config) {
+    List<String> options = new ArrayList<>(COMMON_OPTIONS);
+    // The rest of node.memory is for RocksDB, network buffers and the JVM itself.
+    options.add("-Xmx" + ((config.node().memoryBytes() / 3) >> 20) + "m");
+    // Pauses stay below a millisecond, and the read latency target is 10 ms at p99.
+    options.add("-XX:+UseZGC");
+    // Sizes the collector's and the compiler's thread pools.
+    options.add("-XX:ActiveProcessorCount=" + config.node().cores());
+    String extraOptions = System.getenv(EXTRA_OPTIONS_VARIABLE);
+    if (extraOptions != null && !extraOptions.isBlank()) {
+      options.addAll(List.of(extraOptions.strip().split("\\s+")));
+    }
+    return options;
+  }
+}
