@@ -3,6 +3,7 @@ package io.headwater.binary;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,16 @@ public final class ByteReader {
 
   public boolean readBoolean() {
     return readByte() != 0;
+  }
+
+  /** Reads one byte as an index into {@code values}. */
+  public <T extends Enum<T>> T readEnum(T[] values) {
+    int ordinal = readByte();
+    if (ordinal >= values.length) {
+      throw new MalformedDataException(
+          "ordinal=%d is not one of %s".formatted(ordinal, Arrays.toString(values)));
+    }
+    return values[ordinal];
   }
 
   public int readInt() {
@@ -76,6 +87,10 @@ public final class ByteReader {
 
   public byte[] readSizedBytes() {
     return readBytes(readVarintAsInt());
+  }
+
+  public BitSet readBitSet() {
+    return BitSet.valueOf(readSizedBytes());
   }
 
   public String readString() {

@@ -5,6 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,15 @@ public final class ByteWriter {
 
   public ByteWriter writeBoolean(boolean value) {
     return writeByte(value ? 1 : 0);
+  }
+
+  /**
+   * Writes the ordinal of {@code value} as one byte, so the order of its enum is part of the
+   * format.
+   */
+  @SuppressWarnings("EnumOrdinal")
+  public ByteWriter writeEnum(Enum<?> value) {
+    return writeByte(value.ordinal());
   }
 
   public ByteWriter writeInt(int value) {
@@ -101,6 +111,15 @@ public final class ByteWriter {
       encoder.accept(value, this);
     }
     return this;
+  }
+
+  /** Writes whether {@code source} is present and, if so, its length and bytes. */
+  public ByteWriter writeNullableBytes(byte @Nullable [] source) {
+    return source == null ? writeBoolean(false) : writeBoolean(true).writeSizedBytes(source);
+  }
+
+  public ByteWriter writeBitSet(BitSet bits) {
+    return writeSizedBytes(bits.toByteArray());
   }
 
   public int getLength() {

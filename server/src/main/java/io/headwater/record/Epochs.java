@@ -19,6 +19,15 @@ public final class Epochs {
     return (getNumber(epoch) + 1L) << IDENTIFIER_BITS | random.nextLong(1L << IDENTIFIER_BITS);
   }
 
+  /**
+   * Returns an epoch with the identifier of {@code epoch} and a number above those of both
+   * arguments.
+   */
+  public static long raiseAbove(long epoch, long otherEpoch) {
+    return epoch
+        + ((Math.max(0, getNumber(otherEpoch) - getNumber(epoch)) + 1L) << IDENTIFIER_BITS);
+  }
+
   /** Returns the number that operators see: 1 for the first epoch of a deployment. */
   public static int getNumber(long epoch) {
     return (int) (epoch >>> IDENTIFIER_BITS);

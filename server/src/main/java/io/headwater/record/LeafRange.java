@@ -3,6 +3,9 @@ package io.headwater.record;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 
 /** The hash tree leaves from {@code start}, inclusive, to {@code end}, exclusive. Never empty. */
 public record LeafRange(int start, int end) {
@@ -18,6 +21,17 @@ public record LeafRange(int start, int end) {
 
   public static LeafRange readFrom(ByteReader reader) {
     return new LeafRange(reader.readVarintAsInt(), reader.readVarintAsInt());
+  }
+
+  /** Returns the runs of set bits of {@code leaves}, in order. */
+  public static List<LeafRange> findRanges(BitSet leaves) {
+    List<LeafRange> ranges = new ArrayList<>();
+    for (int start = leaves.nextSetBit(0);
+        start >= 0;
+        start = leaves.nextSetBit(ranges.getLast().end)) {
+      ranges.add(new LeafRange(start, leaves.nextClearBit(start)));
+    }
+    return ranges;
   }
 
   public void writeTo(ByteWriter writer) {

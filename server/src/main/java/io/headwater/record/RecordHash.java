@@ -27,6 +27,11 @@ public record RecordHash(long high, long low) {
     writer.writeLong(high).writeLong(low);
   }
 
+  /** Returns the 32 bits that accompany a delta in the log and on the link. */
+  public int getChecksum() {
+    return (int) low;
+  }
+
   /** Adds each 64-bit half modulo 2^64. */
   public RecordHash add(RecordHash other) {
     return new RecordHash(high + other.high, low + other.low);

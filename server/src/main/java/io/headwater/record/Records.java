@@ -37,6 +37,13 @@ public final class Records {
     return writer.writeBytes(source, offset, length).getBuffer();
   }
 
+  /** Returns whether {@code record} holds its whole header and does not exceed the size limit. */
+  public static boolean isWellFormed(byte[] record) {
+    return record.length > 0
+        && record.length >= getPayloadOffset(record)
+        && record.length <= MAX_RECORD_BYTES;
+  }
+
   public static int getType(byte[] record) {
     return record[0] & (EXPIRY_FLAG - 1);
   }

@@ -28,6 +28,30 @@ public record Version(long epoch, long sequence) implements Comparable<Version> 
     writer.writeLong(epoch).writeVarint(sequence);
   }
 
+  /** Reads what {@link #writeRelative} wrote for {@code commonEpoch}. */
+  public static Version readRelative(ByteReader reader, long commonEpoch) {
+    long code = reader.readVarint();
+    return new Version((code & 1) == 0 ? commonEpoch : reader.readLong(), code >>> 1);
+  }
+
+  /** Writes this version, without its epoch if that is {@code commonEpoch}. */
+  public void writeRelative(ByteWriter writer, long commonEpoch) {
+    writer.writeVarint(sequence << 1 | (epoch == commonEpoch ? 0 : 1));
+    if (epoch != commonEpoch) {
+      writer.writeLong(epoch);
+    }
+  }
+
+  public static Version decodeSortable(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    return new Version(reader.readLong(), reader.readLong());
+  }
+
+  /** Returns two big-endian longs, whose byte order is the order of versions. */
+  public byte[] encodeSortable() {
+    return new ByteWriter(2 * Long.BYTES).writeLong(epoch).writeLong(sequence).getBuffer();
+  }
+
   public Version getNext() {
     return new Version(epoch, sequence + 1);
   }

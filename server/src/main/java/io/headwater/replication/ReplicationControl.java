@@ -1,6 +1,9 @@
 package io.headwater.replication;
 
+import io.headwater.record.Version;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Operator requests to one partition. Methods are thread-safe. A future fails with {@link
@@ -19,7 +22,39 @@ public interface ReplicationControl {
   /** What one fullsync sent; {@code bytesSent} is in compressed link bytes. */
   record FullsyncResult(long keysSent, long bytesSent) {}
 
+  /**
+   * The last write to a key that a former source acknowledged and did not replicate.
+   *
+   * @param record null for a delete
+   * @param superseded whether the new source had already written the key when this site rejoined
+   */
+  record LostWrite(byte[] key, Version version, byte @Nullable [] record, boolean superseded) {}
+
+  /**
+   * How many lost writes were applied, and how many were kept because their key has changed since.
+   */
+  record ApplyResult(long appliedCount, long conflictCount) {}
+
+  /** A key that a promoted site took from another sink, and the position of the adopted change. */
+  record AdoptedKey(byte[] key, Version origin) {}
+
   CompletableFuture<ReplicationStatus> getStatus();
+
+  /**
+   * Returns up to {@code limit} lost writes, and about 1 MiB, with versions above {@code after}, in
+   * version order.
+   */
+  CompletableFuture<List<LostWrite>> listLostWrites(Version after, int limit);
+
+  /**
+   * At a former source, repeats its lost writes at the current source as new writes, and forgets
+   * those that were applied. A key that has changed since is overwritten only if {@code overwrite}
+   * is set.
+   */
+  CompletableFuture<ApplyResult> applyLostWrites(boolean overwrite);
+
+  /** Returns up to {@code limit} keys that this site adopted since its last promotion. */
+  CompletableFuture<List<AdoptedKey>> listAdoptedKeys(int limit);
 
   /** Compares the hash trees after this call, repairs all differences, and completes then. */
   CompletableFuture<FullsyncResult> runFullsync(String sink);

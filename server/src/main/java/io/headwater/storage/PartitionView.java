@@ -5,6 +5,7 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,18 @@ public interface PartitionView {
 
   /** Returns {@link #getState} for each of {@code keys}. */
   List<@Nullable KeyState> getStates(List<Key> keys);
+
+  /** Puts {@link #getState} of each of {@code keys} into {@code states}. */
+  default void loadStates(List<Key> keys, Map<Key, @Nullable KeyState> states) {
+    if (keys.size() == 1) {
+      states.put(keys.getFirst(), getState(keys.getFirst()));
+    } else if (!keys.isEmpty()) {
+      List<@Nullable KeyState> loaded = getStates(keys);
+      for (int index = 0; index < keys.size(); index++) {
+        states.put(keys.get(index), loaded.get(index));
+      }
+    }
+  }
 
   /**
    * Returns the record of {@code key}, or null. Unlike {@link #getState}, it seeks no tombstone.

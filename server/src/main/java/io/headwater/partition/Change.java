@@ -1,0 +1,109 @@
+package io.headwater.partition;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
+import io.headwater.codec.Deltas;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
+import io.headwater.record.Records;
+import io.headwater.record.Version;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The change of one key, as the log and the real-time queue store it.
+ *
+ * @param baseVersion the version of the record that it replaces; null if the key had no record
+ * @param checksum the low 32 bits of the new record's hash; 0 without a new record
+ * @param payload the record for {@code PUT}, a delta for {@code DELTA}, and otherwise empty
+ */
+public record Change(
+    Kind kind,
+    Key key,
+    Version version,
+    Version origin,
+    @Nullable Version baseVersion,
+    int checksum,
+    byte[] payload) {
+  private static final byte[] NO_PAYLOAD = {};
+
+  /** What happens to the key. The ordinal is part of the log and queue formats. */
+  public enum Kind {
+    PUT,
+    DELTA,
+    DELETE,
+    /** Removes a tombstone. Never in the queue. */
+    PURGE
+  }
+
+  /**
+   * Returns the record that {@code delta} makes of {@code base}, or null if it does not fit that
+   * base.
+   */
+  public static byte @Nullable [] tryApplyDelta(byte[] base, byte[] delta) {
+    try {
+      byte[] record = Deltas.applyDelta(base, delta);
+      return Records.isWellFormed(record) ? record : null;
+    } catch (MalformedDataException mismatch) {
+      return null;
+    }
+  }
+
+  static Change describeMutation(Mutation mutation) {
+    KeyMetadata previous = mutation.previous();
+    Version baseVersion = previous == null || previous.isTombstone() ? null : previous.version();
+    KeyState next = mutation.next();
+    if (next == null) {
+      return new Change(
+          Kind.PURGE, mutation.key(), Version.ZERO, Version.ZERO, baseVersion, 0, NO_PAYLOAD);
+    }
+    byte[] record = next.record();
+    byte[] delta = mutation.delta();
+    Kind kind = record == null ? Kind.DELETE : delta == null ? Kind.PUT : Kind.DELTA;
+    byte[] payload = record == null ? NO_PAYLOAD : delta == null ? record : delta;
+    KeyMetadata metadata = next.metadata();
+    return new Change(
+        kind,
+        mutation.key(),
+        metadata.version(),
+        metadata.origin(),
+        baseVersion,
+        metadata.hash().getChecksum(),
+        payload);
+  }
+
+  /** Encodes {@code changes}; versions in {@code epoch} are shorter. */
+  static byte[] encodeChanges(List<Change> changes, long epoch) {
+    int capacity = 8;
+    for (Change change : changes) {
+      capacity += 32 + change.key.getBytes().length + change.payload.length;
+    }
+    return new ByteWriter(capacity)
+        .writeList(changes, (change, writer) -> change.writeTo(writer, epoch))
+        .toByteArray();
+  }
+
+  static List<Change> decodeChanges(ByteReader reader, long epoch) {
+    return reader.readList(input -> readFrom(input, epoch));
+  }
+
+  private static Change readFrom(ByteReader reader, long epoch) {
+    Kind kind = reader.readEnum(Kind.values());
+    Key key = new Key(reader.readSizedBytes());
+    Version version = Version.readRelative(reader, epoch);
+    Version origin = reader.readBoolean() ? Version.readFrom(reader) : version;
+    Version baseVersion = reader.readBoolean() ? Version.readRelative(reader, epoch) : null;
+    return new Change(
+        kind, key, version, origin, baseVersion, reader.readInt(), reader.readSizedBytes());
+  }
+
+  private void writeTo(ByteWriter writer, long epoch) {
+    writer.writeEnum(kind).writeSizedBytes(key.getBytes());
+    version.writeRelative(writer, epoch);
+    writer.writeNullable(origin.equals(version) ? null : origin, Version::writeTo);
+    writer.writeNullable(baseVersion, (base, output) -> base.writeRelative(output, epoch));
+    writer.writeInt(checksum).writeSizedBytes(payload);
+  }
+}

@@ -1,0 +1,97 @@
+package io.headwater.partition;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
+import io.headwater.record.Version;
+import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.PartitionView;
+import io.headwater.storage.StoreBatch;
+import io.headwater.storage.Table;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The real-time queue of a source partition: one row per log entry that changed keys, on every
+ * replica.
+ *
+ * <p>A row's key is the position before it, as two big-endian longs. Its value is its byte offset
+ * as a varint, followed by the entry's encoded changes.
+ */
+public final class ChangeQueue {
+  private static final int ROW_OVERHEAD_BYTES = 32;
+
+  /** The changes of one log entry, which a sink applies atomically. */
+  public record Row(QueueCursor start, List<Change> changes, int byteCount) {
+    public Version getEndPosition() {
+      return changes.getLast().version();
+    }
+  }
+
+  private final PartitionView store;
+
+  ChangeQueue(PartitionView store) {
+    this.store = store;
+  }
+
+  static int computeRowBytes(byte[] changes) {
+    return ROW_OVERHEAD_BYTES + changes.length;
+  }
+
+  /** Adds the queue changes of {@code entry}, which follows {@code before}, to {@code batch}. */
+  static void applyEntry(PartitionState before, LogEntry entry, StoreBatch batch) {
+    if (entry.queued()) {
+      ByteWriter value =
+          new ByteWriter(entry.changes().length + 10).writeVarint(before.queueEndOffset());
+      batch.putRow(
+          Table.QUEUE,
+          before.position().encodeSortable(),
+          value.writeBytes(entry.changes()).toByteArray());
+    }
+    QueueCursor start = entry.state().queueStart();
+    if (start.byteOffset() != before.queueStart().byteOffset()) {
+      batch.deleteRowsBefore(Table.QUEUE, start.position().encodeSortable());
+    }
+  }
+
+  /**
+   * Returns the applied rows that start at or after {@code position}, until they exceed {@code
+   * maxBytes}.
+   */
+  public List<Row> readRows(Version position, long maxBytes) {
+    List<Row> rows = new ArrayList<>();
+    store.scanTable(
+        Table.QUEUE,
+        position.encodeSortable(),
+        (key, value) -> {
+          Row row = decodeRow(key, value);
+          rows.add(row);
+          return row.start().byteOffset() + row.byteCount() - rows.getFirst().start().byteOffset()
+              < maxBytes;
+        });
+    return rows;
+  }
+
+  /**
+   * Returns the first row boundary at or after {@code position}, given the {@code applied} state.
+   */
+  public QueueCursor findCursor(Version position, PartitionState applied) {
+    if (!position.isAfter(applied.queueStart().position())) {
+      return applied.queueStart();
+    }
+    List<Row> rows = applied.position().isAfter(position) ? readRows(position, 0) : List.of();
+    return rows.isEmpty() ? applied.getQueueEnd() : rows.getFirst().start();
+  }
+
+  private static Row decodeRow(byte[] key, byte[] value) {
+    try {
+      Version position = Version.decodeSortable(key);
+      ByteReader reader = new ByteReader(value);
+      QueueCursor start = new QueueCursor(position, reader.readVarint());
+      int byteCount = ROW_OVERHEAD_BYTES + reader.getRemaining();
+      return new Row(start, Change.decodeChanges(reader, position.epoch()), byteCount);
+    } catch (MalformedDataException exception) {
+      throw new DamagedDataException("queue row is malformed: " + exception.getMessage());
+    }
+  }
+}

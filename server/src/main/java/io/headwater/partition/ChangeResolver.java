@@ -1,0 +1,75 @@
+package io.headwater.partition;
+
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
+import io.headwater.record.Version;
+import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.PartitionView;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the results of changes that another replica evaluated, for one store batch. */
+final class ChangeResolver {
+  private final PartitionView store;
+
+  /** The states that were prefetched or that the batch has changed. */
+  private final Map<Key, @Nullable KeyState> states = new HashMap<>();
+
+  ChangeResolver(PartitionView store) {
+    this.store = store;
+  }
+
+  /** Throws {@link DamagedDataException} if this replica does not hold what the leader held. */
+  List<Mutation> resolveChanges(List<Change> changes) {
+    prefetchBases(changes);
+    List<Mutation> mutations = new ArrayList<>(changes.size());
+    for (Change change : changes) {
+      Mutation mutation = resolveChange(change);
+      states.put(change.key(), mutation.next());
+      mutations.add(mutation);
+    }
+    return mutations;
+  }
+
+  private void prefetchBases(List<Change> changes) {
+    List<Key> keys = new ArrayList<>();
+    for (Change change : changes) {
+      if (change.kind() == Change.Kind.DELTA && !states.containsKey(change.key())) {
+        keys.add(change.key());
+      }
+    }
+    store.loadStates(keys, states);
+  }
+
+  private Mutation resolveChange(Change change) {
+    Key key = change.key();
+    KeyState base = states.get(key);
+    KeyMetadata previous =
+        base != null ? base.metadata() : states.containsKey(key) ? null : store.getMetadata(key);
+    Version heldVersion = previous == null || previous.isTombstone() ? null : previous.version();
+    if (!Objects.equals(heldVersion, change.baseVersion())) {
+      throw new DamagedDataException(
+          "key=%s has version=%s; the log expects %s"
+              .formatted(key, heldVersion, change.baseVersion()));
+    }
+    if (change.kind() == Change.Kind.PURGE) {
+      return new Mutation(key, previous, null, null);
+    }
+    byte[] delta = change.kind() == Change.Kind.DELTA ? change.payload() : null;
+    byte[] record = change.kind() == Change.Kind.PUT ? change.payload() : null;
+    if (delta != null && base != null && base.record() != null) {
+      record = Change.tryApplyDelta(base.record(), delta);
+    }
+    KeyState next = KeyState.createState(key, change.version(), change.origin(), record);
+    if (next.metadata().hash().getChecksum() != change.checksum()) {
+      throw new DamagedDataException(
+          "key=%s fails its checksum at version=%s".formatted(key, change.version()));
+    }
+    return new Mutation(key, previous, next, delta);
+  }
+}

@@ -1,0 +1,262 @@
+package io.headwater.partition;
+
+import io.headwater.codec.Deltas;
+import io.headwater.record.Key;
+import io.headwater.record.KeyState;
+import io.headwater.record.Version;
+import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.PartitionSnapshot;
+import io.headwater.storage.PartitionView;
+import io.headwater.storage.Table;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader of a partition for one Raft term. It collects changes into a log entry, and shows its
+ * callers the <i>evaluated</i> state: the applied state plus everything collected or proposed.
+ * Nothing evaluated may leave the node before it is applied. A caller that changes anything calls
+ * {@link #commitEntry} in the same task.
+ */
+public final class Leader {
+  /** An entry of this leader that is not applied yet. */
+  record Proposal(LogEntry entry, List<Mutation> mutations, Runnable onApplied) {}
+
+  private final Replica replica;
+  private final long term;
+  private final Deque<Proposal> proposals = new ArrayDeque<>();
+  private final Map<Key, Mutation> unappliedMutations = new HashMap<>();
+  private Map<Key, @Nullable KeyState> prefetchedStates = new HashMap<>();
+  private PartitionState state;
+  private boolean stopped;
+
+  private List<Mutation> mutations = new ArrayList<>();
+  private List<LogEntry.RowChange> rows = new ArrayList<>();
+  private byte @Nullable [] replicationState;
+  private boolean queued;
+  private long entryBytes;
+
+  Leader(Replica replica, long term) {
+    this.replica = replica;
+    this.term = term;
+    this.state = replica.getAppliedState();
+  }
+
+  public Replica getReplica() {
+    return replica;
+  }
+
+  public PartitionState getState() {
+    return state;
+  }
+
+  public void setState(PartitionState newState) {
+    state = newState;
+  }
+
+  public void setReplicationState(byte[] encodedState) {
+    replicationState = encodedState;
+  }
+
+  /** Returns the evaluated record or tombstone of {@code key}, or null. */
+  public @Nullable KeyState getKeyState(Key key) {
+    Mutation mutation = unappliedMutations.get(key);
+    if (mutation != null) {
+      return mutation.next();
+    }
+    if (!prefetchedStates.containsKey(key)) {
+      prefetchedStates.put(key, replica.getStore().getState(key));
+    }
+    return prefetchedStates.get(key);
+  }
+
+  /** Reads {@code keys} in one storage call, for the {@link #getKeyState} calls of this entry. */
+  public void prefetchKeys(List<Key> keys) {
+    List<Key> unknownKeys = new ArrayList<>(keys.size());
+    for (Key key : keys) {
+      if (!unappliedMutations.containsKey(key) && !prefetchedStates.containsKey(key)) {
+        unknownKeys.add(key);
+      }
+    }
+    replica.getStore().loadStates(unknownKeys, prefetchedStates);
+  }
+
+  /**
+   * At the source, writes {@code record} or, if it is null, a tombstone at the next position, and
+   * queues the change for the sinks.
+   *
+   * @param origin null unless the change is adopted from another site
+   */
+  public void writeRecord(Key key, byte @Nullable [] record, @Nullable Version origin) {
+    Version version = state.position().getNext();
+    KeyState previous = getKeyState(key);
+    byte[] delta =
+        record == null || previous == null || previous.record() == null
+            ? null
+            : Deltas.encodeDelta(previous.record(), record);
+    changeKey(
+        key, KeyState.createState(key, version, origin == null ? version : origin, record), delta);
+    state = state.withPosition(version);
+    queued = true;
+  }
+
+  /**
+   * Sets the state of {@code key} without queueing the change.
+   *
+   * @param next null removes a tombstone
+   * @param delta if not null, turns the key's evaluated record into that of {@code next}
+   */
+  public void changeKey(Key key, @Nullable KeyState next, byte @Nullable [] delta) {
+    KeyState previous = getKeyState(key);
+    int recordBytes = next == null ? 0 : next.metadata().recordBytes();
+    Mutation mutation =
+        new Mutation(
+            key,
+            previous == null ? null : previous.metadata(),
+            next,
+            delta != null && delta.length < recordBytes ? delta : null);
+    mutations.add(mutation);
+    unappliedMutations.put(key, mutation);
+    entryBytes += key.getBytes().length + recordBytes;
+  }
+
+  /** Puts a row of {@code table} or, if {@code value} is null, deletes it. */
+  public void changeRow(Table table, byte[] key, byte @Nullable [] value) {
+    rows.add(new LogEntry.RowChange(table, key, value));
+    entryBytes += key.length + (value == null ? 0 : value.length);
+  }
+
+  /** Returns the size of the keys, records and rows that the uncommitted entry writes. */
+  public long getEntryBytes() {
+    return entryBytes;
+  }
+
+  /**
+   * Proposes what was collected. {@code onApplied} runs once it is applied, unless leadership ends
+   * first.
+   */
+  public void commitEntry(Runnable onApplied) {
+    List<Change> changes = new ArrayList<>(mutations.size());
+    for (Mutation mutation : mutations) {
+      changes.add(Change.describeMutation(mutation));
+    }
+    byte[] encodedChanges = Change.encodeChanges(changes, state.position().epoch());
+    if (queued) {
+      state =
+          state.withQueueEnd(
+              state.position(),
+              state.queueEndOffset() + ChangeQueue.computeRowBytes(encodedChanges));
+    }
+    LogEntry entry = new LogEntry(state, replicationState, rows, queued, encodedChanges);
+    proposals.add(new Proposal(entry, mutations, onApplied));
+    replica.getRaftGroup().propose(term, entry.encodeEntry());
+    mutations = new ArrayList<>();
+    rows = new ArrayList<>();
+    replicationState = null;
+    queued = false;
+    entryBytes = 0;
+    clearPrefetchedStates();
+  }
+
+  /**
+   * Runs {@code task} once this replica has applied every write acknowledged before this call, if
+   * it still leads then.
+   */
+  public void confirmLeadership(Runnable task) {
+    replica.getReadBarrier().awaitCurrentState(() -> execute(task), () -> {});
+  }
+
+  /**
+   * Runs {@code work} in the background on a snapshot of the applied state, then {@code
+   * continuation} on the partition's scheduler, if this replica still leads.
+   *
+   * @param estimatedBytes what {@code work} reads, for the background rate limit
+   */
+  public <T> void readInBackground(
+      long estimatedBytes, Function<PartitionView, T> work, Consumer<T> continuation) {
+    PartitionSnapshot snapshot = replica.getStore().openSnapshot();
+    replica
+        .getContext()
+        .backgroundExecutor()
+        .submit(
+            () -> {
+              try (snapshot) {
+                T result = work.apply(snapshot);
+                execute(() -> continuation.accept(result));
+              } catch (DamagedDataException exception) {
+                execute(() -> replica.handleDamage(exception));
+              }
+              return estimatedBytes;
+            });
+  }
+
+  /**
+   * Runs {@code task} on the partition's scheduler if this replica still leads then. Thread-safe.
+   */
+  public void execute(Runnable task) {
+    replica.getScheduler().execute(() -> runTask(task));
+  }
+
+  /** Runs {@code task} every {@code period} while this replica leads. */
+  public void scheduleRepeatedly(Duration period, Runnable task) {
+    replica
+        .getScheduler()
+        .schedule(
+            period,
+            () ->
+                runTask(
+                    () -> {
+                      task.run();
+                      scheduleRepeatedly(period, task);
+                    }));
+  }
+
+  /**
+   * Runs {@code task} now if this replica still leads, and gives up the replica if it finds damage.
+   */
+  public void runTask(Runnable task) {
+    if (!stopped) {
+      try {
+        task.run();
+      } catch (DamagedDataException exception) {
+        replica.handleDamage(exception);
+      }
+    }
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  Proposal takeProposal() {
+    return proposals.remove();
+  }
+
+  /** Forgets the mutations of {@code proposal}, which the store now holds. */
+  @SuppressWarnings("ReferenceEquality") // A later mutation of the same key must stay.
+  void releaseProposal(Proposal proposal) {
+    for (Mutation mutation : proposal.mutations()) {
+      if (unappliedMutations.get(mutation.key()) == mutation) {
+        unappliedMutations.remove(mutation.key());
+      }
+    }
+    clearPrefetchedStates();
+  }
+
+  void stopLeading() {
+    stopped = true;
+  }
+
+  private void clearPrefetchedStates() {
+    if (!prefetchedStates.isEmpty()) {
+      prefetchedStates = new HashMap<>();
+    }
+  }
+}

@@ -1,0 +1,10 @@
+package io.headwater.partition;
+
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Change} with its result computed: the arguments of {@code StoreBatch.changeKey}. */
+record Mutation(
+    Key key, @Nullable KeyMetadata previous, @Nullable KeyState next, byte @Nullable [] delta) {}

@@ -1,0 +1,113 @@
+package io.headwater.partition;
+
+import io.headwater.keyspace.Keyspace;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.LeafRange;
+import io.headwater.record.Records;
+import io.headwater.record.Version;
+import io.headwater.storage.PartitionView;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The keyspace of one read operation on a replica's applied state. */
+final class ReadKeyspace implements Keyspace {
+  /** A scan cursor is this many leading bits of a key hash, so it is valid on every replica. */
+  private static final int CURSOR_BITS = 32;
+
+  private final PartitionView view;
+  private final long keyCount;
+  private final PartitionState state;
+  private final long timeMillis;
+  private boolean expiredKeyRead;
+
+  ReadKeyspace(PartitionView view, long keyCount, PartitionState state, long timeMillis) {
+    this.view = view;
+    this.keyCount = keyCount;
+    this.state = state;
+    this.timeMillis = timeMillis;
+  }
+
+  /**
+   * Returns whether the result is void, because the source must first delete a key that has
+   * expired.
+   */
+  boolean isExpiredKeyRead() {
+    return expiredKeyRead;
+  }
+
+  @Override
+  public byte @Nullable [] getRecord(Key key) {
+    byte[] record = view.getRecord(key);
+    if (record != null) {
+      checkExpiry(Records.getExpiryMillis(record));
+    }
+    return record;
+  }
+
+  @Override
+  public Version getChangeToken(Key key) {
+    KeyMetadata metadata = view.getMetadata(key);
+    if (metadata == null) {
+      return state.purgedThrough();
+    }
+    checkExpiry(metadata.expiryMillis());
+    return metadata.version();
+  }
+
+  @Override
+  public void putRecord(Key key, byte[] record) {
+    throw new UnsupportedOperationException("a read operation cannot write key=" + key);
+  }
+
+  @Override
+  public void deleteRecord(Key key) {
+    throw new UnsupportedOperationException("a read operation cannot delete key=" + key);
+  }
+
+  @Override
+  public long scanKeys(long cursor, int minimumCount, Consumer<Key> visitor) {
+    var scan =
+        new BiPredicate<Key, KeyMetadata>() {
+          private int visitedCount;
+          private long lastPrefix = -1;
+          private long nextCursor;
+
+          @Override
+          public boolean test(Key key, KeyMetadata metadata) {
+            long prefix = key.getHash() >>> (Long.SIZE - CURSOR_BITS);
+            if (prefix < cursor) {
+              return true;
+            }
+            if (visitedCount >= Math.max(1, minimumCount) && prefix != lastPrefix) {
+              nextCursor = prefix;
+              return false;
+            }
+            lastPrefix = prefix;
+            visitedCount++;
+            if (!metadata.isTombstone()) {
+              visitor.accept(key);
+            }
+            return true;
+          }
+        };
+    view.scanMetadata(
+        new LeafRange(Key.getLeaf(cursor << (Long.SIZE - CURSOR_BITS)), Key.LEAF_COUNT), scan);
+    return scan.nextCursor;
+  }
+
+  @Override
+  public long getKeyCount() {
+    return keyCount;
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return timeMillis;
+  }
+
+  private void checkExpiry(long expiryMillis) {
+    expiredKeyRead |= state.role() == Role.SOURCE && expiryMillis <= timeMillis;
+  }
+}

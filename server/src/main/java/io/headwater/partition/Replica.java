@@ -1,0 +1,329 @@
+package io.headwater.partition;
+
+import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.Operation;
+import io.headwater.raft.LogPosition;
+import io.headwater.raft.Membership;
+import io.headwater.raft.RaftGroup;
+import io.headwater.raft.StateMachine;
+import io.headwater.runtime.Scheduler;
+import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.PartitionStore;
+import io.headwater.storage.StoreBatch;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The local replica of a partition. */
+public final class Replica {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+
+  /** Bounds the memory of one store batch while a replica replays a long log. */
+  private static final long MAX_BATCH_BYTES = 1 << 20;
+
+  private record Leadership(Leader leader, LeaderListener listener, WritePipeline writes) {}
+
+  private final int partition;
+  private final PartitionStore store;
+  private final Scheduler scheduler;
+  private final ReplicaContext context;
+  private final Function<Leader, LeaderListener> listenerFactory;
+  private final ChangeQueue queue;
+  private final RetainedSnapshot retainedSnapshot;
+  private final ReadBarrier readBarrier;
+  private final ReadPipeline reads;
+  private final CompletableFuture<RaftGroup> group = new CompletableFuture<>();
+  private volatile StoreHeader header;
+  private volatile boolean valid = true;
+  private volatile @Nullable Leadership leadership;
+
+  /**
+   * Creates a replica, which does nothing before {@link #startGroup}.
+   *
+   * @param retainedMaxBytes the bound of the {@link RetainedSnapshot}
+   * @param listenerFactory called whenever the replica becomes the leader
+   */
+  public Replica(
+      int partition,
+      PartitionStore store,
+      Scheduler scheduler,
+      ReplicaContext context,
+      long retainedMaxBytes,
+      Function<Leader, LeaderListener> listenerFactory) {
+    this.partition = partition;
+    this.store = store;
+    this.scheduler = scheduler;
+    this.context = context;
+    this.listenerFactory = listenerFactory;
+    this.queue = new ChangeQueue(store);
+    this.retainedSnapshot = new RetainedSnapshot(store, retainedMaxBytes);
+    this.readBarrier = new ReadBarrier(this::getRaftGroup, context.clock());
+    this.reads = new ReadPipeline(this);
+    this.header = StoreHeader.loadHeader(store);
+    publishHeader(header);
+  }
+
+  /** Starts the replica's Raft group. Call it once, before any other method. */
+  public void startGroup(Membership initialMembership) {
+    group.complete(
+        context
+            .consensus()
+            .startGroup(partition, initialMembership, header.applied(), new Machine(), scheduler));
+    scheduler.scheduleRepeatedly(ReadBarrier.TIMEOUT, readBarrier::failExpiredWaiters);
+  }
+
+  /** See {@link KeyValueService#submitReads}. Thread-safe. */
+  public void submitReads(boolean followerAllowed, List<? extends Operation> operations) {
+    if (followerAllowed || leadership != null) {
+      reads.submitOperations(operations);
+    } else {
+      WritePipeline.failOperations(operations, Failure.NOT_LEADER);
+    }
+  }
+
+  /** See {@link KeyValueService#submitWrites}. Thread-safe. */
+  public void submitWrites(List<? extends Operation> operations) {
+    scheduler.execute(
+        () -> {
+          Leadership current = leadership;
+          if (current == null) {
+            WritePipeline.failOperations(operations, Failure.NOT_LEADER);
+          } else {
+            current.writes.submitOperations(operations);
+          }
+        });
+  }
+
+  /** Completes the accepted writes, then hands leadership to {@code nodeId}. Thread-safe. */
+  public void transferLeadership(int nodeId) {
+    scheduler.execute(
+        () -> {
+          Leadership current = leadership;
+          if (current != null) {
+            current.writes.drainOperations(() -> getRaftGroup().transferLeadership(nodeId));
+          }
+        });
+  }
+
+  /** Stops serving from this replica and replaces it with a copy of a healthy one. Thread-safe. */
+  public void reportDamage(String cause) {
+    scheduler.execute(() -> handleDamage(new DamagedDataException(cause)));
+  }
+
+  /** Returns whether the replica has valid state and its role serves reads. Thread-safe. */
+  public boolean isServing() {
+    return valid && header.state().role() != Role.REJOINING;
+  }
+
+  /** Thread-safe. */
+  public RaftGroup getRaftGroup() {
+    return group.join();
+  }
+
+  /** Thread-safe. */
+  public PartitionState getAppliedState() {
+    return header.state();
+  }
+
+  /** Returns the last applied argument of {@link Leader#setReplicationState}, or an empty array. */
+  public byte[] getAppliedReplicationState() {
+    return header.replicationState();
+  }
+
+  public int getPartition() {
+    return partition;
+  }
+
+  public PartitionStore getStore() {
+    return store;
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  public ReplicaContext getContext() {
+    return context;
+  }
+
+  public ChangeQueue getQueue() {
+    return queue;
+  }
+
+  public RetainedSnapshot getRetainedSnapshot() {
+    return retainedSnapshot;
+  }
+
+  ReadBarrier getReadBarrier() {
+    return readBarrier;
+  }
+
+  void handleDamage(DamagedDataException damage) {
+    if (valid) {
+      LOGGER.error(
+          "partition={} is damaged and will be copied from another replica: {}",
+          partition,
+          damage.getMessage());
+      invalidateState();
+      getRaftGroup().requestSnapshot();
+    }
+  }
+
+  private void invalidateState() {
+    valid = false;
+    reads.setReadable(false);
+    retainedSnapshot.discardSnapshot();
+    endLeadership();
+  }
+
+  private void endLeadership() {
+    Leadership ended = leadership;
+    if (ended != null) {
+      leadership = null;
+      ended.leader.stopLeading();
+      ended.writes.abortOperations();
+      ended.listener.onLeadershipLost();
+    }
+  }
+
+  private void publishHeader(StoreHeader newHeader) {
+    header = newHeader;
+    reads.setReadable(isServing());
+    readBarrier.setAppliedIndex(newHeader.applied().index());
+  }
+
+  /** Applies some of {@code entries} in one store batch. */
+  private void applyBatch(Iterator<StateMachine.Entry> entries) {
+    Leadership current = leadership;
+    StoreBatch batch = store.beginBatch();
+    ChangeResolver resolver = new ChangeResolver(store);
+    List<Leader.Proposal> proposals = new ArrayList<>();
+    StoreHeader next = header;
+    long batchBytes = 0;
+    while (entries.hasNext() && batchBytes < MAX_BATCH_BYTES) {
+      StateMachine.Entry raftEntry = entries.next();
+      if (raftEntry.payload().length == 0) {
+        next = new StoreHeader(raftEntry.position(), next.state(), next.replicationState());
+        continue;
+      }
+      if (current != null && raftEntry.position().term() != current.leader.getTerm()) {
+        throw new IllegalStateException(
+            "partition=%d leads in term=%d but applies %s"
+                .formatted(partition, current.leader.getTerm(), raftEntry.position()));
+      }
+      LogEntry entry;
+      if (current != null) {
+        proposals.add(current.leader.takeProposal());
+        entry = proposals.getLast().entry();
+        batchBytes += addMutations(proposals.getLast().mutations(), batch);
+      } else {
+        entry = LogEntry.decodeEntry(raftEntry.payload());
+        batchBytes += addMutations(resolver.resolveChanges(entry.decodeChanges()), batch);
+      }
+      addRows(entry, batch);
+      ChangeQueue.applyEntry(next.state(), entry, batch);
+      if (entry.state().role() != next.state().role()) {
+        reads.setReadable(false);
+      }
+      next =
+          new StoreHeader(
+              raftEntry.position(),
+              entry.state(),
+              Objects.requireNonNullElse(entry.replicationState(), next.replicationState()));
+    }
+    batch.commit(next.encodeHeader());
+    publishHeader(next);
+    retainedSnapshot.updateSnapshot(next.state());
+    if (current != null) {
+      proposals.forEach(current.leader::releaseProposal);
+      proposals.forEach(proposal -> current.leader.runTask(proposal.onApplied()));
+      current.leader.runTask(current.listener::onEntriesApplied);
+    }
+  }
+
+  private long addMutations(List<Mutation> mutations, StoreBatch batch) {
+    long recordBytes = 0;
+    for (Mutation mutation : mutations) {
+      batch.changeKey(mutation.key(), mutation.previous(), mutation.next(), mutation.delta());
+      retainedSnapshot.recordOverwrite(mutation.previous());
+      recordBytes += mutation.next() == null ? 0 : mutation.next().metadata().recordBytes();
+    }
+    return recordBytes;
+  }
+
+  private static void addRows(LogEntry entry, StoreBatch batch) {
+    for (LogEntry.RowChange row : entry.rows()) {
+      if (row.value() == null) {
+        batch.deleteRow(row.table(), row.key());
+      } else {
+        batch.putRow(row.table(), row.key(), row.value());
+      }
+    }
+  }
+
+  private final class Machine implements StateMachine {
+    @Override
+    public void applyEntries(List<Entry> entries) {
+      try {
+        for (Iterator<Entry> remaining = entries.iterator(); valid && remaining.hasNext(); ) {
+          applyBatch(remaining);
+        }
+      } catch (DamagedDataException damage) {
+        handleDamage(damage);
+      }
+    }
+
+    @Override
+    public void onLeadershipGained(long term) {
+      if (valid) {
+        Leader leader = new Leader(Replica.this, term);
+        LeaderListener listener = listenerFactory.apply(leader);
+        leadership = new Leadership(leader, listener, new WritePipeline(leader, listener));
+      }
+    }
+
+    @Override
+    public void onLeadershipLost() {
+      endLeadership();
+    }
+
+    @Override
+    public void flushState(Consumer<LogPosition> callback) {
+      LogPosition applied = header.applied();
+      store.flush(() -> callback.accept(applied));
+    }
+
+    @Override
+    public SnapshotReader openSnapshot() {
+      return new StoreSnapshotReader(
+          header.applied(), store.openExporter(), Replica.this::reportDamage);
+    }
+
+    @Override
+    public void beginInstall() {
+      invalidateState();
+      store.clear();
+      publishHeader(StoreHeader.EMPTY);
+    }
+
+    @Override
+    public void installChunk(byte[] chunk) {
+      store.importChunk(chunk);
+    }
+
+    @Override
+    public void finishInstall(LogPosition position, Runnable callback) {
+      store.finishImport();
+      valid = true;
+      publishHeader(StoreHeader.loadHeader(store));
+      store.flush(callback);
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.headwater.partition;
+
+import io.headwater.raft.Consensus;
+import io.headwater.runtime.BackgroundExecutor;
+import io.headwater.runtime.Clock;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * What the replicas of one node share.
+ *
+ * @param random thread-safe
+ * @param readExecutor runs client reads, which may block on the disk
+ * @param diskFull whether operations that store records must be refused
+ */
+public record ReplicaContext(
+    Consensus consensus,
+    Clock clock,
+    RandomGenerator random,
+    Executor readExecutor,
+    BackgroundExecutor backgroundExecutor,
+    BooleanSupplier diskFull) {}

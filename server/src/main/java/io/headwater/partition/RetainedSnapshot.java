@@ -1,0 +1,92 @@
+package io.headwater.partition;
+
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.Version;
+import io.headwater.storage.PartitionSnapshot;
+import io.headwater.storage.PartitionStore;
+import io.headwater.storage.PartitionView;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot of a source replica from just after the position that all sinks have confirmed. After
+ * a cut it holds the records that the sinks hold, so a repair can be one exact delta however often
+ * the key was written. It is only an optimization: a restart or its byte bound discards it.
+ */
+public final class RetainedSnapshot {
+  /** A reference to the snapshot. Thread-safe. */
+  public static final class Lease implements AutoCloseable {
+    private final PartitionSnapshot snapshot;
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+    private Lease(PartitionSnapshot snapshot) {
+      this.snapshot = snapshot;
+    }
+
+    public PartitionView getView() {
+      return snapshot;
+    }
+
+    @Override
+    public void close() {
+      if (referenceCount.decrementAndGet() == 0) {
+        snapshot.close();
+      }
+    }
+  }
+
+  private final PartitionStore store;
+  private final long maxBytes;
+  private @Nullable Lease lease;
+  private Version position = Version.ZERO;
+  private long retainedBytes;
+
+  RetainedSnapshot(PartitionStore store, long maxBytes) {
+    this.store = store;
+    this.maxBytes = maxBytes;
+  }
+
+  /** Returns a reference that the caller must close, or null if there is no snapshot. */
+  public @Nullable Lease acquireLease() {
+    if (lease != null) {
+      lease.referenceCount.incrementAndGet();
+    }
+    return lease;
+  }
+
+  /** Returns the uncompressed size of the overwritten records that only the snapshot keeps. */
+  public long getRetainedBytes() {
+    return retainedBytes;
+  }
+
+  public boolean isPresent() {
+    return lease != null;
+  }
+
+  void recordOverwrite(@Nullable KeyMetadata previous) {
+    if (lease != null && previous != null && !previous.version().isAfter(position)) {
+      retainedBytes += previous.recordBytes();
+    }
+  }
+
+  /**
+   * Moves the snapshot forward once the sinks have passed it. The store must be at {@code state}.
+   */
+  void updateSnapshot(PartitionState state) {
+    if (state.role() != Role.SOURCE || retainedBytes > maxBytes) {
+      discardSnapshot();
+    } else if (!position.isAfter(state.confirmedPosition()) && state.position().isAfter(position)) {
+      discardSnapshot();
+      lease = new Lease(store.openSnapshot());
+      position = state.position();
+    }
+  }
+
+  void discardSnapshot() {
+    if (lease != null) {
+      lease.close();
+      lease = null;
+    }
+    retainedBytes = 0;
+  }
+}

@@ -1,0 +1,37 @@
+package io.headwater.partition;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.raft.LogPosition;
+import io.headwater.storage.PartitionStore;
+
+/**
+ * What a partition stores with every batch. The format is one version byte and then the components.
+ *
+ * @param replicationState opaque here; empty before the partition's first epoch
+ */
+record StoreHeader(LogPosition applied, PartitionState state, byte[] replicationState) {
+  static final StoreHeader EMPTY =
+      new StoreHeader(LogPosition.START, PartitionState.EMPTY, new byte[0]);
+
+  private static final int FORMAT_VERSION = 1;
+
+  static StoreHeader loadHeader(PartitionStore store) {
+    byte[] bytes = store.getHeader();
+    if (bytes == null) {
+      return EMPTY;
+    }
+    ByteReader reader = new ByteReader(bytes);
+    reader.readFormatVersion("partition header", FORMAT_VERSION);
+    return new StoreHeader(
+        new LogPosition(reader.readVarint(), reader.readVarint()),
+        PartitionState.readFrom(reader),
+        reader.readSizedBytes());
+  }
+
+  byte[] encodeHeader() {
+    ByteWriter writer = new ByteWriter(96 + replicationState.length).writeByte(FORMAT_VERSION);
+    state.writeTo(writer.writeVarint(applied.term()).writeVarint(applied.index()));
+    return writer.writeSizedBytes(replicationState).toByteArray();
+  }
+}

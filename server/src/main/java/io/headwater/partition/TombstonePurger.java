@@ -1,0 +1,64 @@
+package io.headwater.partition;
+
+import io.headwater.record.Key;
+import io.headwater.record.KeyState;
+import io.headwater.record.Version;
+import io.headwater.storage.PartitionStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Removes a partition's oldest tombstones, through the log. */
+public final class TombstonePurger {
+  private static final int MAX_BATCH_SIZE = 128;
+  private static final long IDLE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Leader leader;
+  private final long maxBytes;
+  private boolean committing;
+  private long nextPurgeNanos;
+
+  public TombstonePurger(Leader leader, long maxBytes) {
+    this.leader = leader;
+    this.maxBytes = maxBytes;
+    this.nextPurgeNanos = getNanoTime();
+  }
+
+  /**
+   * Removes a batch of the tombstones through {@code confirmed}, which no site needs. While
+   * tombstones exceed their byte bound, it also removes those through {@code limit}.
+   */
+  public void purgeTombstones(Version confirmed, Version limit) {
+    PartitionStore store = leader.getReplica().getStore();
+    long tombstoneBytes = store.getTombstoneBytes();
+    boolean overBound = tombstoneBytes > maxBytes;
+    if (committing || tombstoneBytes == 0 || (!overBound && getNanoTime() - nextPurgeNanos < 0)) {
+      return;
+    }
+    Version through = overBound ? limit : Version.min(confirmed, limit);
+    List<Key> keys = new ArrayList<>();
+    store.scanTombstones(
+        (key, metadata) ->
+            !metadata.version().isAfter(through) && keys.add(key) && keys.size() < MAX_BATCH_SIZE);
+    nextPurgeNanos = getNanoTime() + (keys.size() < MAX_BATCH_SIZE ? IDLE_INTERVAL_NANOS : 0);
+    if (keys.isEmpty()) {
+      return;
+    }
+    leader.prefetchKeys(keys);
+    for (Key key : keys) {
+      KeyState current = leader.getKeyState(key);
+      if (current != null
+          && current.record() == null
+          && !current.metadata().version().isAfter(through)) {
+        leader.changeKey(key, null, null);
+        leader.setState(leader.getState().withPurgedThrough(current.metadata().version()));
+      }
+    }
+    committing = true;
+    leader.commitEntry(() -> committing = false);
+  }
+
+  private long getNanoTime() {
+    return leader.getReplica().getContext().clock().getNanoTime();
+  }
+}

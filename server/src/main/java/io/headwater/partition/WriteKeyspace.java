@@ -1,0 +1,111 @@
+package io.headwater.partition;
+
+import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.KeyValueService;
+import io.headwater.keyspace.Keyspace;
+import io.headwater.record.Key;
+import io.headwater.record.KeyState;
+import io.headwater.record.Records;
+import io.headwater.record.Version;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keyspace of one write operation. It stages changes, so an operation takes effect whole or not
+ * at all.
+ */
+final class WriteKeyspace implements Keyspace {
+  private final Leader leader;
+  private final long timeMillis;
+  private final Map<Key, byte @Nullable []> stagedRecords = new LinkedHashMap<>();
+
+  WriteKeyspace(Leader leader, long timeMillis) {
+    this.leader = leader;
+    this.timeMillis = timeMillis;
+  }
+
+  @Override
+  public byte @Nullable [] getRecord(Key key) {
+    if (stagedRecords.containsKey(key)) {
+      return stagedRecords.get(key);
+    }
+    KeyState state = leader.getKeyState(key);
+    if (state != null && state.metadata().expiryMillis() <= timeMillis) {
+      // The delete is committed before the answer, so a slower clock cannot revive the key.
+      deleteRecord(key);
+      return null;
+    }
+    return state == null ? null : state.record();
+  }
+
+  @Override
+  public Version getChangeToken(Key key) {
+    KeyState state = leader.getKeyState(key);
+    if (state == null) {
+      return leader.getState().purgedThrough();
+    }
+    boolean expired = state.record() != null && getRecord(key) == null;
+    return expired ? leader.getState().position().getNext() : state.metadata().version();
+  }
+
+  @Override
+  public void putRecord(Key key, byte[] record) {
+    if (Records.getExpiryMillis(record) <= timeMillis) {
+      deleteRecord(key);
+    } else {
+      stagedRecords.put(key, record);
+    }
+  }
+
+  @Override
+  public void deleteRecord(Key key) {
+    stagedRecords.put(key, null);
+  }
+
+  @Override
+  public long scanKeys(long cursor, int minimumCount, Consumer<Key> visitor) {
+    throw new UnsupportedOperationException("a write operation cannot scan keys");
+  }
+
+  @Override
+  public long getKeyCount() {
+    return leader.getReplica().getStore().getKeyCount();
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return timeMillis;
+  }
+
+  /** Returns why the staged changes cannot be stored, or null if they can. */
+  @Nullable Failure checkLimits() {
+    long byteCount = 0;
+    boolean storesRecord = false;
+    for (Map.Entry<Key, byte @Nullable []> staged : stagedRecords.entrySet()) {
+      byte[] record = staged.getValue();
+      byteCount += staged.getKey().getBytes().length + (record == null ? 0 : record.length);
+      storesRecord |= record != null;
+    }
+    if (byteCount > KeyValueService.MAX_OPERATION_BYTES) {
+      return Failure.TOO_LARGE;
+    }
+    return storesRecord && leader.getReplica().getContext().diskFull().getAsBoolean()
+        ? Failure.DISK_FULL
+        : null;
+  }
+
+  /** Adds the staged changes to the leader's entry. */
+  void writeChanges(boolean everyDeleteRecorded) {
+    stagedRecords.forEach(
+        (key, record) -> {
+          KeyState previous = leader.getKeyState(key);
+          if (record != null
+              || everyDeleteRecorded
+              || (previous != null && previous.record() != null)) {
+            leader.writeRecord(key, record, null);
+          }
+        });
+  }
+}

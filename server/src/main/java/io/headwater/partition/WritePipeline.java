@@ -1,0 +1,195 @@
+package io.headwater.partition;
+
+import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.Operation;
+import io.headwater.record.Key;
+import io.headwater.storage.DamagedDataException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns the write operations of one Raft term into log entries, and deletes expired keys. */
+final class WritePipeline {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WritePipeline.class);
+
+  /** Further operations wait, and so share the next entry. */
+  private static final int MAX_ENTRIES_IN_FLIGHT = 4;
+
+  private static final int MAX_ENTRY_OPERATIONS = 64;
+  private static final long MAX_ENTRY_BYTES = 1 << 20;
+  private static final int MAX_WAITING_OPERATIONS = 1 << 15;
+  private static final Duration EXPIRY_INTERVAL = Duration.ofMillis(100);
+
+  private final Leader leader;
+  private final LeaderListener listener;
+  private final Deque<Operation> waitingOperations = new ArrayDeque<>();
+  private final Deque<List<Operation>> proposedOperations = new ArrayDeque<>();
+  private boolean proposalScheduled;
+  private boolean expiring;
+  private boolean closing;
+  private @Nullable Runnable onDrained;
+
+  WritePipeline(Leader leader, LeaderListener listener) {
+    this.leader = leader;
+    this.listener = listener;
+    leader.scheduleRepeatedly(EXPIRY_INTERVAL, this::deleteExpiredKeys);
+  }
+
+  void submitOperations(List<? extends Operation> operations) {
+    if (closing || waitingOperations.size() >= MAX_WAITING_OPERATIONS) {
+      failOperations(operations, closing ? Failure.UNAVAILABLE : Failure.OVERLOADED);
+      return;
+    }
+    waitingOperations.addAll(operations);
+    scheduleProposal();
+  }
+
+  /** Refuses new operations, and runs {@code callback} once the accepted ones have completed. */
+  void drainOperations(Runnable callback) {
+    closing = true;
+    onDrained = callback;
+    scheduleProposal();
+  }
+
+  /** Fails every unfinished operation, because the leadership has ended. */
+  void abortOperations() {
+    proposedOperations.forEach(operations -> failOperations(operations, Failure.UNKNOWN_OUTCOME));
+    proposedOperations.clear();
+    failOperations(waitingOperations, Failure.NOT_LEADER);
+    waitingOperations.clear();
+  }
+
+  static void failOperations(Collection<? extends Operation> operations, Failure failure) {
+    operations.forEach(operation -> operation.onFailure(failure));
+  }
+
+  /**
+   * Proposes in a task of its own, so that operations already in the scheduler's queue join the
+   * entry.
+   */
+  private void scheduleProposal() {
+    if (!proposalScheduled && (closing || !waitingOperations.isEmpty())) {
+      proposalScheduled = true;
+      leader.execute(this::proposeOperations);
+    }
+  }
+
+  private void proposeOperations() {
+    proposalScheduled = false;
+    Failure refusal = listener.getWriteFailure();
+    if (refusal != null) {
+      failOperations(waitingOperations, refusal);
+      waitingOperations.clear();
+    }
+    if (!waitingOperations.isEmpty() && proposedOperations.size() < MAX_ENTRIES_IN_FLIGHT) {
+      proposeEntry();
+      scheduleProposal();
+    } else if (onDrained != null && proposedOperations.isEmpty()) {
+      onDrained.run();
+      onDrained = null;
+    }
+  }
+
+  private void proposeEntry() {
+    List<Key> keys = new ArrayList<>();
+    Iterator<Operation> upcoming = waitingOperations.iterator();
+    for (int count = 0; count < MAX_ENTRY_OPERATIONS && upcoming.hasNext(); count++) {
+      keys.addAll(upcoming.next().getKeys());
+    }
+    leader.prefetchKeys(keys);
+    long timeMillis = leader.getReplica().getContext().clock().getWallTimeMillis();
+    List<Operation> accepted = new ArrayList<>();
+    proposedOperations.add(accepted);
+    while (!waitingOperations.isEmpty()
+        && accepted.size() < MAX_ENTRY_OPERATIONS
+        && leader.getEntryBytes() < MAX_ENTRY_BYTES) {
+      Failure failure = executeOperation(waitingOperations.element(), timeMillis);
+      Operation operation = waitingOperations.remove();
+      if (failure == null) {
+        accepted.add(operation);
+      } else {
+        operation.onFailure(failure);
+      }
+    }
+    // An entry without changes still proves that this replica led when the operations read.
+    leader.commitEntry(
+        () -> {
+          proposedOperations.remove().forEach(Operation::onSuccess);
+          scheduleProposal();
+        });
+  }
+
+  private @Nullable Failure executeOperation(Operation operation, long timeMillis) {
+    WriteKeyspace keyspace = new WriteKeyspace(leader, timeMillis);
+    try {
+      operation.execute(keyspace);
+    } catch (DamagedDataException exception) {
+      throw exception;
+    } catch (RuntimeException exception) {
+      // Stopping the node would let one command stop each leader in turn.
+      LOGGER.error("a write operation failed and changed nothing", exception);
+      return Failure.UNAVAILABLE;
+    }
+    Failure failure = keyspace.checkLimits();
+    if (failure == null) {
+      keyspace.writeChanges(listener.isEveryDeleteRecorded());
+    }
+    return failure;
+  }
+
+  private void deleteExpiredKeys() {
+    if (expiring || closing || listener.getWriteFailure() != null) {
+      return;
+    }
+    Replica replica = leader.getReplica();
+    List<Key> keys =
+        replica
+            .getStore()
+            .findExpiredKeys(
+                replica.getContext().clock().getWallTimeMillis(), MAX_ENTRY_OPERATIONS);
+    if (!keys.isEmpty()) {
+      expiring = true;
+      submitOperations(List.of(new ExpiryOperation(keys)));
+    }
+  }
+
+  /** Reads keys, which deletes those that have expired. */
+  private final class ExpiryOperation implements Operation {
+    private final List<Key> keys;
+
+    ExpiryOperation(List<Key> keys) {
+      this.keys = keys;
+    }
+
+    @Override
+    public List<Key> getKeys() {
+      return keys;
+    }
+
+    @Override
+    public void execute(Keyspace keyspace) {
+      keys.forEach(keyspace::getRecord);
+    }
+
+    @Override
+    public void onSuccess() {
+      expiring = false;
+      if (keys.size() == MAX_ENTRY_OPERATIONS) {
+        leader.execute(WritePipeline.this::deleteExpiredKeys);
+      }
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+      expiring = false;
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package io.headwater.replication;
+
+import io.headwater.partition.PartitionState;
+import io.headwater.partition.Role;
+import io.headwater.record.Epochs;
+import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The changes of a partition's durable state when it accepts a higher epoch. */
+final class EpochTransitions {
+  private EpochTransitions() {}
+
+  /** Changes the evaluated state; the caller commits it. */
+  static void changeEpoch(LeaderContext context, long epoch, String sourceSite) {
+    if (sourceSite.equals(context.getConfig().siteName())) {
+      becomeSource(context, epoch);
+    } else if (context.leader().getState().role() == Role.SOURCE) {
+      fenceSource(context, sourceSite);
+    }
+    context.state().epoch = epoch;
+    context.state().sourceSite = sourceSite;
+  }
+
+  static ReplicationStatus.@Nullable Promotion describePromotion(ReplicationState state) {
+    if (state.previousSource.isEmpty()) {
+      return null;
+    }
+    List<String> awaitedSites =
+        state.sinks.entrySet().stream()
+            .filter(sink -> sink.getValue().awaitingAdoption)
+            .map(Map.Entry::getKey)
+            .toList();
+    return new ReplicationStatus.Promotion(
+        state.previousSource,
+        state.lossStartMillis,
+        state.lossEndMillis,
+        state.previousSourceFenced,
+        state.adoptedKeyCount,
+        awaitedSites);
+  }
+
+  private static void becomeSource(LeaderContext context, long epoch) {
+    ReplicationState state = context.state();
+    PartitionState partition = context.leader().getState();
+    long nowMillis = context.getClock().getWallTimeMillis();
+    boolean takesOver = partition.role() != Role.SOURCE && !state.history.isEmpty();
+    state.history =
+        state.history.createBranch(
+            epoch, state.coverage.getCompletePosition(partition.position()), nowMillis);
+    state.coverage.closeGap(LeafRange.ALL);
+    state.seeded = true;
+    state.lastOwnEpoch = epoch;
+    if (partition.role() != Role.SOURCE) {
+      state.firstOwnEpoch = epoch;
+      state.adoptedKeyCount = 0;
+    }
+    if (takesOver) {
+      recordLossWindow(state, state.sourceSite, state.completeThroughMillis, nowMillis);
+      for (SiteDirective.RemoteSite site : context.getDirective().remoteSites()) {
+        SinkRecord record = new SinkRecord();
+        record.awaitingAdoption = true;
+        record.resetId = site.resetId();
+        record.completeThroughMillis =
+            site.name().equals(state.previousSource) ? nowMillis : state.history.createdMillis();
+        state.sinks.put(site.name(), record);
+      }
+    } else if (state.previousSource.isEmpty() && Epochs.getNumber(epoch) > 1) {
+      recordLossWindow(state, context.getConfig().siteName(), nowMillis, nowMillis);
+      state.previousSourceFenced = true;
+    }
+    for (SinkRecord record : state.sinks.values()) {
+      record.backlogDropped = true;
+      record.closeRuns(partition.position());
+    }
+    PartitionState promoted =
+        partition.withRole(Role.SOURCE, new Version(epoch, partition.position().sequence()));
+    context.leader().setState(promoted.withRetention(promoted.queueStart(), Version.ZERO));
+  }
+
+  private static void recordLossWindow(
+      ReplicationState state, String previousSource, long startMillis, long endMillis) {
+    state.previousSource = previousSource;
+    state.lossStartMillis = startMillis;
+    state.lossEndMillis = Math.max(startMillis, endMillis);
+    state.previousSourceFenced = false;
+  }
+
+  private static void fenceSource(LeaderContext context, String newSource) {
+    ReplicationState state = context.state();
+    PartitionState partition = context.leader().getState();
+    SinkRecord successor = state.sinks.get(newSource);
+    boolean lossless = successor != null && successor.completePosition.equals(partition.position());
+    // The new source acknowledged nothing before it last confirmed this site's stream.
+    state.completeThroughMillis = successor == null ? 0 : successor.completeThroughMillis;
+    state.sinks.clear();
+    state.previousSource = "";
+    context
+        .leader()
+        .setState(partition.withRole(lossless ? Role.SINK : Role.REJOINING, partition.position()));
+  }
+}

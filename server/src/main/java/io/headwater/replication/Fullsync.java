@@ -1,0 +1,388 @@
+package io.headwater.replication;
+
+import io.headwater.binary.MalformedDataException;
+import io.headwater.hashtree.SetSketch;
+import io.headwater.link.SiteLink;
+import io.headwater.partition.RetainedSnapshot;
+import io.headwater.record.Key;
+import io.headwater.record.LeafRange;
+import io.headwater.record.RecordHash;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.Coverage;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.storage.PartitionStore;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * The source's side of fullsync in one session. For each range of leaves with a gap it
+ *
+ * <ol>
+ *   <li>lists the keys whose version is above the sink's complete position and has {@link
+ *       RepairSender} repair them;
+ *   <li>compares the range's hash, which closes the gap if it is equal;
+ *   <li>otherwise descends the tree to small ranges, finds their differing records with a sketch,
+ *       and repairs and compares again.
+ * </ol>
+ *
+ * A fullsync ends when the roots are equal.
+ */
+final class Fullsync {
+  /** The number of keys that one background task scans, unless a single leaf has more. */
+  private static final int MAX_SCAN_KEYS = 4096;
+
+  static final int METADATA_BYTES_PER_KEY = 64;
+  private static final int TREE_FANOUT = 16;
+  private static final int MIN_SKETCH_CELLS = 16;
+  private static final int MAX_SKETCH_CELLS = 1 << 20;
+  private static final int MAX_SKETCHES_IN_FLIGHT = 8;
+  private static final int MAX_CHECKS_IN_FLIGHT = 64;
+
+  /** A range that differs after {@code attemptCount} repairs by sketch. */
+  private record DifferingRange(LeafRange range, int attemptCount, int cellCount, int skipCount) {}
+
+  private record SentSketch(DifferingRange target, Long2ObjectMap<Key> keysByHash) {}
+
+  private final LeaderContext context;
+  private final SendWindow window;
+  private final StreamSender stream;
+  private final GapTracker gaps;
+  private final FullsyncRequests requests;
+  private final RepairSender repairs;
+  private final Map<Long, Consumer<BitSet>> checkHandlers = new HashMap<>();
+  private final Map<Long, SentSketch> sentSketches = new HashMap<>();
+  private final Deque<DifferingRange> differingRanges = new ArrayDeque<>();
+
+  /** The leaves with a gap that some step is working on. */
+  private final BitSet activeLeaves = new BitSet();
+
+  private long lastRequestId;
+  private int nextLeaf;
+  private double differencesPerLeaf;
+  private boolean scanning;
+  private boolean rootCheckNeeded = true;
+  private boolean rootCheckInFlight;
+  private boolean verificationInFlight;
+
+  Fullsync(
+      LeaderContext context, SendWindow window, StreamSender stream, FullsyncRequests requests) {
+    this.context = context;
+    this.window = window;
+    this.stream = stream;
+    this.gaps = stream.getGaps();
+    this.requests = requests;
+    this.repairs = new RepairSender(context, window, stream, requests, this::advanceFullsync);
+    this.nextLeaf = gaps.getCoverage().findOldestLeaf();
+  }
+
+  /** Starts whatever can start now. */
+  void advanceFullsync() {
+    if (window.isClosed()) {
+      return;
+    }
+    if (requests.isVerificationDue() && !verificationInFlight) {
+      verifyRoot();
+    }
+    if (gaps.getCoverage().hasGap()) {
+      rootCheckNeeded = true;
+      repairs.advanceRepairs();
+      if (!scanning && repairs.isReadyForKeys() && checkHandlers.size() < MAX_CHECKS_IN_FLIGHT) {
+        scanNextRange();
+      }
+    } else if ((rootCheckNeeded || requests.isFullsyncDue())
+        && !rootCheckInFlight
+        && activeLeaves.isEmpty()) {
+      checkRoot();
+    }
+  }
+
+  void receiveCheckReply(SinkMessage.CheckReply reply) {
+    takeRequest(checkHandlers, reply.requestId()).accept(reply.differingParts());
+    advanceFullsync();
+  }
+
+  void receiveAskReply(SinkMessage.AskReply reply) {
+    repairs.receiveAskReply(reply);
+    advanceFullsync();
+  }
+
+  void receiveSketchReply(SinkMessage.SketchReply reply, List<Key> sinkKeys) {
+    SentSketch sketch = takeRequest(sentSketches, reply.requestId());
+    DifferingRange target = sketch.target;
+    if (reply.missingHashes() == null) {
+      differingRanges.addFirst(
+          new DifferingRange(
+              target.range,
+              target.attemptCount,
+              Math.min(MAX_SKETCH_CELLS, 3 * target.cellCount),
+              target.skipCount));
+    } else {
+      differencesPerLeaf =
+          (differencesPerLeaf
+                  + (double) (sinkKeys.size() + reply.missingHashes().size())
+                      / target.range.getLeafCount())
+              / 2;
+      TreeSet<Key> keys = new TreeSet<>(sinkKeys);
+      reply.missingHashes().stream()
+          .map(hash -> sketch.keysByHash.get((long) hash))
+          .filter(Objects::nonNull)
+          .forEach(keys::add);
+      // A delta that failed once, for example by a signature collision, would fail again.
+      RepairSender.Method method =
+          target.attemptCount == 0 ? RepairSender.Method.DELTA_ALWAYS : RepairSender.Method.WHOLE;
+      List<RepairSender.Candidate> candidates =
+          keys.stream()
+              .map(
+                  key ->
+                      new RepairSender.Candidate(
+                          key, Version.ZERO, estimateRecordBytes(target.range), false))
+              .toList();
+      repairs.addKeys(
+          target.range,
+          candidates,
+          method,
+          target.skipCount,
+          range -> prepareCheck(range, 1, target.attemptCount + 1, target.skipCount));
+    }
+    advanceFullsync();
+  }
+
+  private static <T> T takeRequest(Map<Long, T> pending, long requestId) {
+    T request = pending.remove(requestId);
+    if (request == null) {
+      throw new MalformedDataException("no request has requestId=" + requestId);
+    }
+    return request;
+  }
+
+  private void verifyRoot() {
+    verificationInFlight = true;
+    long requestNumber = requests.getLastRequestNumber();
+    insertAction(
+        prepareCheck(
+            LeafRange.ALL,
+            1,
+            false,
+            differingParts -> {
+              verificationInFlight = false;
+              requests.completeVerification(requestNumber, differingParts.isEmpty());
+            }));
+  }
+
+  private void checkRoot() {
+    rootCheckInFlight = true;
+    rootCheckNeeded = false;
+    gaps.clearWithheldKeys();
+    long requestNumber = requests.getLastRequestNumber();
+    int skipCount = gaps.getSkipCount();
+    Version position = context.getAppliedState().position();
+    activeLeaves.set(0, Key.LEAF_COUNT);
+    insertAction(
+        prepareCheck(
+            LeafRange.ALL,
+            1,
+            true,
+            differingParts -> {
+              rootCheckInFlight = false;
+              recordComparison(LeafRange.ALL, differingParts.isEmpty(), position, 0, skipCount);
+              if (differingParts.isEmpty()) {
+                requests.completeFullsync(requestNumber);
+              }
+            }));
+  }
+
+  private void insertAction(Runnable action) {
+    stream.reserveInsertion().setAction(action);
+  }
+
+  /**
+   * Reads the hashes of {@code range} now, and returns the action that sends them to close its
+   * gaps.
+   */
+  private Runnable prepareCheck(LeafRange range, int partCount, int attemptCount, int skipCount) {
+    Version position = context.getAppliedState().position();
+    return prepareCheck(
+        range,
+        partCount,
+        true,
+        differingParts -> {
+          for (int part = 0; part < partCount; part++) {
+            recordComparison(
+                range.getPart(part, partCount),
+                !differingParts.get(part),
+                position,
+                attemptCount,
+                skipCount);
+          }
+        });
+  }
+
+  private Runnable prepareCheck(
+      LeafRange range, int partCount, boolean binding, Consumer<BitSet> handler) {
+    List<RecordHash> hashes = new ArrayList<>();
+    for (int part = 0; part < partCount; part++) {
+      hashes.add(context.getStore().summarizeLeaves(range.getPart(part, partCount)).hash());
+    }
+    SourceMessage check =
+        new SourceMessage.Check(
+            ++lastRequestId, range, hashes, binding, context.getTombstoneHorizon());
+    checkHandlers.put(lastRequestId, handler);
+    return () ->
+        requests.countPacket(window.sendPacket(check, List.of(), SiteLink.Traffic.REPAIR), 0);
+  }
+
+  /**
+   * Acts on the comparison of {@code range} at {@code position}, for work that began at {@code
+   * skipCount}.
+   */
+  private void recordComparison(
+      LeafRange range, boolean equal, Version position, int attemptCount, int skipCount) {
+    if (equal) {
+      gaps.getCoverage().closeGap(range);
+    }
+    boolean skipped = skipCount != gaps.getSkipCount();
+    if (!equal || skipped) {
+      gaps.getCoverage().openGap(range, position);
+    }
+    if (equal || skipped) {
+      activeLeaves.clear(range.start(), range.end());
+      return;
+    }
+    gaps.recordRepairedLeaves(range);
+    if (range.getLeafCount() > 1
+        && context.getStore().summarizeLeaves(range).keyCount() > MAX_SCAN_KEYS) {
+      insertAction(
+          prepareCheck(
+              range, Math.min(TREE_FANOUT, range.getLeafCount()), attemptCount, skipCount));
+    } else {
+      differingRanges.add(new DifferingRange(range, attemptCount, 0, skipCount));
+    }
+  }
+
+  private void scanNextRange() {
+    if (!differingRanges.isEmpty()) {
+      if (sentSketches.size() < MAX_SKETCHES_IN_FLIGHT
+          && window.hasCapacity(SiteLink.Traffic.REPAIR)) {
+        sendSketch(differingRanges.remove());
+      }
+      return;
+    }
+    for (int step = 0; step < Key.LEAF_COUNT; step++) {
+      int leaf = (nextLeaf + step) % Key.LEAF_COUNT;
+      if (isSelectable(leaf)) {
+        listChangedKeys(leaf);
+        return;
+      }
+    }
+  }
+
+  private boolean isSelectable(int leaf) {
+    return leaf < Key.LEAF_COUNT && !activeLeaves.get(leaf) && gaps.getCoverage().hasGap(leaf);
+  }
+
+  /**
+   * Scans the leaves from {@code firstLeaf} that have one complete position and changed after it.
+   */
+  private void listChangedKeys(int firstLeaf) {
+    StreamSender.Insertion insertion = stream.reserveInsertion();
+    Coverage coverage = gaps.getCoverage();
+    Version complete = coverage.getCompletePosition(firstLeaf, insertion.getPosition());
+    BitSet changedLeaves = new BitSet();
+    long keyCount = 0;
+    int end = firstLeaf;
+    do {
+      PartitionStore.TreeSummary summary =
+          context.getStore().summarizeLeaves(new LeafRange(end, end + 1));
+      if (summary.maxVersion().isAfter(complete)) {
+        changedLeaves.set(end);
+        keyCount += summary.keyCount() + 1;
+      }
+      end++;
+    } while (keyCount < MAX_SCAN_KEYS
+        && isSelectable(end)
+        && coverage.getCompletePosition(end, insertion.getPosition()).equals(complete));
+    LeafRange range = new LeafRange(firstLeaf, end);
+    activeLeaves.set(firstLeaf, end);
+    nextLeaf = end;
+    scanning = true;
+    int skipCount = gaps.getSkipCount();
+    RetainedSnapshot.Lease retained = context.getReplica().getRetainedSnapshot().acquireLease();
+    // The stream waits for the scan, so that the listed versions are the last ones that it has
+    // passed.
+    window.readInBackground(
+        keyCount * METADATA_BYTES_PER_KEY,
+        view -> {
+          try (retained) {
+            return RepairReader.listCandidates(
+                view, retained == null ? null : retained.getView(), changedLeaves, complete);
+          }
+        },
+        candidates ->
+            insertion.setAction(
+                () -> {
+                  scanning = false;
+                  List<RepairSender.Candidate> awaited =
+                      candidates.stream()
+                          .filter(
+                              candidate ->
+                                  gaps.isAwaitingRepair(candidate.key(), candidate.version()))
+                          .toList();
+                  repairs.addKeys(
+                      range,
+                      awaited,
+                      RepairSender.Method.DELTA_IF_CHANGED,
+                      skipCount,
+                      repaired -> prepareCheck(repaired, 1, 0, skipCount));
+                  advanceFullsync();
+                }));
+  }
+
+  private void sendSketch(DifferingRange range) {
+    int cellCount =
+        range.cellCount > 0
+            ? range.cellCount
+            : MIN_SKETCH_CELLS + (int) (2 * differencesPerLeaf * range.range.getLeafCount());
+    DifferingRange target =
+        new DifferingRange(
+            range.range,
+            range.attemptCount,
+            Math.min(cellCount, MAX_SKETCH_CELLS),
+            range.skipCount);
+    PartitionStore.TreeSummary summary = context.getStore().summarizeLeaves(target.range);
+    StreamSender.Insertion insertion = stream.reserveInsertion();
+    scanning = true;
+    window.readInBackground(
+        summary.keyCount() * METADATA_BYTES_PER_KEY,
+        view -> RepairReader.indexRecords(view, target.range, summary.hash()),
+        keysByHash ->
+            insertion.setAction(
+                () -> {
+                  scanning = false;
+                  sentSketches.put(++lastRequestId, new SentSketch(target, keysByHash));
+                  byte[] cells =
+                      SetSketch.encodeSketch(keysByHash.keySet().toLongArray(), target.cellCount);
+                  requests.countPacket(
+                      window.sendPacket(
+                          new SourceMessage.Sketch(lastRequestId, target.range, cells),
+                          List.of(),
+                          SiteLink.Traffic.REPAIR),
+                      0);
+                  advanceFullsync();
+                }));
+  }
+
+  private int estimateRecordBytes(LeafRange range) {
+    PartitionStore.TreeSummary summary = context.getStore().summarizeLeaves(range);
+    return (int) (summary.recordBytes() / Math.max(1, summary.keyCount()));
+  }
+}

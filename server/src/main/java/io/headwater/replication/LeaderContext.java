@@ -1,0 +1,65 @@
+package io.headwater.replication;
+
+import io.headwater.partition.Leader;
+import io.headwater.partition.PartitionState;
+import io.headwater.partition.Replica;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.SessionChannel;
+import io.headwater.runtime.Clock;
+import io.headwater.storage.PartitionStore;
+import java.time.Duration;
+
+/** What the replication classes of one partition share during one Raft term. */
+record LeaderContext(Leader leader, ReplicationState state, ReplicationContext site) {
+  /** Commits the leader's entry together with {@link #state}. */
+  void commitState(Runnable onApplied) {
+    leader.setReplicationState(state.encodeState());
+    leader.commitEntry(onApplied);
+  }
+
+  Replica getReplica() {
+    return leader.getReplica();
+  }
+
+  PartitionStore getStore() {
+    return getReplica().getStore();
+  }
+
+  PartitionState getAppliedState() {
+    return getReplica().getAppliedState();
+  }
+
+  ReplicationConfig getConfig() {
+    return site.config();
+  }
+
+  SiteDirective getDirective() {
+    return site.directive().get();
+  }
+
+  Clock getClock() {
+    return getReplica().getContext().clock();
+  }
+
+  long getNanoTime() {
+    return getClock().getNanoTime();
+  }
+
+  boolean hasElapsed(Duration duration, long sinceNanos) {
+    return getNanoTime() - sinceNanos >= duration.toNanos();
+  }
+
+  long createRandomId() {
+    return getReplica().getContext().random().nextLong();
+  }
+
+  SessionChannel createChannel(String remoteSite, long sessionId) {
+    return new SessionChannel(
+        site.links().apply(remoteSite), getReplica().getPartition(), sessionId);
+  }
+
+  /** Returns the position through which this site may lack the tombstone of a deleted key. */
+  Version getTombstoneHorizon() {
+    return Version.max(state.inheritedHorizon, leader.getState().purgedThrough());
+  }
+}

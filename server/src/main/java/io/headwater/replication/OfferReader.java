@@ -1,0 +1,134 @@
+package io.headwater.replication;
+
+import io.headwater.codec.Statement;
+import io.headwater.record.Epochs;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.History;
+import io.headwater.replication.protocol.Reply;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.Statements;
+import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.PartitionView;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.BiPredicate;
+
+/**
+ * At a sink, finds what it holds outside the history of a new source. The sink does not change
+ * meanwhile.
+ */
+final class OfferReader {
+  private static final int MAX_OFFER_BYTES = 512 << 10;
+  private static final int MAX_SCANNED_KEYS = 1 << 17;
+
+  private final ReplicationState state;
+  private final History sourceHistory;
+  private final Version commonPrefix;
+  private final boolean listsKeys;
+  private final BitSet candidateLeaves = new BitSet();
+
+  /** Reads the applied state, which must equal the evaluated one. */
+  OfferReader(LeaderContext context, History sourceHistory) {
+    this.state = ReplicationState.decodeState(context.getReplica().getAppliedReplicationState());
+    this.sourceHistory = sourceHistory;
+    this.commonPrefix = state.history.findCommonPrefix(sourceHistory);
+    boolean changesEpoch =
+        !state.history.isEmpty() && state.history.getLastEpoch() != sourceHistory.getLastEpoch();
+    // The purged deletes of a former source are lost writes, which are never adopted.
+    this.listsKeys =
+        changesEpoch
+            && state.seeded
+            && state.firstOwnEpoch == Epochs.NONE
+            && context.getAppliedState().purgedThrough().isAfter(commonPrefix);
+    for (int leaf = 0; changesEpoch && leaf < Key.LEAF_COUNT; leaf++) {
+      candidateLeaves.set(
+          leaf,
+          listsKeys
+              || context
+                  .getStore()
+                  .summarizeLeaves(new LeafRange(leaf, leaf + 1))
+                  .maxVersion()
+                  .isAfter(getThreshold(leaf)));
+    }
+  }
+
+  boolean hasOffer() {
+    return !candidateLeaves.isEmpty();
+  }
+
+  /** Returns the offer for the keys from {@code firstHash}. Thread-safe. */
+  Reply readOffer(PartitionView view, long firstHash) {
+    Scan scan = new Scan(view, firstHash);
+    for (LeafRange range : LeafRange.findRanges(candidateLeaves)) {
+      if (scan.nextHash == 0 && range.end() > Key.getLeaf(firstHash)) {
+        view.scanMetadata(
+            new LeafRange(Math.max(range.start(), Key.getLeaf(firstHash)), range.end()), scan);
+      }
+    }
+    return new Reply(
+        new SinkMessage.Offer(scan.nextHash, listsKeys ? scan.keyHashes : null), scan.statements);
+  }
+
+  /** The source has every change of {@code leaf} through the returned position. */
+  private Version getThreshold(int leaf) {
+    return state.coverage.getCompletePosition(leaf, commonPrefix);
+  }
+
+  private boolean isOffered(Key key, KeyMetadata metadata) {
+    Version origin =
+        metadata.origin().equals(Version.ZERO) ? metadata.version() : metadata.origin();
+    // A delete that was adopted by absence is newer than its origin, which the source's history may
+    // contain.
+    boolean known =
+        sourceHistory.containsVersion(metadata.isTombstone() ? metadata.version() : origin);
+    return metadata.version().isAfter(getThreshold(key.getLeaf()))
+        && !known
+        && !state.isLostWrite(metadata, sourceHistory);
+  }
+
+  private final class Scan implements BiPredicate<Key, KeyMetadata> {
+    private final PartitionView view;
+    private final long firstHash;
+    private final List<Statement> statements = new ArrayList<>();
+    private final LongList keyHashes = new LongArrayList();
+    private long byteCount;
+    private long nextHash;
+
+    Scan(PartitionView view, long firstHash) {
+      this.view = view;
+      this.firstHash = firstHash;
+    }
+
+    @Override
+    public boolean test(Key key, KeyMetadata metadata) {
+      if (Long.compareUnsigned(key.getHash(), firstHash) < 0) {
+        return true;
+      }
+      if ((byteCount >= MAX_OFFER_BYTES || keyHashes.size() >= MAX_SCANNED_KEYS)
+          && key.getHash() != keyHashes.getLong(keyHashes.size() - 1)) {
+        nextHash = key.getHash();
+        return false;
+      }
+      keyHashes.add(key.getHash());
+      byteCount += listsKeys ? 8 * Long.BYTES : 0;
+      if (isOffered(key, metadata)) {
+        byte[] record = view.getRecord(key);
+        if ((record == null) != metadata.isTombstone()) {
+          throw new DamagedDataException("the record of key=" + key + " contradicts its metadata");
+        }
+        statements.add(
+            Statements.createWhole(
+                key, metadata.version(), metadata.origin(), null, OptionalInt.empty(), record));
+        byteCount += statements.getLast().estimateBytes();
+      }
+      return true;
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package io.headwater.replication;
+
+import io.headwater.binary.MalformedDataException;
+import io.headwater.codec.Packet;
+import io.headwater.record.Epochs;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.replication.protocol.Statements;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The source's end of one session: the handshake, then adoption if needed, then the stream and
+ * fullsync.
+ */
+final class OutboundSession {
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
+
+  private final LeaderContext context;
+  private final SinkTracker sink;
+  private final SendWindow window;
+  private final long resetId;
+  private final long connectionNumber;
+  private final long openNanos;
+  private SinkMessage.@Nullable Hello hello;
+  private @Nullable Adoption adoption;
+  private @Nullable StreamSender stream;
+  private @Nullable Fullsync fullsync;
+  private long startOffset;
+  private long lastReceiveNanos;
+  private long probeMillis = -1;
+
+  OutboundSession(LeaderContext context, SinkTracker sink, long resetId) {
+    this.context = context;
+    this.sink = sink;
+    this.resetId = resetId;
+    this.window =
+        new SendWindow(context, context.createChannel(sink.getName(), context.createRandomId()));
+    this.connectionNumber = window.getLink().getConnectionNumber();
+    this.openNanos = context.getNanoTime();
+    window.sendMessage(new SourceMessage.Open(context.state().history, resetId));
+  }
+
+  long getSessionId() {
+    return window.getChannel().getSessionId();
+  }
+
+  @Nullable StreamSender getStream() {
+    return stream;
+  }
+
+  boolean isLinkReplaced() {
+    return window.getLink().getConnectionNumber() != connectionNumber;
+  }
+
+  boolean isUnansweredFor(Duration timeout) {
+    return hello == null && context.hasElapsed(timeout, openNanos);
+  }
+
+  boolean isAnswering() {
+    return hello != null && !context.hasElapsed(SinkTracker.SILENCE_TIMEOUT, lastReceiveNanos);
+  }
+
+  boolean hasGap() {
+    if (stream != null) {
+      return stream.getGaps().getCoverage().hasGap();
+    }
+    return hello == null || hello.coverage().hasGap() || !isInQueue(hello.position());
+  }
+
+  double getRepairedFraction() {
+    return stream == null ? 0 : stream.getGaps().getCoverage().getCurrentFraction();
+  }
+
+  void closeSession() {
+    window.closeWindow();
+  }
+
+  void runTick() {
+    if (stream != null && fullsync != null) {
+      stream.sendStream(false);
+      fullsync.advanceFullsync();
+    }
+    if (hello != null && window.isIdleFor(HEARTBEAT_INTERVAL)) {
+      window.sendMessage(SourceMessage.Stream.HEARTBEAT);
+    }
+  }
+
+  /**
+   * Returns the receiver of a position that holds every write acknowledged before the sink's latest
+   * probe.
+   */
+  Consumer<Version> prepareMark() {
+    StreamSender current = stream;
+    long probe = probeMillis;
+    return current == null || probe < 0 ? _ -> {} : position -> current.addMark(position, probe);
+  }
+
+  void receiveMessage(Packet packet, SinkMessage message) {
+    lastReceiveNanos = context.getNanoTime();
+    if (!window.getChannel().acceptPacket(packet)) {
+      sink.closeSession();
+      return;
+    }
+    switch (message) {
+      case SinkMessage.Reset _, SinkMessage.Announce _ -> sink.closeSession();
+      case SinkMessage.Refuse refuse -> receiveRefusal(refuse);
+      case SinkMessage.Hello received -> receiveHello(received);
+      case SinkMessage.Offer offer ->
+          requirePhase(adoption, message).receiveOffer(offer, packet.statements());
+      case SinkMessage.Ack ack -> receiveAck(ack);
+      case SinkMessage.CheckReply reply -> requirePhase(fullsync, message).receiveCheckReply(reply);
+      case SinkMessage.SketchReply reply ->
+          requirePhase(fullsync, message)
+              .receiveSketchReply(reply, Statements.getKeys(packet.statements()));
+      case SinkMessage.AskReply reply -> requirePhase(fullsync, message).receiveAskReply(reply);
+      case SinkMessage.Restore restore ->
+          LostWriteRestore.applyWrites(
+              context, sink.isAcceptingWrites(), restore, packet.statements(), window::sendMessage);
+    }
+  }
+
+  private static <T> T requirePhase(@Nullable T phase, SinkMessage message) {
+    if (phase == null) {
+      throw new MalformedDataException(
+          message.getClass().getSimpleName() + " arrived before it was requested");
+    }
+    return phase;
+  }
+
+  private void receiveRefusal(SinkMessage.Refuse refuse) {
+    if (resetId != 0) {
+      // All partitions derive the same epoch, so the site changes its epoch only once.
+      long epoch = Epochs.raiseAbove(context.state().epoch, refuse.epoch());
+      context.site().epochListener().onEpochObserved(epoch, context.getConfig().siteName());
+    }
+    sink.refuseSession(refuse.cause());
+  }
+
+  private void receiveHello(SinkMessage.Hello received) {
+    hello = received;
+    ReplicationState state = context.state();
+    if (sink.getName().equals(state.previousSource) && !state.previousSourceFenced) {
+      state.previousSourceFenced = true;
+      state.lossEndMillis = Math.max(state.lossEndMillis, context.getClock().getWallTimeMillis());
+    }
+    if (state.isOwnEpoch(received.position().epoch())
+        && !sink.getRecord().isKnownPosition(received.runId(), received.position())) {
+      sink.refuseSession(
+          "it holds writes through position "
+              + received.position()
+              + " that this source has lost; promote it, or discard its data with `sink reset`");
+    } else if (received.hasOffer()) {
+      adoption = new Adoption(context, sink, window, received, () -> beginStream(received));
+    } else {
+      beginStream(received);
+    }
+  }
+
+  private void beginStream(SinkMessage.Hello received) {
+    long runId = context.createRandomId();
+    sink.getRecord().beginRun(received.runId(), runId);
+    sink.getRecord().awaitingAdoption = false;
+    window.commitState(
+        () -> {
+          boolean replays =
+              isInQueue(received.position()) && CatchUpPolicy.shouldReplay(context, received);
+          Version start = replays ? received.position() : context.getAppliedState().position();
+          sink.countOverflow();
+          sink.getRecord().backlogDropped = false;
+          received.openStartGap(received.coverage(), context.state().history, start);
+          startOffset = window.sendMessage(new SourceMessage.Start(received.nonce(), runId, start));
+          stream =
+              new StreamSender(
+                  context,
+                  window,
+                  new GapTracker(received.coverage(), start),
+                  sink.getRecord(),
+                  start);
+          fullsync = new Fullsync(context, window, stream, sink.getRequests());
+          runTick();
+        });
+  }
+
+  private boolean isInQueue(Version position) {
+    return !context.leader().getState().queueStart().position().isAfter(position);
+  }
+
+  private void receiveAck(SinkMessage.Ack ack) {
+    window.confirmPackets(ack.offset());
+    probeMillis = ack.probeMillis();
+    if (stream != null && fullsync != null && ack.offset() > startOffset) {
+      if (resetId != 0) {
+        sink.getRecord().resetId = resetId;
+      }
+      sink.recordAck(ack);
+      stream.resumeStream();
+      fullsync.advanceFullsync();
+    }
+  }
+}

@@ -1,0 +1,303 @@
+package io.headwater.replication;
+
+import io.headwater.binary.MalformedDataException;
+import io.headwater.codec.Packet;
+import io.headwater.keyspace.Failure;
+import io.headwater.partition.Leader;
+import io.headwater.partition.LeaderListener;
+import io.headwater.partition.PartitionState;
+import io.headwater.partition.Role;
+import io.headwater.record.Epochs;
+import io.headwater.replication.protocol.Message;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a partition's leader in the role of the highest epoch that it knows, and routes packets to
+ * that role.
+ */
+final class PartitionReplicator implements LeaderListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PartitionReplicator.class);
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(25);
+  private static final Duration EPOCH_REPORT_INTERVAL = Duration.ofMillis(200);
+
+  private final LeaderContext context;
+  private final ReplicationState state;
+  private final Runnable onStopped;
+  private final List<CompletableFuture<?>> openRequests = new ArrayList<>();
+
+  /** Null while an epoch change is being committed. */
+  private @Nullable SiteRole role;
+
+  private long lastEpochReportNanos;
+
+  PartitionReplicator(Leader leader, ReplicationContext site, Runnable onStopped) {
+    this.state = ReplicationState.decodeState(leader.getReplica().getAppliedReplicationState());
+    this.context = new LeaderContext(leader, state, site);
+    this.onStopped = onStopped;
+    this.lastEpochReportNanos = context.getNanoTime() - EPOCH_REPORT_INTERVAL.toNanos();
+    state.sinks.values().forEach(sink -> sink.closeRuns(leader.getState().position()));
+    role = createRole(false);
+    leader.scheduleRepeatedly(TICK_INTERVAL, this::runTick);
+  }
+
+  @Override
+  public @Nullable Failure getWriteFailure() {
+    if (context.getDirective().epoch() > state.epoch || state.epoch == Epochs.NONE) {
+      return Failure.UNAVAILABLE;
+    }
+    return switch (role) {
+      case null -> Failure.UNAVAILABLE;
+      case SourceRole source -> source.isAcceptingWrites() ? null : Failure.UNAVAILABLE;
+      case SinkRole _ -> Failure.READ_ONLY;
+    };
+  }
+
+  @Override
+  public boolean isEveryDeleteRecorded() {
+    return role instanceof SourceRole source && source.isAwaitingAdoption();
+  }
+
+  @Override
+  public void onEntriesApplied() {
+    if (role instanceof SourceRole source) {
+      source.enforceQueueBound();
+    }
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    openRequests.forEach(
+        request ->
+            request.completeExceptionally(
+                new ReplicationControl.NotLeaderException(context.getReplica().getPartition())));
+    stopRole();
+    onStopped.run();
+  }
+
+  LeaderContext getContext() {
+    return context;
+  }
+
+  /**
+   * Runs an operator's request, and fails {@code result} if it is refused or leadership ends first.
+   */
+  void serveRequest(CompletableFuture<?> result, Runnable request) {
+    openRequests.removeIf(CompletableFuture::isDone);
+    openRequests.add(result);
+    try {
+      context.leader().runTask(request);
+    } catch (RequestRefusedException refusal) {
+      result.completeExceptionally(refusal);
+    }
+  }
+
+  SinkTracker getSink(String name) {
+    if (role instanceof SourceRole source) {
+      return source.getSink(name);
+    }
+    throw new RequestRefusedException(
+        "site " + context.getConfig().siteName() + " is not the source");
+  }
+
+  InboundSession getInboundSession() {
+    InboundSession session = role instanceof SinkRole sink ? sink.getSession() : null;
+    if (session == null) {
+      throw new RequestRefusedException(
+          "site "
+              + context.getConfig().siteName()
+              + " is not a sink that is connected to its source");
+    }
+    return session;
+  }
+
+  ReplicationStatus getStatus() {
+    PartitionState applied = context.getAppliedState();
+    ReplicationState durable =
+        ReplicationState.decodeState(context.getReplica().getAppliedReplicationState());
+    ReplicationStatus.Progress upstream = null;
+    List<ReplicationStatus.Sink> sinks = List.of();
+    ReplicationStatus.Promotion promotion = null;
+    if (role instanceof SourceRole source) {
+      sinks = source.getSinkStatuses();
+      promotion = EpochTransitions.describePromotion(durable);
+    } else if (role instanceof SinkRole sink) {
+      upstream = sink.getProgress(durable);
+    } else {
+      upstream =
+          SinkRole.describeProgress(
+              ReplicationStatus.State.DISCONNECTED,
+              "the epoch is changing",
+              Watermark.convertWallTime(durable.completeThroughMillis, context.getClock()),
+              durable.coverage,
+              context.getClock());
+    }
+    boolean writeInProgress =
+        applied.role() == Role.SOURCE
+            && !context.leader().getState().position().equals(applied.position())
+            && context.getDirective().draining();
+    return new ReplicationStatus(
+        durable.epoch,
+        durable.sourceSite,
+        applied.position(),
+        durable.seeded,
+        getWriteFailure() == null || writeInProgress,
+        context.getStore().getKeyCount(),
+        applied.getQueueBytes() + context.getReplica().getRetainedSnapshot().getRetainedBytes(),
+        context.getStore().getTombstoneBytes(),
+        upstream,
+        sinks,
+        promotion);
+  }
+
+  void receivePacket(String remoteSite, Packet packet) {
+    if (context.getDirective().findRemoteSite(remoteSite) == null) {
+      return;
+    }
+    context
+        .leader()
+        .runTask(
+            () -> {
+              switch (decodeMessage(remoteSite, packet)) {
+                case null -> {}
+                case SourceMessage.Open open -> receiveOpen(remoteSite, packet, open);
+                case SinkMessage.Announce announce -> receiveAnnouncement(announce);
+                case SourceMessage message -> {
+                  if (role instanceof SinkRole sink) {
+                    sink.receiveMessage(remoteSite, packet, message);
+                  } else {
+                    sendReply(remoteSite, packet, new SinkMessage.Reset());
+                  }
+                }
+                case SinkMessage message -> {
+                  if (role instanceof SourceRole source) {
+                    source.receiveMessage(remoteSite, packet, message);
+                  }
+                }
+              }
+            });
+  }
+
+  private static @Nullable Message decodeMessage(String remoteSite, Packet packet) {
+    try {
+      return Message.decodeMessage(packet.control());
+    } catch (MalformedDataException exception) {
+      LOGGER.warn(
+          "partition={} dropped a packet from {}: {}",
+          packet.partition(),
+          remoteSite,
+          exception.getMessage());
+      return null;
+    }
+  }
+
+  private void runTick() {
+    SiteDirective directive = context.getDirective();
+    if (directive.epoch() > state.epoch) {
+      changeEpoch(directive.epoch(), directive.sourceSite(), () -> {});
+    } else if (role != null) {
+      reportEpoch();
+      role.runTick();
+    }
+  }
+
+  private void reportEpoch() {
+    if (state.epoch > context.getDirective().epoch()
+        && context.hasElapsed(EPOCH_REPORT_INTERVAL, lastEpochReportNanos)) {
+      lastEpochReportNanos = context.getNanoTime();
+      context.site().epochListener().onEpochObserved(state.epoch, state.sourceSite);
+    }
+  }
+
+  private void receiveAnnouncement(SinkMessage.Announce announce) {
+    boolean namesThisSite = announce.sourceSite().equals(context.getConfig().siteName());
+    if (announce.rootEpoch() == state.history.getRootEpoch()
+        && !state.history.isEmpty()
+        && announce.epoch() > state.epoch
+        && (state.seeded || !namesThisSite)) {
+      changeEpoch(announce.epoch(), announce.sourceSite(), () -> {});
+    }
+  }
+
+  private void receiveOpen(String remoteSite, Packet packet, SourceMessage.Open open) {
+    long epoch = open.history().getLastEpoch();
+    boolean foreign =
+        !state.history.isEmpty() && state.history.getRootEpoch() != open.history().getRootEpoch();
+    // A former source that was re-created empty has nothing to lose, and rejoins without an
+    // operator.
+    boolean unwritten =
+        state.isOwnEpoch(state.history.getLastEpoch())
+            && context.leader().getState().position().sequence() == 0
+            && Epochs.getNumber(epoch) > Epochs.getNumber(state.history.getLastEpoch());
+    boolean reset =
+        (open.resetId() != 0 && open.resetId() != state.resetId) || (foreign && unwritten);
+    if (foreign && !reset) {
+      sendReply(
+          remoteSite,
+          packet,
+          new SinkMessage.Refuse(
+              "it holds the data of another deployment; promote it, or discard its data with `sink reset`",
+              state.epoch));
+    } else if (!foreign && epoch < state.epoch) {
+      sendReply(
+          remoteSite,
+          packet,
+          new SinkMessage.Announce(open.history().getRootEpoch(), state.epoch, state.sourceSite));
+    } else if (epoch < state.epoch || (reset && epoch <= state.history.getLastEpoch())) {
+      sendReply(
+          remoteSite,
+          packet,
+          new SinkMessage.Refuse("its reset needs a higher epoch", state.epoch));
+    } else if (epoch > state.epoch) {
+      changeEpoch(epoch, remoteSite, () -> receiveOpen(remoteSite, packet, open));
+    } else if (role instanceof SinkRole sink && remoteSite.equals(state.sourceSite)) {
+      sink.openSession(packet, open, reset);
+    } else {
+      sendReply(remoteSite, packet, new SinkMessage.Reset());
+    }
+  }
+
+  private void sendReply(String remoteSite, Packet request, SinkMessage reply) {
+    context.createChannel(remoteSite, request.sessionId()).sendMessage(reply);
+  }
+
+  private void changeEpoch(long epoch, String sourceSite, Runnable onChanged) {
+    boolean wasSource = context.leader().getState().role() == Role.SOURCE;
+    stopRole();
+    EpochTransitions.changeEpoch(context, epoch, sourceSite);
+    LOGGER.info(
+        "partition={} enters epoch={} of source {} at position={}",
+        context.getReplica().getPartition(),
+        Epochs.formatEpoch(epoch),
+        sourceSite,
+        context.leader().getState().position());
+    context.commitState(
+        () -> {
+          if (state.epoch == epoch) {
+            role = createRole(!wasSource);
+            reportEpoch();
+            onChanged.run();
+          }
+        });
+  }
+
+  private SiteRole createRole(boolean newlyPromoted) {
+    return context.leader().getState().role() == Role.SOURCE
+        ? new SourceRole(context, newlyPromoted)
+        : new SinkRole(context);
+  }
+
+  private void stopRole() {
+    if (role != null) {
+      role.stopRole();
+      role = null;
+    }
+  }
+}

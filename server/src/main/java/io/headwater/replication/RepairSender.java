@@ -1,0 +1,241 @@
+package io.headwater.replication;
+
+import io.headwater.binary.MalformedDataException;
+import io.headwater.codec.Statement;
+import io.headwater.link.SiteLink;
+import io.headwater.partition.RetainedSnapshot;
+import io.headwater.record.Key;
+import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.replication.protocol.Statements;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repairs listed keys in chunks, in order. It asks the sink what it holds for a chunk's keys, then
+ * sends their state at a later stream position, followed by the hash of the leaves that the chunk
+ * finishes.
+ */
+final class RepairSender {
+  /** A chunk is one log entry at the sink, and reads there wait while it is applied. */
+  private static final int MAX_CHUNK_BYTES = 128 << 10;
+
+  private static final int MAX_CHUNK_KEYS = 128;
+
+  /** Enough questions in flight to hide their round trip. */
+  static final int MAX_ASKED_CHUNKS = 8;
+
+  /** How the keys of a chunk are sent. */
+  enum Method {
+    /** Leaves out a key whose version the sink already holds. */
+    DELTA_IF_CHANGED,
+    DELTA_ALWAYS,
+    WHOLE
+  }
+
+  /**
+   * A key that may differ.
+   *
+   * @param retained whether the retained snapshot has its record as of the sink's complete position
+   */
+  record Candidate(Key key, Version version, int recordBytes, boolean retained) {}
+
+  private static final class Chunk {
+    private final List<Candidate> candidates;
+    private final Method method;
+    private final int skipCount;
+    private final @Nullable LeafRange finishedLeaves;
+    private final Function<LeafRange, Runnable> checkFactory;
+    private long requestId;
+    private @Nullable List<SinkMessage.Holding> holdings;
+
+    Chunk(
+        List<Candidate> candidates,
+        Method method,
+        int skipCount,
+        @Nullable LeafRange finishedLeaves,
+        Function<LeafRange, Runnable> checkFactory) {
+      this.candidates = candidates;
+      this.method = method;
+      this.skipCount = skipCount;
+      this.finishedLeaves = finishedLeaves;
+      this.checkFactory = checkFactory;
+    }
+  }
+
+  private final LeaderContext context;
+  private final SendWindow window;
+  private final StreamSender stream;
+  private final FullsyncRequests requests;
+  private final Runnable onProgress;
+  private final Deque<Chunk> unaskedChunks = new ArrayDeque<>();
+  private final Deque<Chunk> askedChunks = new ArrayDeque<>();
+  private long lastRequestId;
+  private boolean loading;
+
+  RepairSender(
+      LeaderContext context,
+      SendWindow window,
+      StreamSender stream,
+      FullsyncRequests requests,
+      Runnable onProgress) {
+    this.context = context;
+    this.window = window;
+    this.stream = stream;
+    this.requests = requests;
+    this.onProgress = onProgress;
+  }
+
+  boolean isReadyForKeys() {
+    return unaskedChunks.size() < MAX_ASKED_CHUNKS;
+  }
+
+  /**
+   * Adds the {@code candidates} of {@code range}, in key order.
+   *
+   * @param skipCount {@link GapTracker#getSkipCount} when they were listed
+   * @param checkFactory reads the hash of a range and returns the action that sends it
+   */
+  void addKeys(
+      LeafRange range,
+      List<Candidate> candidates,
+      Method method,
+      int skipCount,
+      Function<LeafRange, Runnable> checkFactory) {
+    int firstUncheckedLeaf = range.start();
+    int start = 0;
+    do {
+      int end = start;
+      for (long byteCount = 0;
+          end < candidates.size() && byteCount < MAX_CHUNK_BYTES && end - start < MAX_CHUNK_KEYS;
+          end++) {
+        byteCount += candidates.get(end).recordBytes + candidates.get(end).key.getBytes().length;
+      }
+      int endLeaf =
+          end < candidates.size()
+              ? Math.clamp(candidates.get(end).key.getLeaf(), firstUncheckedLeaf, range.end())
+              : range.end();
+      LeafRange finishedLeaves =
+          endLeaf > firstUncheckedLeaf ? new LeafRange(firstUncheckedLeaf, endLeaf) : null;
+      unaskedChunks.add(
+          new Chunk(
+              candidates.subList(start, end), method, skipCount, finishedLeaves, checkFactory));
+      firstUncheckedLeaf = endLeaf;
+      start = end;
+    } while (start < candidates.size());
+  }
+
+  void receiveAskReply(SinkMessage.AskReply reply) {
+    for (Chunk chunk : askedChunks) {
+      if (chunk.requestId == reply.requestId()
+          && chunk.candidates.size() == reply.holdings().size()) {
+        chunk.holdings = reply.holdings();
+        return;
+      }
+    }
+    throw new MalformedDataException(
+        "no question has requestId=%d and %d keys"
+            .formatted(reply.requestId(), reply.holdings().size()));
+  }
+
+  void advanceRepairs() {
+    while (askedChunks.size() < MAX_ASKED_CHUNKS && !unaskedChunks.isEmpty()) {
+      askChunk(unaskedChunks.remove());
+    }
+    Chunk chunk = askedChunks.peek();
+    if (!loading
+        && chunk != null
+        && chunk.holdings != null
+        && window.hasCapacity(SiteLink.Traffic.REPAIR)) {
+      loadChunk(askedChunks.remove(), chunk.holdings);
+    }
+  }
+
+  private void askChunk(Chunk chunk) {
+    askedChunks.add(chunk);
+    chunk.requestId = ++lastRequestId;
+    if (chunk.candidates.isEmpty()) {
+      chunk.holdings = List.of();
+      return;
+    }
+    BitSet retainedKeys = new BitSet();
+    for (int index = 0; index < chunk.candidates.size(); index++) {
+      retainedKeys.set(index, chunk.candidates.get(index).retained);
+    }
+    requests.countPacket(
+        window.sendPacket(
+            new SourceMessage.Ask(chunk.requestId, retainedKeys),
+            Statements.createNames(getKeys(chunk)),
+            SiteLink.Traffic.REPAIR),
+        0);
+  }
+
+  private void loadChunk(Chunk chunk, List<SinkMessage.Holding> holdings) {
+    loading = true;
+    StreamSender.Insertion insertion = stream.reserveInsertion();
+    Runnable check =
+        chunk.finishedLeaves == null ? () -> {} : chunk.checkFactory.apply(chunk.finishedLeaves);
+    RetainedSnapshot.Lease retained = context.getReplica().getRetainedSnapshot().acquireLease();
+    List<Key> keys = getKeys(chunk);
+    long estimatedBytes = chunk.candidates.stream().mapToLong(Candidate::recordBytes).sum();
+    window.readInBackground(
+        estimatedBytes,
+        view -> {
+          try (retained) {
+            return RepairReader.readRepairs(
+                view,
+                retained == null ? null : retained.getView(),
+                insertion.getPosition(),
+                keys,
+                holdings,
+                chunk.method);
+          }
+        },
+        repairs ->
+            insertion.setAction(
+                () -> {
+                  sendRepairs(chunk, keys, repairs);
+                  check.run();
+                  loading = false;
+                  onProgress.run();
+                }));
+  }
+
+  private void sendRepairs(Chunk chunk, List<Key> keys, RepairReader.Repairs repairs) {
+    if (!keys.isEmpty()) {
+      SourceMessage message =
+          new SourceMessage.Repair(
+              chunk.requestId, repairs.repairedKeys(), context.getTombstoneHorizon());
+      requests.countPacket(
+          window.sendPacket(message, repairs.statements(), SiteLink.Traffic.REPAIR),
+          repairs.statements().size());
+    }
+    Iterator<Statement> statements = repairs.statements().iterator();
+    repairs.repairedKeys().stream()
+        .forEach(
+            index -> {
+              Statement statement = statements.next();
+              if (statement.kind() != Statement.Kind.DELETE) {
+                stream.recordRepair(keys.get(index), statement.version());
+              }
+            });
+    GapTracker gaps = stream.getGaps();
+    if (chunk.method == Method.DELTA_IF_CHANGED && chunk.skipCount == gaps.getSkipCount()) {
+      if (chunk.finishedLeaves != null) {
+        gaps.recordRepairedLeaves(chunk.finishedLeaves);
+      }
+      keys.forEach(gaps::recordRepair);
+    }
+  }
+
+  private static List<Key> getKeys(Chunk chunk) {
+    return chunk.candidates.stream().map(Candidate::key).toList();
+  }
+}

@@ -1,0 +1,116 @@
+package io.headwater.replication;
+
+import io.headwater.codec.Packet;
+import io.headwater.partition.Replica;
+import io.headwater.partition.ReplicaContext;
+import io.headwater.raft.Membership;
+import io.headwater.record.Version;
+import io.headwater.runtime.Scheduler;
+import io.headwater.storage.PartitionStore;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica of a partition that, while it leads, replicates to or from other sites. Thread-safe.
+ */
+public final class ReplicatedPartition implements ReplicationControl {
+  private final Replica replica;
+  private @Nullable PartitionReplicator replicator;
+
+  /** Opens the replica and starts its Raft group. */
+  public ReplicatedPartition(
+      int partition,
+      Membership initialMembership,
+      PartitionStore store,
+      Scheduler scheduler,
+      ReplicaContext replicaContext,
+      ReplicationContext replicationContext) {
+    replica =
+        new Replica(
+            partition,
+            store,
+            scheduler,
+            replicaContext,
+            replicationContext.config().queueMaxBytes() / 2,
+            leader -> {
+              PartitionReplicator created =
+                  new PartitionReplicator(leader, replicationContext, () -> replicator = null);
+              replicator = created;
+              return created;
+            });
+    replica.startGroup(initialMembership);
+  }
+
+  public Replica getReplica() {
+    return replica;
+  }
+
+  /** Hands over a packet from {@code remoteSite}. It is dropped unless this replica leads. */
+  public void onPacket(String remoteSite, Packet packet) {
+    replica
+        .getScheduler()
+        .execute(
+            () -> {
+              if (replicator != null) {
+                replicator.receivePacket(remoteSite, packet);
+              }
+            });
+  }
+
+  @Override
+  public CompletableFuture<ReplicationStatus> getStatus() {
+    return submitRequest((leading, result) -> result.complete(leading.getStatus()));
+  }
+
+  @Override
+  public CompletableFuture<FullsyncResult> runFullsync(String sink) {
+    return submitRequest((leading, result) -> leading.getSink(sink).requestFullsync(result));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> verifySink(String sink) {
+    return submitRequest((leading, result) -> leading.getSink(sink).requestVerification(result));
+  }
+
+  @Override
+  public CompletableFuture<List<LostWrite>> listLostWrites(Version after, int limit) {
+    return submitRequest(
+        (_, result) ->
+            result.complete(
+                LostWriteTable.readRows(replica.getStore(), after, limit).stream()
+                    .map(LostWriteTable.Row::write)
+                    .toList()));
+  }
+
+  @Override
+  public CompletableFuture<ApplyResult> applyLostWrites(boolean overwrite) {
+    return submitRequest(
+        (leading, result) -> leading.getInboundSession().applyLostWrites(overwrite, result));
+  }
+
+  @Override
+  public CompletableFuture<List<AdoptedKey>> listAdoptedKeys(int limit) {
+    return submitRequest(
+        (leading, result) ->
+            result.complete(Adoption.listAdoptedKeys(leading.getContext(), limit)));
+  }
+
+  private <T> CompletableFuture<T> submitRequest(
+      BiConsumer<PartitionReplicator, CompletableFuture<T>> request) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    replica
+        .getScheduler()
+        .execute(
+            () -> {
+              PartitionReplicator leading = replicator;
+              if (leading == null) {
+                result.completeExceptionally(new NotLeaderException(replica.getPartition()));
+              } else {
+                leading.serveRequest(result, () -> request.accept(leading, result));
+              }
+            });
+    return result;
+  }
+}

@@ -1,0 +1,22 @@
+package io.headwater.replication;
+
+import io.headwater.link.SiteLink;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * What the partitions of one node share for replication.
+ *
+ * @param links returns the link to a remote site of {@code directive}
+ */
+public record ReplicationContext(
+    ReplicationConfig config,
+    Function<String, SiteLink> links,
+    Supplier<SiteDirective> directive,
+    EpochListener epochListener) {
+  /** Learns of epochs above that of the directive. */
+  public interface EpochListener {
+    /** Called on any thread, and again until the directive has caught up. */
+    void onEpochObserved(long epoch, String sourceSite);
+  }
+}

@@ -1,0 +1,94 @@
+package io.headwater.replication;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.record.Version;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a source partition durably knows about one sink. It may understate the sink's progress. */
+final class SinkRecord {
+  /**
+   * A stream that the sink may have started, and the last position that it can have reached in it.
+   */
+  record Run(long id, Version end) {
+    /** The end of a run of the current leader. */
+    static final Version OPEN_END = new Version(Long.MAX_VALUE, 0);
+  }
+
+  Version completePosition = Version.ZERO;
+  Version streamPosition = Version.ZERO;
+  long completeThroughMillis;
+
+  /**
+   * Whether the queue lacks changes that the sink needs, and that overflow is counted or was none.
+   */
+  boolean backlogDropped = true;
+
+  /** Whether the sink may have shown changes that this source has not adopted yet. */
+  boolean awaitingAdoption;
+
+  long overflowCount;
+  long fullsyncCount;
+  long fullsyncKeysSent;
+  long lastFullsyncMillis;
+
+  /**
+   * The last reset of the directive that the sink has carried out, or that predates this source.
+   */
+  long resetId;
+
+  List<Run> runs = List.of();
+
+  static SinkRecord readFrom(ByteReader reader) {
+    SinkRecord record = new SinkRecord();
+    record.completePosition = Version.readFrom(reader);
+    record.streamPosition = Version.readFrom(reader);
+    record.completeThroughMillis = reader.readVarint();
+    record.backlogDropped = reader.readBoolean();
+    record.awaitingAdoption = reader.readBoolean();
+    record.overflowCount = reader.readVarint();
+    record.fullsyncCount = reader.readVarint();
+    record.fullsyncKeysSent = reader.readVarint();
+    record.lastFullsyncMillis = reader.readVarint();
+    record.resetId = reader.readVarint();
+    record.runs = reader.readList(input -> new Run(input.readLong(), Version.readFrom(input)));
+    return record;
+  }
+
+  void writeTo(ByteWriter writer) {
+    completePosition.writeTo(writer);
+    streamPosition.writeTo(writer);
+    writer
+        .writeVarint(completeThroughMillis)
+        .writeBoolean(backlogDropped)
+        .writeBoolean(awaitingAdoption);
+    writer.writeVarint(overflowCount).writeVarint(fullsyncCount).writeVarint(fullsyncKeysSent);
+    writer.writeVarint(lastFullsyncMillis).writeVarint(resetId);
+    writer.writeList(runs, (run, output) -> run.end.writeTo(output.writeLong(run.id)));
+  }
+
+  /** Ends the runs of earlier leaders, which cannot have sent anything after {@code position}. */
+  void closeRuns(Version position) {
+    runs = runs.stream().map(run -> new Run(run.id, Version.min(run.end, position))).toList();
+  }
+
+  /**
+   * Returns whether this source has every change that a sink received up to {@code position} in run
+   * {@code runId}.
+   */
+  boolean isKnownPosition(long runId, Version position) {
+    return !position.isAfter(streamPosition)
+        || runs.stream().anyMatch(run -> run.id == runId && !position.isAfter(run.end));
+  }
+
+  /**
+   * Adds run {@code newRunId}, and keeps only the one that the sink stays in if that never starts.
+   */
+  void beginRun(long currentRunId, long newRunId) {
+    List<Run> kept = new ArrayList<>(runs);
+    kept.removeIf(run -> run.id != currentRunId);
+    kept.add(new Run(newRunId, Run.OPEN_END));
+    runs = kept;
+  }
+}

@@ -1,0 +1,151 @@
+package io.headwater.replication;
+
+import io.headwater.codec.Packet;
+import io.headwater.partition.TombstonePurger;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.Coverage;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.runtime.Clock;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader of a sink partition: it accepts one session at a time from the source, and knows how
+ * current it is.
+ */
+final class SinkRole implements SiteRole {
+  private static final Duration ANNOUNCE_INTERVAL = Duration.ofMillis(500);
+
+  /** How far the stored completeness time may trail the known one on an idle stream. */
+  private static final long MAX_UNSTORED_MILLIS = 500;
+
+  private final LeaderContext context;
+  private final TombstonePurger purger;
+  private @Nullable InboundSession session;
+  private Watermark completeThrough;
+  private Version confirmedByAllSinks = Version.ZERO;
+  private long lastAnnounceNanos;
+
+  SinkRole(LeaderContext context) {
+    this.context = context;
+    this.purger = new TombstonePurger(context.leader(), context.getConfig().tombstoneMaxBytes());
+    this.completeThrough =
+        Watermark.convertWallTime(context.state().completeThroughMillis, context.getClock());
+    this.lastAnnounceNanos = context.getNanoTime() - ANNOUNCE_INTERVAL.toNanos();
+  }
+
+  static ReplicationStatus.Progress describeProgress(
+      ReplicationStatus.State state,
+      String cause,
+      Watermark completeThrough,
+      Coverage coverage,
+      Clock clock) {
+    return new ReplicationStatus.Progress(
+        state,
+        cause,
+        completeThrough.wallMillis(),
+        completeThrough.getAgeMillis(clock),
+        coverage.getCurrentFraction());
+  }
+
+  @Override
+  public void runTick() {
+    ReplicationState state = context.state();
+    if (state.epoch == state.history.getLastEpoch()) {
+      // A tombstone above the complete position is the only evidence that a reader may have seen
+      // its delete.
+      purger.purgeTombstones(
+          confirmedByAllSinks,
+          state.coverage.getCompletePosition(context.leader().getState().position()));
+    }
+    if (session == null
+        && !state.history.isEmpty()
+        && context.hasElapsed(ANNOUNCE_INTERVAL, lastAnnounceNanos)
+        && context.getDirective().findRemoteSite(state.sourceSite) != null) {
+      // After a switchover, this is how the new source learns of its epoch.
+      lastAnnounceNanos = context.getNanoTime();
+      context
+          .createChannel(state.sourceSite, 0)
+          .sendMessage(
+              new SinkMessage.Announce(
+                  state.history.getRootEpoch(), state.epoch, state.sourceSite));
+    }
+  }
+
+  @Override
+  public void stopRole() {
+    closeSession();
+  }
+
+  @Nullable InboundSession getSession() {
+    return session;
+  }
+
+  void openSession(Packet packet, SourceMessage.Open open, boolean reset) {
+    closeSession();
+    session =
+        new InboundSession(
+            context,
+            this,
+            context.createChannel(context.state().sourceSite, packet.sessionId()),
+            reset);
+    session.receiveMessage(packet, open);
+  }
+
+  void closeSession() {
+    if (session != null) {
+      session.closeSession();
+      session = null;
+    }
+  }
+
+  void receiveMessage(String remoteSite, Packet packet, SourceMessage message) {
+    if (session != null
+        && session.getSessionId() == packet.sessionId()
+        && remoteSite.equals(context.state().sourceSite)) {
+      session.receiveMessage(packet, message);
+    } else {
+      context.createChannel(remoteSite, packet.sessionId()).sendMessage(new SinkMessage.Reset());
+    }
+  }
+
+  /**
+   * Records {@code time} for the next entry, and returns whether it is worth an entry of its own.
+   */
+  boolean proposeCompleteThrough(Watermark time, boolean entryPending) {
+    boolean stored =
+        entryPending
+            || Math.abs(time.wallMillis() - context.state().completeThroughMillis)
+                >= MAX_UNSTORED_MILLIS;
+    if (stored) {
+      context.state().completeThroughMillis = time.wallMillis();
+    }
+    return stored;
+  }
+
+  /** Every write acknowledged before {@code time} is now durable here. */
+  void setCompleteThrough(Watermark time) {
+    completeThrough = time;
+  }
+
+  void setConfirmedByAllSinks(Version position) {
+    confirmedByAllSinks = position;
+  }
+
+  ReplicationStatus.Progress getProgress(ReplicationState durable) {
+    ReplicationStatus.State state = ReplicationStatus.State.STREAMING;
+    String cause = "";
+    if (session == null || !session.isReceiving()) {
+      state = ReplicationStatus.State.DISCONNECTED;
+      cause =
+          durable.sourceSite.isEmpty()
+              ? "no source has connected yet"
+              : "nothing arrives from " + durable.sourceSite;
+    } else if (durable.coverage.hasGap() || durable.history.getLastEpoch() != durable.epoch) {
+      state = ReplicationStatus.State.FULLSYNC;
+      cause = durable.seeded ? "fullsync is repairing a gap" : "the first fullsync is running";
+    }
+    return describeProgress(state, cause, completeThrough, durable.coverage, context.getClock());
+  }
+}

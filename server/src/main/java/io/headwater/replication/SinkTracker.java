@@ -1,0 +1,310 @@
+package io.headwater.replication;
+
+import io.headwater.binary.MalformedDataException;
+import io.headwater.codec.Packet;
+import io.headwater.link.SiteLink;
+import io.headwater.partition.PartitionState;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.SinkMessage;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One sink of a source partition: its progress, and the sessions with it, one after another. */
+final class SinkTracker {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SinkTracker.class);
+
+  /** After this long without a packet, either end reports the other as disconnected. */
+  static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Duration FIRST_OPEN_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration MAX_OPEN_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration REOPEN_DELAY = Duration.ofMillis(50);
+  private static final Duration REFUSAL_DELAY = Duration.ofSeconds(2);
+
+  /** How long an operator's request survives without a connected sink. */
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int MAX_MARKS = 512;
+
+  /** Every write acknowledged before {@code time} is at or below {@code position}. */
+  private record TimeMark(Version position, Watermark time) {}
+
+  private final LeaderContext context;
+  private final String name;
+  private final SourceRole source;
+  private final SinkRecord record;
+  private final SiteLink link;
+  private final FullsyncRequests requests;
+  private final Deque<TimeMark> marks = new ArrayDeque<>();
+  private Watermark completeThrough;
+  private @Nullable OutboundSession session;
+  private Duration openTimeout = FIRST_OPEN_TIMEOUT;
+  private long nextOpenNanos;
+  private long lastConnectedNanos;
+  private @Nullable String refusal;
+
+  SinkTracker(LeaderContext context, String name, SourceRole source) {
+    this.context = context;
+    this.name = name;
+    this.source = source;
+    this.record = context.state().sinks.computeIfAbsent(name, _ -> createRecord(context));
+    this.link = context.site().links().apply(name);
+    this.requests = new FullsyncRequests(context, record, link);
+    this.completeThrough =
+        Watermark.convertWallTime(record.completeThroughMillis, context.getClock());
+    this.nextOpenNanos = context.getNanoTime();
+    this.lastConnectedNanos = nextOpenNanos;
+  }
+
+  private static SinkRecord createRecord(LeaderContext context) {
+    SinkRecord record = new SinkRecord();
+    record.completeThroughMillis = context.state().history.createdMillis();
+    return record;
+  }
+
+  String getName() {
+    return name;
+  }
+
+  SinkRecord getRecord() {
+    return record;
+  }
+
+  FullsyncRequests getRequests() {
+    return requests;
+  }
+
+  boolean isAcceptingWrites() {
+    return source.isAcceptingWrites();
+  }
+
+  void runTick() {
+    SiteDirective.RemoteSite site = context.getDirective().findRemoteSite(name);
+    boolean enabled = site != null && !site.paused() && link.isConnected();
+    if (session != null && (!enabled || session.isLinkReplaced())) {
+      closeSession();
+      openTimeout = FIRST_OPEN_TIMEOUT;
+    } else if (session != null && session.isUnansweredFor(openTimeout)) {
+      closeSession();
+      openTimeout = Collections.min(List.of(openTimeout.multipliedBy(2), MAX_OPEN_TIMEOUT));
+    }
+    if (session == null && site != null && enabled && context.getNanoTime() - nextOpenNanos >= 0) {
+      session =
+          new OutboundSession(context, this, site.resetId() == record.resetId ? 0 : site.resetId());
+    }
+    if (session != null) {
+      session.runTick();
+    }
+    if (isConnected()) {
+      lastConnectedNanos = context.getNanoTime();
+    } else if (requests.isPending() && context.hasElapsed(REQUEST_TIMEOUT, lastConnectedNanos)) {
+      requests.failRequests(describeUnavailability());
+    }
+  }
+
+  void receiveMessage(Packet packet, SinkMessage message) {
+    OutboundSession current = session;
+    if (current == null || current.getSessionId() != packet.sessionId()) {
+      return;
+    }
+    openTimeout = FIRST_OPEN_TIMEOUT;
+    try {
+      current.receiveMessage(packet, message);
+    } catch (MalformedDataException exception) {
+      refuseSession("it sent an invalid message: " + exception.getMessage());
+    }
+  }
+
+  void closeSession() {
+    if (session != null) {
+      session.closeSession();
+      session = null;
+    }
+    nextOpenNanos = context.getNanoTime() + REOPEN_DELAY.toNanos();
+  }
+
+  /** Ends the session for a {@code cause} that only an operator can remove. */
+  void refuseSession(String cause) {
+    if (!cause.equals(refusal)) {
+      LOGGER.warn(
+          "partition={} cannot replicate to {}: {}",
+          context.getReplica().getPartition(),
+          name,
+          cause);
+    }
+    refusal = cause;
+    closeSession();
+    nextOpenNanos += REFUSAL_DELAY.toNanos();
+  }
+
+  void stopTracking(String cause) {
+    closeSession();
+    requests.failRequests(cause);
+  }
+
+  void recordAck(SinkMessage.Ack ack) {
+    refusal = null;
+    record.streamPosition = ack.position();
+    record.completePosition = ack.completePosition();
+    boolean gapFree = session != null && !session.hasGap();
+    // With a gap at the complete position itself, a mark there may be newer than the missing data.
+    while (!marks.isEmpty()
+        && marks.element().position.compareTo(ack.completePosition()) < (gapFree ? 1 : 0)) {
+      completeThrough = marks.remove().time;
+      record.completeThroughMillis = completeThrough.wallMillis();
+    }
+  }
+
+  /**
+   * Returns the receiver of a position that holds every write acknowledged before {@code time},
+   * which is now.
+   */
+  Consumer<Version> prepareMark(Watermark time) {
+    Consumer<Version> sessionReceiver = session == null ? _ -> {} : session.prepareMark();
+    return position -> {
+      if (marks.size() >= MAX_MARKS) {
+        for (int index = 0; index < MAX_MARKS / 2; index++) {
+          marks.remove();
+          marks.add(marks.remove());
+        }
+      }
+      marks.add(new TimeMark(position, time));
+      sessionReceiver.accept(position);
+    };
+  }
+
+  /** Returns whether a promotion should wait for this sink's newer records. */
+  boolean isAdoptionReachable() {
+    return record.awaitingAdoption
+        && link.isConnected()
+        && refusal == null
+        && !isPaused()
+        && !name.equals(context.state().previousSource);
+  }
+
+  /** Moves as much of the queue as fits into the session's send buffer. */
+  void readQueue() {
+    StreamSender stream = getStream();
+    if (stream != null) {
+      stream.fillBuffer();
+    }
+  }
+
+  /** Returns the position of the first change that no session has read from the queue. */
+  Version getUnreadPosition() {
+    StreamSender stream = getStream();
+    return stream != null ? stream.getReadPosition() : record.streamPosition;
+  }
+
+  /** Returns the position from which this sink may need the queue, or the end of the queue. */
+  Version getOldestQueuedPosition() {
+    Version queueStart = context.leader().getState().queueStart().position();
+    StreamSender stream = getStream();
+    if (queueStart.isAfter(getUnreadPosition())) {
+      return context.getAppliedState().position();
+    }
+    return Version.max(
+        queueStart,
+        stream == null
+            ? record.streamPosition
+            : Version.max(record.streamPosition, stream.getSkippedThrough()));
+  }
+
+  /** Counts an overflow if the queue has newly lost changes that this sink needs. */
+  void countOverflow() {
+    if (!record.backlogDropped
+        && context.leader().getState().queueStart().position().isAfter(getUnreadPosition())) {
+      record.backlogDropped = true;
+      record.overflowCount++;
+      LOGGER.warn(
+          "partition={} dropped its backlog for {} at position={}; fullsync will repair it",
+          context.getReplica().getPartition(),
+          name,
+          getUnreadPosition());
+    }
+  }
+
+  void requestFullsync(CompletableFuture<ReplicationControl.FullsyncResult> result) {
+    requireReachable();
+    requests.addFullsync(result);
+  }
+
+  void requestVerification(CompletableFuture<Boolean> result) {
+    requireReachable();
+    requests.addVerification(result);
+  }
+
+  ReplicationStatus.Sink getStatus() {
+    ReplicationStatus.State state = ReplicationStatus.State.STREAMING;
+    String cause = "";
+    if (session == null || !isConnected()) {
+      state = isPaused() ? ReplicationStatus.State.PAUSED : ReplicationStatus.State.DISCONNECTED;
+      cause = describeUnavailability();
+    } else if (session.hasGap()) {
+      state = ReplicationStatus.State.FULLSYNC;
+      cause = "fullsync is repairing keys that changed after position " + record.completePosition;
+    }
+    PartitionState applied = context.getAppliedState();
+    long confirmedSequence =
+        record.awaitingAdoption
+            ? context.state().history.branches().getLast().fork().sequence()
+            : record.completePosition.sequence();
+    return new ReplicationStatus.Sink(
+        name,
+        new ReplicationStatus.Progress(
+            state,
+            cause,
+            completeThrough.wallMillis(),
+            completeThrough.getAgeMillis(context.getClock()),
+            session == null ? 0 : session.getRepairedFraction()),
+        Math.max(0, applied.position().sequence() - confirmedSequence),
+        applied.queueEndOffset()
+            - context
+                .getReplica()
+                .getQueue()
+                .findCursor(getOldestQueuedPosition(), applied)
+                .byteOffset(),
+        record.overflowCount,
+        record.fullsyncCount,
+        record.fullsyncKeysSent);
+  }
+
+  private @Nullable StreamSender getStream() {
+    return session == null ? null : session.getStream();
+  }
+
+  private boolean isConnected() {
+    return session != null && session.isAnswering() && refusal == null;
+  }
+
+  private boolean isPaused() {
+    SiteDirective.RemoteSite site = context.getDirective().findRemoteSite(name);
+    return site != null && site.paused();
+  }
+
+  private void requireReachable() {
+    if (isPaused() || refusal != null || !link.isConnected()) {
+      throw new RequestRefusedException(describeUnavailability());
+    }
+  }
+
+  private String describeUnavailability() {
+    if (isPaused()) {
+      return "replication to " + name + " is paused";
+    }
+    if (!link.isConnected()) {
+      return "the link to " + name + " is down";
+    }
+    return refusal != null
+        ? name + " cannot be replicated to: " + refusal
+        : "the partition's leader at " + name + " does not answer";
+  }
+}

@@ -1,0 +1,9 @@
+package io.headwater.replication;
+
+/** What a partition's leader does in one epoch. */
+sealed interface SiteRole permits SourceRole, SinkRole {
+  void runTick();
+
+  /** Ends all sessions. Callbacks of entries that are still in flight then send nothing. */
+  void stopRole();
+}

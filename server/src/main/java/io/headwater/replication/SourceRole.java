@@ -1,0 +1,211 @@
+package io.headwater.replication;
+
+import io.headwater.codec.Packet;
+import io.headwater.partition.PartitionState;
+import io.headwater.partition.QueueCursor;
+import io.headwater.partition.TombstonePurger;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.SinkMessage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * The leader of a source partition: it serves every sink, and bounds the queue and the tombstones
+ * kept for them.
+ */
+final class SourceRole implements SiteRole {
+  /** How long a promoted partition holds writes back while it pulls from reachable sinks. */
+  private static final Duration ADOPTION_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration BUSY_MARK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration IDLE_MARK_INTERVAL = Duration.ofMillis(250);
+  private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
+
+  private final LeaderContext context;
+  private final Map<String, SinkTracker> sinks = new TreeMap<>();
+  private final TombstonePurger purger;
+  private final long startNanos;
+  private boolean pulling;
+  private long lastMarkNanos;
+  private Version lastMarkPosition = Version.ZERO;
+  private long lastCheckpointNanos;
+  private boolean stopped;
+
+  SourceRole(LeaderContext context, boolean newlyPromoted) {
+    this.context = context;
+    this.purger = new TombstonePurger(context.leader(), context.getConfig().tombstoneMaxBytes());
+    this.startNanos = context.getNanoTime();
+    this.lastMarkNanos = startNanos;
+    this.lastCheckpointNanos = startNanos;
+    updateSinks();
+    this.pulling = newlyPromoted && isAwaitingAdoption();
+  }
+
+  @Override
+  public void runTick() {
+    updateSinks();
+    sinks.values().forEach(SinkTracker::runTick);
+    pulling =
+        pulling
+            && !context.hasElapsed(ADOPTION_TIMEOUT, startNanos)
+            && sinks.values().stream().anyMatch(SinkTracker::isAdoptionReachable);
+    Version position = context.getAppliedState().position();
+    if (context.hasElapsed(
+        position.equals(lastMarkPosition) ? IDLE_MARK_INTERVAL : BUSY_MARK_INTERVAL,
+        lastMarkNanos)) {
+      lastMarkPosition = position;
+      requestMark();
+    }
+    if (context.hasElapsed(CHECKPOINT_INTERVAL, lastCheckpointNanos)) {
+      commitCheckpoint(findQueueCursor(findOldestNeededPosition()));
+    }
+    purger.purgeTombstones(context.getAppliedState().confirmedPosition(), position);
+  }
+
+  @Override
+  public void stopRole() {
+    stopped = true;
+    sinks.values().forEach(sink -> sink.stopTracking("the epoch or the leader has changed"));
+  }
+
+  boolean isAcceptingWrites() {
+    return !pulling && !context.getDirective().draining();
+  }
+
+  boolean isAwaitingAdoption() {
+    for (SinkRecord record : context.state().sinks.values()) {
+      if (record.awaitingAdoption) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  SinkTracker getSink(String name) {
+    SinkTracker sink = sinks.get(name);
+    if (sink == null) {
+      throw new RequestRefusedException("sink=%s is not one of %s".formatted(name, sinks.keySet()));
+    }
+    return sink;
+  }
+
+  List<ReplicationStatus.Sink> getSinkStatuses() {
+    return sinks.values().stream().map(SinkTracker::getStatus).toList();
+  }
+
+  void receiveMessage(String remoteSite, Packet packet, SinkMessage message) {
+    SinkTracker sink = sinks.get(remoteSite);
+    if (sink != null) {
+      sink.receiveMessage(packet, message);
+    }
+  }
+
+  /**
+   * Drops the oldest rows if the queue is near its bound: first confirmed ones, then sent ones,
+   * then a sink's backlog.
+   */
+  void enforceQueueBound() {
+    // The margin is for entries that are proposed before the trim is.
+    long maxBytes =
+        context.getConfig().queueMaxBytes() * 3 / 4
+            - context.getReplica().getRetainedSnapshot().getRetainedBytes();
+    PartitionState evaluated = context.leader().getState();
+    PartitionState applied = context.getAppliedState();
+    if (evaluated.getQueueBytes() <= maxBytes
+        || evaluated.queueStart().byteOffset() >= applied.queueEndOffset()) {
+      return;
+    }
+    TreeSet<Version> candidates = new TreeSet<>();
+    for (SinkTracker sink : sinks.values()) {
+      sink.readQueue();
+      candidates.add(sink.getOldestQueuedPosition());
+      candidates.add(sink.getUnreadPosition());
+    }
+    for (Version position : candidates.tailSet(evaluated.queueStart().position(), false)) {
+      QueueCursor cursor = findQueueCursor(position);
+      if (evaluated.queueEndOffset() - cursor.byteOffset() <= maxBytes) {
+        commitCheckpoint(cursor);
+        return;
+      }
+    }
+    commitCheckpoint(applied.getQueueEnd());
+  }
+
+  private void updateSinks() {
+    SiteDirective directive = context.getDirective();
+    for (SiteDirective.RemoteSite site : directive.remoteSites()) {
+      sinks.computeIfAbsent(site.name(), name -> new SinkTracker(context, name, this));
+    }
+    if (context.state().sinks.size() > directive.remoteSites().size()
+        && directive.epoch() >= context.state().epoch) {
+      context.state().sinks.keySet().removeIf(name -> directive.findRemoteSite(name) == null);
+      sinks
+          .entrySet()
+          .removeIf(
+              sink -> {
+                boolean removed = directive.findRemoteSite(sink.getKey()) == null;
+                if (removed) {
+                  sink.getValue().stopTracking("the sink was removed");
+                }
+                return removed;
+              });
+    }
+  }
+
+  /**
+   * Learns a position that holds every write acknowledged before now; a deposed leader never learns
+   * one.
+   */
+  private void requestMark() {
+    lastMarkNanos = context.getNanoTime();
+    Watermark time = Watermark.readClock(context.getClock());
+    List<Consumer<Version>> receivers =
+        sinks.values().stream().map(sink -> sink.prepareMark(time)).toList();
+    if (!receivers.isEmpty()) {
+      context
+          .leader()
+          .confirmLeadership(
+              () -> {
+                if (!stopped) {
+                  receivers.forEach(
+                      receiver -> receiver.accept(context.getAppliedState().position()));
+                }
+              });
+    }
+  }
+
+  /** Returns the position from which some sink needs the queue, or the end of the queue. */
+  private Version findOldestNeededPosition() {
+    return sinks.values().stream()
+        .map(SinkTracker::getOldestQueuedPosition)
+        .reduce(context.getAppliedState().position(), Version::min);
+  }
+
+  private QueueCursor findQueueCursor(Version position) {
+    return context.getReplica().getQueue().findCursor(position, context.getAppliedState());
+  }
+
+  /** Stores the sinks' progress and trims the queue to {@code queueStart}. */
+  private void commitCheckpoint(QueueCursor queueStart) {
+    lastCheckpointNanos = context.getNanoTime();
+    PartitionState evaluated = context.leader().getState();
+    Version confirmed =
+        context.state().sinks.values().stream()
+            .map(record -> record.completePosition)
+            .reduce(context.getAppliedState().position(), Version::min);
+    context
+        .leader()
+        .setState(
+            evaluated.withRetention(
+                queueStart.byteOffset() > evaluated.queueStart().byteOffset()
+                    ? queueStart
+                    : evaluated.queueStart(),
+                confirmed));
+    sinks.values().forEach(SinkTracker::countOverflow);
+    context.commitState(() -> {});
+  }
+}

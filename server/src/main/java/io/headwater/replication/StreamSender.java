@@ -1,0 +1,286 @@
+package io.headwater.replication;
+
+import io.headwater.codec.Statement;
+import io.headwater.link.SiteLink;
+import io.headwater.partition.Change;
+import io.headwater.partition.ChangeQueue;
+import io.headwater.partition.PartitionState;
+import io.headwater.record.Key;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.KeyReferences;
+import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.replication.protocol.Statements;
+import io.headwater.storage.DamagedDataException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a session's real-time stream from the queue, and lets fullsync insert messages at exact
+ * positions.
+ */
+final class StreamSender {
+  /** Fewer and larger packets cost fewer link bytes and fewer log entries at the sink. */
+  private static final Duration BATCH_INTERVAL = Duration.ofMillis(45);
+
+  private static final int MAX_PACKET_CHANGES = 64;
+  private static final int MAX_BUFFER_BYTES = 256 << 10;
+  private static final int MAX_MARKS = 64;
+
+  /**
+   * A stream position at which something must be sent. The stream waits there until that is known.
+   */
+  final class Insertion {
+    private final Version position;
+    private @Nullable Runnable action;
+
+    private Insertion(Version position) {
+      this.position = position;
+    }
+
+    Version getPosition() {
+      return position;
+    }
+
+    /** Runs {@code readyAction} when the stream is at this position, which may be now. */
+    void setAction(Runnable readyAction) {
+      action = readyAction;
+      sendStream(true);
+    }
+  }
+
+  private record PendingMark(Version position, long probeMillis) {}
+
+  private final LeaderContext context;
+  private final SendWindow window;
+  private final GapTracker gaps;
+  private final SinkRecord record;
+  private final Deque<ChangeQueue.Row> buffer = new ArrayDeque<>();
+  private final Deque<Insertion> insertions = new ArrayDeque<>();
+  private final Deque<PendingMark> marks = new ArrayDeque<>();
+
+  /** By {@link KeyReferences#getIndex}: whether the sink knows the key of a recent version. */
+  private final BitSet sentVersions = new BitSet();
+
+  private Version sentPosition;
+  private Version readPosition;
+  private Version skippedThrough;
+  private long bufferBytes;
+  private long lastBatchNanos;
+  private boolean blocked;
+  private boolean sending;
+
+  StreamSender(
+      LeaderContext context, SendWindow window, GapTracker gaps, SinkRecord record, Version start) {
+    this.context = context;
+    this.window = window;
+    this.gaps = gaps;
+    this.record = record;
+    this.sentPosition = start;
+    this.readPosition = start;
+    this.skippedThrough = start;
+    this.lastBatchNanos = context.getNanoTime() - BATCH_INTERVAL.toNanos();
+  }
+
+  GapTracker getGaps() {
+    return gaps;
+  }
+
+  Version getReadPosition() {
+    return readPosition;
+  }
+
+  /** Returns the position below which this session never needs the queue. */
+  Version getSkippedThrough() {
+    return skippedThrough;
+  }
+
+  /**
+   * Reserves the applied position. The caller reads the state that it will send in the same task.
+   */
+  Insertion reserveInsertion() {
+    insertions.add(new Insertion(context.getAppliedState().position()));
+    return insertions.getLast();
+  }
+
+  void addMark(Version position, long probeMillis) {
+    if (marks.size() == MAX_MARKS) {
+      marks.removeLast();
+    }
+    marks.add(new PendingMark(position, probeMillis));
+  }
+
+  /**
+   * Notes that the sink got {@code version} of {@code key} in a repair, so later changes can refer
+   * to it.
+   */
+  void recordRepair(Key key, Version version) {
+    if (KeyReferences.isReferable(key, version, sentPosition)) {
+      sentVersions.set(KeyReferences.getIndex(version));
+    }
+  }
+
+  /** Reads rows from the queue, so that they can be sent even if the queue drops them. */
+  void fillBuffer() {
+    PartitionState applied = context.getAppliedState();
+    if (bufferBytes >= MAX_BUFFER_BYTES / 2
+        || !applied.position().isAfter(readPosition)
+        || applied.queueStart().position().isAfter(readPosition)) {
+      return;
+    }
+    List<ChangeQueue.Row> rows =
+        context.getReplica().getQueue().readRows(readPosition, MAX_BUFFER_BYTES - bufferBytes);
+    if (rows.isEmpty()) {
+      throw new DamagedDataException("the queue has no row at position=" + readPosition);
+    }
+    for (ChangeQueue.Row row : rows) {
+      if (!row.start().position().equals(readPosition)) {
+        throw new DamagedDataException(
+            "the queue has a row at position=%s; expected %s"
+                .formatted(row.start().position(), readPosition));
+      }
+      buffer.add(row);
+      bufferBytes += row.byteCount();
+      readPosition = row.getEndPosition();
+    }
+  }
+
+  /** Continues a stream that stopped for lack of capacity. */
+  void resumeStream() {
+    if (blocked) {
+      sendStream(true);
+    }
+  }
+
+  /** Sends what capacity allows. Unless {@code urgent}, it does so only once per batch interval. */
+  void sendStream(boolean urgent) {
+    boolean batchDue = context.hasElapsed(BATCH_INTERVAL, lastBatchNanos);
+    if (sending || !(urgent || blocked || batchDue)) {
+      return;
+    }
+    sending = true;
+    blocked = false;
+    if (batchDue) {
+      lastBatchNanos = context.getNanoTime();
+    }
+    while (!window.isClosed() && sendNext()) {}
+    if (!window.isClosed() && !marks.isEmpty() && !marks.element().position.isAfter(sentPosition)) {
+      window.sendMessage(new SourceMessage.Stream(0, OptionalInt.empty(), takeMark()));
+    }
+    sending = false;
+  }
+
+  /** Takes one step, and returns whether another may follow. */
+  private boolean sendNext() {
+    Insertion insertion = insertions.peek();
+    Version limit = insertion != null ? insertion.position : context.getAppliedState().position();
+    if (limit.equals(sentPosition)) {
+      if (insertion == null || insertion.action == null) {
+        return false;
+      }
+      insertions.remove();
+      insertion.action.run();
+      return true;
+    }
+    fillBuffer();
+    if (buffer.isEmpty()) {
+      skipStream(limit);
+    } else if (window.hasCapacity(SiteLink.Traffic.STREAM)) {
+      sendChanges(limit);
+    } else {
+      blocked = true;
+    }
+    return !blocked;
+  }
+
+  private void skipStream(Version position) {
+    gaps.recordSkip(sentPosition, position);
+    window.sendMessage(new SourceMessage.Skip(position));
+    sentVersions.clear();
+    sentPosition = position;
+    readPosition = position;
+    skippedThrough = position;
+    record.backlogDropped = context.leader().getState().queueStart().position().isAfter(position);
+  }
+
+  private void sendChanges(Version limit) {
+    boolean hasGap = gaps.getCoverage().hasGap();
+    long firstSequence = sentPosition.sequence();
+    List<Statement> statements = new ArrayList<>();
+    int checksum = 0;
+    while (!buffer.isEmpty()
+        && limit.isAfter(sentPosition)
+        && statements.size() < MAX_PACKET_CHANGES) {
+      ChangeQueue.Row row = buffer.remove();
+      bufferBytes -= row.byteCount();
+      sentPosition = row.getEndPosition();
+      for (Change change : row.changes()) {
+        boolean withheld = hasGap && gaps.withholdChange(change);
+        if (!withheld) {
+          statements.add(createStatement(change, hasGap));
+          checksum = SourceMessage.Stream.extendChecksum(checksum, change.key(), change.checksum());
+        }
+        sentVersions.set(
+            KeyReferences.getIndex(change.version()),
+            !withheld
+                && KeyReferences.isReferable(change.key(), change.version(), change.version()));
+      }
+    }
+    SourceMessage message =
+        new SourceMessage.Stream(
+            sentPosition.sequence() - firstSequence,
+            hasGap ? OptionalInt.empty() : OptionalInt.of(checksum),
+            takeMark());
+    window.sendPacket(message, statements, SiteLink.Traffic.STREAM);
+  }
+
+  /** With a gap, the sink must be able to accept or reject each statement by itself. */
+  private Statement createStatement(Change change, boolean hasGap) {
+    Version base = change.baseVersion();
+    boolean referable =
+        base != null
+            && KeyReferences.isReferable(change.key(), base, change.version())
+            && sentVersions.get(KeyReferences.getIndex(base));
+    Key key = referable ? null : change.key();
+    OptionalInt checksum = hasGap ? OptionalInt.of(change.checksum()) : OptionalInt.empty();
+    if (change.kind() == Change.Kind.DELTA) {
+      return new Statement(
+          Statement.Kind.DELTA,
+          key,
+          change.version(),
+          change.origin(),
+          referable || hasGap ? base : null,
+          checksum,
+          change.payload());
+    }
+    return Statements.createWhole(
+        key,
+        change.version(),
+        change.origin(),
+        referable ? base : null,
+        checksum,
+        change.kind() == Change.Kind.PUT ? change.payload() : null);
+  }
+
+  /** Returns the newest mark that the stream has reached, or null. */
+  private SourceMessage.@Nullable Mark takeMark() {
+    PendingMark reached = null;
+    while (!marks.isEmpty() && !marks.element().position.isAfter(sentPosition)) {
+      reached = marks.remove();
+    }
+    if (reached == null) {
+      return null;
+    }
+    Version confirmed = Version.min(context.getAppliedState().confirmedPosition(), sentPosition);
+    return new SourceMessage.Mark(
+        reached.probeMillis,
+        confirmed.epoch() == sentPosition.epoch()
+            ? sentPosition.sequence() - confirmed.sequence() + 1
+            : 0);
+  }
+}

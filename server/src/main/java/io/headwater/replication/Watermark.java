@@ -1,0 +1,30 @@
+package io.headwater.replication;
+
+import io.headwater.runtime.Clock;
+import java.util.concurrent.TimeUnit;
+
+/** A moment on both clocks, so that a jump of the wall clock cannot make its age too small. */
+record Watermark(long wallMillis, long nanos) {
+  static Watermark readClock(Clock clock) {
+    return new Watermark(clock.getWallTimeMillis(), clock.getNanoTime());
+  }
+
+  /** Returns the moment of a stored wall-clock time. */
+  static Watermark convertWallTime(long wallMillis, Clock clock) {
+    long ageMillis = Math.max(0, clock.getWallTimeMillis() - wallMillis);
+    return new Watermark(
+        wallMillis, clock.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis));
+  }
+
+  /** Returns the moment of an earlier {@link Clock#getNanoTime}. */
+  static Watermark convertNanoTime(long nanos, Clock clock) {
+    long wallMillis = clock.getWallTimeMillis();
+    return new Watermark(wallMillis - Math.ceilDiv(clock.getNanoTime() - nanos, 1_000_000), nanos);
+  }
+
+  long getAgeMillis(Clock clock) {
+    return Math.max(
+        clock.getWallTimeMillis() - wallMillis,
+        Math.ceilDiv(clock.getNanoTime() - nanos, 1_000_000));
+  }
+}

@@ -1,0 +1,94 @@
+package io.headwater.replication.protocol;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.record.Epochs;
+import io.headwater.record.Version;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The epochs that led to a partition's data, oldest first.
+ *
+ * @param createdMillis when the first source started; no write is older
+ */
+public record History(long createdMillis, List<Branch> branches) {
+  public static final History EMPTY = new History(0, List.of());
+
+  private static final Version UNLIMITED = new Version(Long.MAX_VALUE, Long.MAX_VALUE);
+
+  /** An epoch, and the position in the previous one through which its source was complete. */
+  public record Branch(long epoch, Version fork) {}
+
+  public static History readFrom(ByteReader reader) {
+    return new History(
+        reader.readVarint(),
+        reader.readList(input -> new Branch(input.readLong(), Version.readFrom(input))));
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer
+        .writeVarint(createdMillis)
+        .writeList(
+            branches, (branch, output) -> branch.fork.writeTo(output.writeLong(branch.epoch)));
+  }
+
+  public boolean isEmpty() {
+    return branches.isEmpty();
+  }
+
+  /** Returns the first epoch, which identifies the deployment, or {@link Epochs#NONE}. */
+  public long getRootEpoch() {
+    return isEmpty() ? Epochs.NONE : branches.getFirst().epoch;
+  }
+
+  public long getLastEpoch() {
+    return isEmpty() ? Epochs.NONE : branches.getLast().epoch;
+  }
+
+  /** Returns the history of {@code epoch}, which starts at {@code fork}. */
+  public History createBranch(long epoch, Version fork, long nowMillis) {
+    List<Branch> ancestors = new ArrayList<>(branches);
+    ancestors.removeIf(branch -> branch.epoch > fork.epoch());
+    ancestors.add(new Branch(epoch, fork));
+    return new History(isEmpty() ? nowMillis : createdMillis, ancestors);
+  }
+
+  /** Returns whether the change at {@code version} is part of this history. */
+  public boolean containsVersion(Version version) {
+    for (int index = 0; index < branches.size(); index++) {
+      if (branches.get(index).epoch == version.epoch()) {
+        return !version.isAfter(getEnd(index));
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether a key that is absent at {@code position} in this history has lost the record
+   * from {@code origin}.
+   */
+  public boolean isSupersededByAbsence(Version origin, Version position) {
+    return !origin.isAfter(position)
+        && (origin.epoch() == position.epoch() || containsVersion(origin));
+  }
+
+  /**
+   * Returns the last position that both histories contain. It is above all positions if they are
+   * equal.
+   */
+  public Version findCommonPrefix(History other) {
+    int sharedCount = 0;
+    while (sharedCount < Math.min(branches.size(), other.branches.size())
+        && branches.get(sharedCount).equals(other.branches.get(sharedCount))) {
+      sharedCount++;
+    }
+    return sharedCount == 0
+        ? Version.ZERO
+        : Version.min(getEnd(sharedCount - 1), other.getEnd(sharedCount - 1));
+  }
+
+  private Version getEnd(int index) {
+    return index + 1 < branches.size() ? branches.get(index + 1).fork : UNLIMITED;
+  }
+}

@@ -1,0 +1,85 @@
+package io.headwater.replication.protocol;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
+
+/**
+ * The control part of a packet: a {@link Type} ordinal in one byte, then the record's components.
+ */
+public sealed interface Message permits SourceMessage, SinkMessage {
+  /**
+   * The version of the session protocol. Messages that do not follow an accepted {@code Open} carry
+   * it.
+   */
+  int FORMAT_VERSION = 1;
+
+  /** The kinds of message. New ones go last. */
+  enum Type {
+    OPEN,
+    PULL,
+    START,
+    STREAM,
+    SKIP,
+    CHECK,
+    SKETCH,
+    ASK,
+    REPAIR,
+    RESTORE_REPLY,
+    ANNOUNCE,
+    REFUSE,
+    RESET,
+    HELLO,
+    OFFER,
+    ACK,
+    CHECK_REPLY,
+    SKETCH_REPLY,
+    ASK_REPLY,
+    RESTORE
+  }
+
+  void writeTo(ByteWriter writer);
+
+  default byte[] encodeMessage() {
+    ByteWriter writer = new ByteWriter();
+    writeTo(writer);
+    return writer.toByteArray();
+  }
+
+  /** Throws {@link MalformedDataException} unless {@code control} is a message. */
+  static Message decodeMessage(byte[] control) {
+    ByteReader reader = new ByteReader(control);
+    return switch (reader.readEnum(Type.values())) {
+      case OPEN -> SourceMessage.Open.readFrom(reader);
+      case PULL -> new SourceMessage.Pull(reader.readLong());
+      case START ->
+          new SourceMessage.Start(reader.readLong(), reader.readLong(), Version.readFrom(reader));
+      case STREAM -> SourceMessage.Stream.readFrom(reader);
+      case SKIP -> new SourceMessage.Skip(Version.readFrom(reader));
+      case CHECK -> SourceMessage.Check.readFrom(reader);
+      case SKETCH ->
+          new SourceMessage.Sketch(
+              reader.readVarint(), LeafRange.readFrom(reader), reader.readSizedBytes());
+      case ASK -> new SourceMessage.Ask(reader.readVarint(), reader.readBitSet());
+      case REPAIR ->
+          new SourceMessage.Repair(
+              reader.readVarint(), reader.readBitSet(), Version.readFrom(reader));
+      case RESTORE_REPLY ->
+          new SourceMessage.RestoreReply(reader.readBoolean(), reader.readBitSet());
+      case ANNOUNCE -> SinkMessage.Announce.readFrom(reader);
+      case REFUSE -> new SinkMessage.Refuse(reader.readString(), reader.readLong());
+      case RESET -> new SinkMessage.Reset();
+      case HELLO -> SinkMessage.Hello.readFrom(reader);
+      case OFFER -> SinkMessage.Offer.readFrom(reader);
+      case ACK -> SinkMessage.Ack.readFrom(reader);
+      case CHECK_REPLY -> new SinkMessage.CheckReply(reader.readVarint(), reader.readBitSet());
+      case SKETCH_REPLY ->
+          new SinkMessage.SketchReply(
+              reader.readVarint(),
+              reader.readNullable(input -> input.readList(ByteReader::readLong)));
+      case ASK_REPLY -> SinkMessage.AskReply.readFrom(reader);
+      case RESTORE -> new SinkMessage.Restore(reader.readBoolean(), reader.readBitSet());
+    };
+  }
+}

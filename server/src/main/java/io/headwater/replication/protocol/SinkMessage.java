@@ -1,0 +1,226 @@
+package io.headwater.replication.protocol;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a sink's leader of a partition sends to the source's leader. It reports only durable state.
+ */
+public sealed interface SinkMessage extends Message {
+  /** Names the highest epoch that the sender knows. It belongs to no session. */
+  record Announce(long rootEpoch, long epoch, String sourceSite) implements SinkMessage {
+    static Announce readFrom(ByteReader reader) {
+      reader.readFormatVersion("epoch announcement", FORMAT_VERSION);
+      return new Announce(reader.readLong(), reader.readLong(), reader.readString());
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer
+          .writeEnum(Type.ANNOUNCE)
+          .writeByte(FORMAT_VERSION)
+          .writeLong(rootEpoch)
+          .writeLong(epoch)
+          .writeString(sourceSite);
+    }
+  }
+
+  /** Rejects an {@code Open}. A reset needs an epoch above {@code epoch}. */
+  record Refuse(String cause, long epoch) implements SinkMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeEnum(Type.REFUSE).writeString(cause).writeLong(epoch);
+    }
+  }
+
+  /** Ends the session. */
+  record Reset() implements SinkMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeEnum(Type.RESET);
+    }
+  }
+
+  /**
+   * Accepts an {@code Open}. From now on the sink takes nothing from a lower epoch.
+   *
+   * @param history empty if the sink has no data or is being reset
+   * @param hasOffer whether it may have shown changes that the source lacks
+   * @param tombstoneHorizon it may lack the tombstones through this position
+   */
+  record Hello(
+      long nonce,
+      History history,
+      Version position,
+      Coverage coverage,
+      long runId,
+      boolean hasOffer,
+      Version tombstoneHorizon)
+      implements SinkMessage {
+    static Hello readFrom(ByteReader reader) {
+      return new Hello(
+          reader.readLong(),
+          History.readFrom(reader),
+          Version.readFrom(reader),
+          Coverage.readFrom(reader),
+          reader.readLong(),
+          reader.readBoolean(),
+          Version.readFrom(reader));
+    }
+
+    /**
+     * Opens the gap in {@code sinkCoverage} that a move to {@code sourceHistory} and {@code start}
+     * leaves.
+     */
+    public void openStartGap(Coverage sinkCoverage, History sourceHistory, Version start) {
+      if (!start.equals(position)) {
+        sinkCoverage.openGap(
+            LeafRange.ALL, Version.min(position, history.findCommonPrefix(sourceHistory)));
+      }
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      history.writeTo(writer.writeEnum(Type.HELLO).writeLong(nonce));
+      position.writeTo(writer);
+      coverage.writeTo(writer);
+      tombstoneHorizon.writeTo(writer.writeLong(runId).writeBoolean(hasOffer));
+    }
+  }
+
+  /**
+   * Answers a {@code Pull} with, as its statements, the records and tombstones outside the source's
+   * history.
+   *
+   * @param nextHash where the next {@code Pull} starts; 0 after the last key
+   * @param keyHashes if the sink has purged tombstones that the source lacks, all its keys of this
+   *     part
+   */
+  record Offer(long nextHash, @Nullable List<Long> keyHashes) implements SinkMessage {
+    static Offer readFrom(ByteReader reader) {
+      return new Offer(
+          reader.readLong(), reader.readNullable(input -> input.readList(ByteReader::readLong)));
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writeHashes(keyHashes, writer.writeEnum(Type.OFFER).writeLong(nextHash));
+    }
+  }
+
+  /**
+   * Confirms the packets below {@code offset}.
+   *
+   * @param probeMillis the sink's monotonic time, which comes back in a {@code Mark}
+   */
+  record Ack(long offset, Version position, Version completePosition, long probeMillis)
+      implements SinkMessage {
+    static Ack readFrom(ByteReader reader) {
+      long offset = reader.readVarint();
+      Version position = Version.readFrom(reader);
+      return new Ack(
+          offset,
+          position,
+          reader.readBoolean() ? Version.readFrom(reader) : position,
+          reader.readVarint());
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      position.writeTo(writer.writeEnum(Type.ACK).writeVarint(offset));
+      writer
+          .writeNullable(
+              completePosition.equals(position) ? null : completePosition, Version::writeTo)
+          .writeVarint(probeMillis);
+    }
+  }
+
+  /** Answers a {@code Check} with the indexes of the parts that differ. */
+  record CheckReply(long requestId, BitSet differingParts) implements SinkMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeEnum(Type.CHECK_REPLY).writeVarint(requestId).writeBitSet(differingParts);
+    }
+  }
+
+  /**
+   * Answers a {@code Sketch}. The statements name the keys of the records that only the sink has.
+   *
+   * @param missingHashes those of the records that only the source has; null if the sketch was too
+   *     small
+   */
+  record SketchReply(long requestId, @Nullable List<Long> missingHashes) implements SinkMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writeHashes(missingHashes, writer.writeEnum(Type.SKETCH_REPLY).writeVarint(requestId));
+    }
+  }
+
+  /**
+   * What a sink holds for one key.
+   *
+   * @param version that of its record or tombstone; {@link Version#ZERO} if it has neither
+   * @param signatures the block signatures of its record; empty if they are not worth sending
+   */
+  record Holding(Version version, byte[] signatures) {
+    public static final Holding NOTHING = new Holding(Version.ZERO, new byte[0]);
+  }
+
+  /**
+   * Answers an {@code Ask}, in the order of its keys. Versions in {@code commonEpoch} are shorter.
+   */
+  record AskReply(long requestId, long commonEpoch, List<Holding> holdings) implements SinkMessage {
+    static AskReply readFrom(ByteReader reader) {
+      long requestId = reader.readVarint();
+      long epoch = reader.readLong();
+      return new AskReply(
+          requestId,
+          epoch,
+          reader.readList(
+              input ->
+                  input.readBoolean()
+                      ? new Holding(Version.readRelative(input, epoch), input.readSizedBytes())
+                      : Holding.NOTHING));
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeEnum(Type.ASK_REPLY).writeVarint(requestId).writeLong(commonEpoch);
+      writer.writeList(
+          holdings,
+          (holding, output) ->
+              output.writeNullable(
+                  holding.version.equals(Version.ZERO) ? null : holding, this::writeHolding));
+    }
+
+    private void writeHolding(Holding holding, ByteWriter writer) {
+      holding.version.writeRelative(writer, commonEpoch);
+      writer.writeSizedBytes(holding.signatures);
+    }
+  }
+
+  /**
+   * Asks the source to repeat lost writes, which are the statements. A statement's base version is
+   * that of the record that the source must still have, or null if it must have none.
+   *
+   * @param supersededWrites the indexes of the writes that conflict whatever the source has now
+   */
+  record Restore(boolean overwrite, BitSet supersededWrites) implements SinkMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeEnum(Type.RESTORE).writeBoolean(overwrite).writeBitSet(supersededWrites);
+    }
+  }
+
+  private static void writeHashes(@Nullable List<Long> hashes, ByteWriter writer) {
+    writer.writeNullable(
+        hashes,
+        (list, output) ->
+            output.writeList(list, (hash, elementOutput) -> elementOutput.writeLong(hash)));
+  }
+}

@@ -1,0 +1,185 @@
+package io.headwater.replication.protocol;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.record.Key;
+import io.headwater.record.LeafRange;
+import io.headwater.record.RecordHash;
+import io.headwater.record.Version;
+import java.util.BitSet;
+import java.util.List;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+
+/** What the source's leader of a partition sends to a sink's leader. */
+public sealed interface SourceMessage extends Message {
+  /**
+   * Starts a session, and ends the previous one.
+   *
+   * @param resetId if not 0 and new to the sink, lets the source overwrite a sink with another
+   *     history
+   */
+  record Open(History history, long resetId) implements SourceMessage {
+    static Open readFrom(ByteReader reader) {
+      reader.readFormatVersion("replication session", FORMAT_VERSION);
+      return new Open(History.readFrom(reader), reader.readLong());
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      history.writeTo(writer.writeEnum(Type.OPEN).writeByte(FORMAT_VERSION));
+      writer.writeLong(resetId);
+    }
+  }
+
+  /**
+   * Asks for an {@link SinkMessage.Offer} of the keys whose unsigned hash is at least {@code
+   * firstHash}.
+   */
+  record Pull(long firstHash) implements SourceMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeEnum(Type.PULL).writeLong(firstHash);
+    }
+  }
+
+  /**
+   * Moves the sink to the source's history and to {@code position}, with a gap unless it is there
+   * already.
+   *
+   * @param nonce that of the {@link SinkMessage.Hello}, so that a delayed copy starts nothing
+   * @param runId stored by the sink, so that a source whose disks went back in time can be detected
+   */
+  record Start(long nonce, long runId, Version position) implements SourceMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      position.writeTo(writer.writeEnum(Type.START).writeLong(nonce).writeLong(runId));
+    }
+  }
+
+  /**
+   * Advances the stream by {@code changeCount} changes, which are the packet's statements apart
+   * from those to keys that await repair. With no changes it is also the heartbeat.
+   *
+   * @param checksum covers all statements; if it is empty, each has its own
+   */
+  record Stream(long changeCount, OptionalInt checksum, @Nullable Mark mark)
+      implements SourceMessage {
+    public static final Stream HEARTBEAT = new Stream(0, OptionalInt.empty(), null);
+
+    /**
+     * Returns the {@link #checksum} after one more statement, whose result has {@code
+     * resultChecksum}.
+     */
+    public static int extendChecksum(int checksum, Key key, int resultChecksum) {
+      return 31 * checksum + (resultChecksum ^ key.hashCode());
+    }
+
+    static Stream readFrom(ByteReader reader) {
+      return new Stream(
+          reader.readVarint(),
+          reader.readBoolean() ? OptionalInt.of(reader.readInt()) : OptionalInt.empty(),
+          reader.readNullable(input -> new Mark(input.readVarint(), input.readVarint())));
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeEnum(Type.STREAM).writeVarint(changeCount).writeBoolean(checksum.isPresent());
+      checksum.ifPresent(writer::writeInt);
+      writer.writeNullable(
+          mark,
+          (value, output) ->
+              output.writeVarint(value.probeMillis).writeVarint(value.confirmedDistance));
+    }
+  }
+
+  /**
+   * States that the stream now holds every write acknowledged before the sink sent {@code
+   * probeMillis}.
+   *
+   * @param confirmedDistance how many changes earlier all sinks were complete, plus one; 0 if
+   *     unknown
+   */
+  record Mark(long probeMillis, long confirmedDistance) {}
+
+  /** Moves the stream to {@code position} without its changes, which opens a gap in every leaf. */
+  record Skip(Version position) implements SourceMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      position.writeTo(writer.writeEnum(Type.SKIP));
+    }
+  }
+
+  /**
+   * Gives the hashes of equal parts of {@code range} at the stream position. This is the only way
+   * to close a gap.
+   *
+   * @param binding whether equal parts lose their gap and the others get one
+   * @param tombstoneHorizon the source may lack the tombstones through this position
+   */
+  record Check(
+      long requestId,
+      LeafRange range,
+      List<RecordHash> hashes,
+      boolean binding,
+      Version tombstoneHorizon)
+      implements SourceMessage {
+    static Check readFrom(ByteReader reader) {
+      return new Check(
+          reader.readVarint(),
+          LeafRange.readFrom(reader),
+          reader.readList(RecordHash::readFrom),
+          reader.readBoolean(),
+          Version.readFrom(reader));
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      range.writeTo(writer.writeEnum(Type.CHECK).writeVarint(requestId));
+      tombstoneHorizon.writeTo(writer.writeList(hashes, RecordHash::writeTo).writeBoolean(binding));
+    }
+  }
+
+  /** Gives a {@code SetSketch} of the record hashes of {@code range} at the stream position. */
+  record Sketch(long requestId, LeafRange range, byte[] cells) implements SourceMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      range.writeTo(writer.writeEnum(Type.SKETCH).writeVarint(requestId));
+      writer.writeSizedBytes(cells);
+    }
+  }
+
+  /**
+   * Asks what the sink holds for the keys that the statements name.
+   *
+   * @param retainedKeys the indexes of the keys for which the source still has the record as of the
+   *     sink's complete position
+   */
+  record Ask(long requestId, BitSet retainedKeys) implements SourceMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeEnum(Type.ASK).writeVarint(requestId).writeBitSet(retainedKeys);
+    }
+  }
+
+  /**
+   * Gives, as its statements, the state at the stream position of the {@code repairedKeys} of an
+   * {@link Ask}.
+   */
+  record Repair(long requestId, BitSet repairedKeys, Version tombstoneHorizon)
+      implements SourceMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      tombstoneHorizon.writeTo(
+          writer.writeEnum(Type.REPAIR).writeVarint(requestId).writeBitSet(repairedKeys));
+    }
+  }
+
+  /** Answers a {@link SinkMessage.Restore} with the indexes of the writes that are now durable. */
+  record RestoreReply(boolean accepted, BitSet appliedWrites) implements SourceMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeEnum(Type.RESTORE_REPLY).writeBoolean(accepted).writeBitSet(appliedWrites);
+    }
+  }
+}
