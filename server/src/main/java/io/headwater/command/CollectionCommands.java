@@ -1,0 +1,145 @@
+package io.headwater.command;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The commands that hashes, sets and sorted sets have in common. */
+final class CollectionCommands {
+  /** Each page of a scan reads the whole record, so their number is kept near this. */
+  private static final int MAX_SCAN_PAGE_COUNT = 16;
+
+  private static final int MIN_SCAN_PAGE_SIZE = 128;
+  private static final long CURSOR_LIMIT = 1L << Integer.SIZE;
+  private static final Hasher64 CURSOR_HASHER = Hashing.xxh3_64();
+
+  private CollectionCommands() {}
+
+  static void countEntries(Call call, ValueType type) {
+    call.reply.writeInteger(call.getCollection(call.getKey(), type).getCount());
+  }
+
+  /** Removes the members named from argument 2 on from a hash or set. */
+  static void removeMembers(Call call, ValueType type) {
+    PackedCollection collection = call.getCollection(call.getKey(), type);
+    BitSet indexes = new BitSet();
+    for (byte[] member : call.getRemaining(2)) {
+      int index = collection.searchMember(member);
+      if (index >= 0) {
+        indexes.set(index);
+      }
+    }
+    call.reply.writeInteger(removeEntries(call, collection, indexes));
+  }
+
+  /** Removes {@code indexes} from the first key's {@code collection} and returns their number. */
+  static int removeEntries(Call call, PackedCollection collection, BitSet indexes) {
+    if (!indexes.isEmpty()) {
+      call.putCollection(call.getKey(), CollectionBuilder.removeEntries(collection, indexes));
+    }
+    return indexes.cardinality();
+  }
+
+  /**
+   * Runs {@code HSCAN}, {@code SSCAN} or {@code ZSCAN}. A page is a range of member hashes, so
+   * changes between pages neither skip nor repeat the other members.
+   */
+  static void scanEntries(Call call, ValueType type) {
+    long start = ScanOptions.parseCursor(call, 2);
+    PackedCollection collection = call.getCollection(call.getKey(), type);
+    int count = collection.getCount();
+    ScanOptions options = new ScanOptions(call, 3, type);
+    long pageSize =
+        Math.max(options.count, Math.max(MIN_SCAN_PAGE_SIZE, count / MAX_SCAN_PAGE_COUNT));
+    long width = pageSize >= count ? CURSOR_LIMIT : CURSOR_LIMIT * pageSize / count;
+    IntArrayList page = new IntArrayList();
+    for (int index = 0; index < count; index++) {
+      byte[] member = collection.getMember(index);
+      long hash = CURSOR_HASHER.hashBytesToLong(member) >>> Integer.SIZE;
+      if (hash >= start && hash - start < width && options.matchesPattern(member)) {
+        page.add(index);
+      }
+    }
+    boolean withValues = type.entryWidth == 2 && !options.omitsValues;
+    call.reply.writeArrayHeader(2);
+    call.reply.writeBulk(Long.toString(start >= CURSOR_LIMIT - width ? 0 : start + width));
+    call.reply.writeArrayHeader(withValues ? 2L * page.size() : page.size());
+    for (int index : page.toIntArray()) {
+      collection.writeMember(index, call.reply);
+      if (withValues && type == ValueType.SORTED_SET) {
+        call.reply.writeBulk(Numbers.formatDouble(collection.getScore(index)));
+      } else if (withValues) {
+        collection.writeValue(index, call.reply);
+      }
+    }
+  }
+
+  /**
+   * Runs {@code HRANDFIELD}, {@code SRANDMEMBER} or {@code ZRANDMEMBER}.
+   *
+   * @param valuesOption the option that adds values to the reply, or null
+   */
+  static void getRandomEntries(Call call, ValueType type, @Nullable String valuesOption) {
+    if (call.getCount() == 2) {
+      PackedCollection collection = call.getCollection(call.getKey(), type);
+      int count = collection.getCount();
+      call.reply.writeBulk(
+          count == 0 ? null : collection.getMember(ThreadLocalRandom.current().nextInt(count)));
+      return;
+    }
+    if (valuesOption == null) {
+      call.requireAtMost(3);
+    }
+    long requestedCount = call.parseNegatableLong(2);
+    call.requireAtMost(
+        valuesOption != null && call.getCount() > 3 && call.isKeyword(3, valuesOption) ? 4 : 3);
+    boolean withValues = call.getCount() == 4;
+    PackedCollection collection = call.getCollection(call.getKey(), type);
+    int count = collection.getCount();
+    int[] distinctIndexes = chooseIndexes(count, Math.max(0, requestedCount));
+    long replyCount = requestedCount < 0 && count > 0 ? -requestedCount : distinctIndexes.length;
+    if (replyCount > ReplyWriter.MAX_REPLY_BYTES) {
+      throw new CommandException("ERR value is out of range");
+    }
+    if (withValues) {
+      call.reply.writePairListHeader(replyCount);
+    } else {
+      call.reply.writeArrayHeader(replyCount);
+    }
+    for (int ordinal = 0; ordinal < replyCount; ordinal++) {
+      int index =
+          requestedCount < 0
+              ? ThreadLocalRandom.current().nextInt(count)
+              : distinctIndexes[ordinal];
+      writeEntry(call.reply, collection, index, withValues);
+    }
+  }
+
+  /** Writes the member at {@code index}, or with {@code withValue} one element of a pair list. */
+  static void writeEntry(
+      ReplyWriter reply, PackedCollection collection, int index, boolean withValue) {
+    if (withValue) {
+      reply.writePairHeader();
+    }
+    collection.writeMember(index, reply);
+    if (withValue) {
+      collection.writeValue(index, reply);
+    }
+  }
+
+  /** Returns up to {@code requestedCount} distinct random indexes below {@code count}. */
+  static int[] chooseIndexes(int count, long requestedCount) {
+    int[] indexes = IntStream.range(0, count).toArray();
+    int chosenCount = (int) Math.min(count, requestedCount);
+    for (int index = 0; index < chosenCount; index++) {
+      IntArrays.swap(indexes, index, ThreadLocalRandom.current().nextInt(index, count));
+    }
+    return Arrays.copyOf(indexes, chosenCount);
+  }
+}

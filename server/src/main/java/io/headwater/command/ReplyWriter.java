@@ -1,0 +1,219 @@
+package io.headwater.command;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.headwater.binary.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes one reply in RESP2 or RESP3. Long strings are referenced instead of copied, so an array
+ * passed to this class must not change afterwards.
+ */
+public final class ReplyWriter {
+  public static final int MAX_REPLY_BYTES = 64 << 20;
+
+  private static final int MIN_REFERENCED_BYTES = 256;
+
+  /** Receives the encoded reply in pieces. */
+  @FunctionalInterface
+  public interface Output {
+    void writeBytes(byte[] source, int offset, int length);
+  }
+
+  /** Bytes that belong at {@code bufferOffset} of the buffer. */
+  private record Reference(int bufferOffset, byte[] source, int offset, int length) {}
+
+  private final boolean resp3;
+  private final ByteWriter buffer = new ByteWriter(24);
+  private @Nullable List<Reference> references;
+  private int referencedBytes;
+
+  public ReplyWriter(boolean resp3) {
+    this.resp3 = resp3;
+  }
+
+  public boolean isResp3() {
+    return resp3;
+  }
+
+  public int getLength() {
+    return buffer.getLength() + referencedBytes;
+  }
+
+  public boolean isError() {
+    return buffer.getLength() > 0 && buffer.getBuffer()[0] == '-';
+  }
+
+  public void clear() {
+    buffer.clear();
+    references = null;
+    referencedBytes = 0;
+  }
+
+  public void copyTo(Output output) {
+    int offset = 0;
+    if (references != null) {
+      for (Reference reference : references) {
+        output.writeBytes(buffer.getBuffer(), offset, reference.bufferOffset - offset);
+        output.writeBytes(reference.source, reference.offset, reference.length);
+        offset = reference.bufferOffset;
+      }
+    }
+    output.writeBytes(buffer.getBuffer(), offset, buffer.getLength() - offset);
+  }
+
+  /** Appends all of {@code reply} as an element of an aggregate. */
+  public void writeReply(ReplyWriter reply) {
+    requireCapacity(reply.getLength());
+    reply.copyTo(buffer::writeBytes);
+  }
+
+  public void writeOk() {
+    writeStatus("OK");
+  }
+
+  public void writeStatus(String status) {
+    writeLine('+', status);
+  }
+
+  /** Replaces everything written so far with the error {@code message}. */
+  public void setError(@Nullable String message) {
+    clear();
+    writeLine('-', String.valueOf(message).replace('\r', ' ').replace('\n', ' '));
+  }
+
+  public void writeInteger(long value) {
+    writeHeader(':', value);
+  }
+
+  /** Writes 1 or 0. */
+  public void writeFlag(boolean value) {
+    writeInteger(value ? 1 : 0);
+  }
+
+  void writeDouble(double value) {
+    if (resp3) {
+      writeLine(',', Numbers.formatDouble(value));
+    } else {
+      writeBulk(Numbers.formatDouble(value));
+    }
+  }
+
+  public void writeNull() {
+    writeLine(resp3 ? '_' : '$', resp3 ? "" : "-1");
+  }
+
+  public void writeNullArray() {
+    writeLine(resp3 ? '_' : '*', resp3 ? "" : "-1");
+  }
+
+  public void writeBulk(String text) {
+    writeBulk(text.getBytes(ISO_8859_1));
+  }
+
+  /** Writes {@code bytes} as a bulk string, or a null. */
+  public void writeBulk(byte @Nullable [] bytes) {
+    if (bytes == null) {
+      writeNull();
+    } else {
+      writeBulk(bytes, 0, bytes.length);
+    }
+  }
+
+  public void writeBulk(byte[] source, int offset, int length) {
+    requireCapacity(length);
+    writeHeader('$', length);
+    // A reference to a small part of an array would retain more memory than getLength() reports.
+    if (length >= MIN_REFERENCED_BYTES && length >= source.length - MIN_REFERENCED_BYTES) {
+      if (references == null) {
+        references = new ArrayList<>(1);
+      }
+      references.add(new Reference(buffer.getLength(), source, offset, length));
+      referencedBytes += length;
+    } else {
+      buffer.writeBytes(source, offset, length);
+    }
+    writeLineEnd();
+  }
+
+  /** Writes multi-line text, which is a verbatim string in RESP3. */
+  public void writeText(String text) {
+    byte[] bytes = (resp3 ? "txt:" + text : text).getBytes(UTF_8);
+    writeHeader(resp3 ? '=' : '$', bytes.length);
+    buffer.writeBytes(bytes);
+    writeLineEnd();
+  }
+
+  public void writeArrayHeader(long elementCount) {
+    writeHeader('*', elementCount);
+  }
+
+  public void writeSetHeader(int elementCount) {
+    writeHeader(resp3 ? '~' : '*', elementCount);
+  }
+
+  public void writeMapHeader(int entryCount) {
+    writeHeader(resp3 ? '%' : '*', resp3 ? entryCount : 2L * entryCount);
+  }
+
+  /** Starts a list of pairs: nested in RESP3, flat in RESP2. See {@link #writePairHeader}. */
+  void writePairListHeader(long pairCount) {
+    writeArrayHeader(resp3 ? pairCount : 2 * pairCount);
+  }
+
+  void writePairHeader() {
+    if (resp3) {
+      writeArrayHeader(2);
+    }
+  }
+
+  /** Writes a map entry with a string value. */
+  public void writeEntry(String name, String value) {
+    writeBulk(name);
+    writeBulk(value);
+  }
+
+  /** Writes a map entry with an integer value. */
+  public void writeEntry(String name, long value) {
+    writeBulk(name);
+    writeInteger(value);
+  }
+
+  private void requireCapacity(int length) {
+    if (length > MAX_REPLY_BYTES - getLength()) {
+      throw CommandException.createSizeError("reply", (long) getLength() + length, MAX_REPLY_BYTES);
+    }
+  }
+
+  private void writeHeader(char type, long value) {
+    if (value < 0) {
+      writeLine(type, Long.toString(value));
+      return;
+    }
+    buffer.writeByte(type);
+    writeDigits(value);
+    writeLineEnd();
+  }
+
+  private void writeDigits(long value) {
+    if (value >= 10) {
+      writeDigits(value / 10);
+    }
+    buffer.writeByte('0' + (int) (value % 10));
+  }
+
+  private void writeLine(char type, String text) {
+    buffer.writeByte(type);
+    for (int index = 0; index < text.length(); index++) {
+      buffer.writeByte(text.charAt(index));
+    }
+    writeLineEnd();
+  }
+
+  private void writeLineEnd() {
+    buffer.writeByte('\r').writeByte('\n');
+  }
+}

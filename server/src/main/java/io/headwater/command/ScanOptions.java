@@ -1,0 +1,50 @@
+package io.headwater.command;
+
+import org.jspecify.annotations.Nullable;
+
+/** The options of {@code SCAN}, {@code HSCAN}, {@code SSCAN} and {@code ZSCAN}. */
+final class ScanOptions {
+  int count = 10;
+  boolean omitsValues;
+  @Nullable ValueType keyType;
+  private @Nullable GlobPattern pattern;
+
+  /** Parses from {@code firstIndex} on; {@code scannedType} is null for a scan of keys. */
+  ScanOptions(Arguments arguments, int firstIndex, @Nullable ValueType scannedType) {
+    for (int index = firstIndex; index < arguments.getCount(); index++) {
+      String option = arguments.getKeyword(index);
+      if (option.equals("match")) {
+        pattern = new GlobPattern(arguments.getBytes(++index));
+      } else if (option.equals("count")) {
+        count = Math.clamp(arguments.parseLong(++index), 0, Integer.MAX_VALUE);
+        if (count == 0) {
+          throw CommandException.createSyntaxError();
+        }
+      } else if (option.equals("type") && scannedType == null) {
+        keyType = parseType(arguments, ++index);
+      } else if ((option.equals("novalues") && scannedType == ValueType.HASH)
+          || (option.equals("noscores") && scannedType == ValueType.SORTED_SET)) {
+        omitsValues = true;
+      } else {
+        throw CommandException.createSyntaxError();
+      }
+    }
+  }
+
+  static long parseCursor(Arguments arguments, int index) {
+    return arguments.parseLong(index, 0, "ERR invalid cursor");
+  }
+
+  boolean matchesPattern(byte[] text) {
+    return pattern == null || pattern.matchesText(text);
+  }
+
+  private static ValueType parseType(Arguments arguments, int index) {
+    for (ValueType type : ValueType.values()) {
+      if (arguments.isKeyword(index, type.protocolName)) {
+        return type;
+      }
+    }
+    throw new CommandException("ERR unknown type name '" + arguments.getExcerpt(index) + "'");
+  }
+}

@@ -1,0 +1,94 @@
+package io.headwater.command;
+
+import io.headwater.keyspace.KeyValueService;
+import io.headwater.keyspace.Keyspace;
+import io.headwater.record.Key;
+import io.headwater.record.Version;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Collects changes to a keyspace, which sees them only at {@link #commitChanges}. */
+public final class StagedKeyspace implements Keyspace {
+  private static final byte[] DELETED = new byte[0];
+
+  private final Keyspace parent;
+  private @Nullable Map<Key, byte[]> changes;
+  private long changedBytes;
+
+  public StagedKeyspace(Keyspace parent) {
+    this.parent = parent;
+  }
+
+  /** Returns the size of the keys and records that {@link #commitChanges} would write. */
+  public long getChangedBytes() {
+    return changedBytes;
+  }
+
+  public void commitChanges() {
+    if (changes != null) {
+      for (Map.Entry<Key, byte[]> change : changes.entrySet()) {
+        if (change.getValue().length == 0) {
+          parent.deleteRecord(change.getKey());
+        } else {
+          parent.putRecord(change.getKey(), change.getValue());
+        }
+      }
+    }
+    discardChanges();
+  }
+
+  void discardChanges() {
+    changes = null;
+    changedBytes = 0;
+  }
+
+  @Override
+  public byte @Nullable [] getRecord(Key key) {
+    byte[] record = changes == null ? null : changes.get(key);
+    if (record == null) {
+      return parent.getRecord(key);
+    }
+    return record.length == 0 ? null : record;
+  }
+
+  @Override
+  public void putRecord(Key key, byte[] record) {
+    if (changes == null) {
+      changes = LinkedHashMap.newLinkedHashMap(1);
+    }
+    byte[] previous = changes.put(key, record);
+    changedBytes += record.length + (previous == null ? key.getBytes().length : -previous.length);
+    if (changedBytes > KeyValueService.MAX_OPERATION_BYTES) {
+      throw CommandException.createSizeError(
+          "write", changedBytes, KeyValueService.MAX_OPERATION_BYTES);
+    }
+  }
+
+  @Override
+  public void deleteRecord(Key key) {
+    putRecord(key, DELETED);
+  }
+
+  /** Returns the parent's token, which ignores staged changes. */
+  @Override
+  public Version getChangeToken(Key key) {
+    return parent.getChangeToken(key);
+  }
+
+  @Override
+  public long scanKeys(long cursor, int minimumCount, Consumer<Key> visitor) {
+    return parent.scanKeys(cursor, minimumCount, visitor);
+  }
+
+  @Override
+  public long getKeyCount() {
+    return parent.getKeyCount();
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return parent.getTimeMillis();
+  }
+}

@@ -1,0 +1,39 @@
+package io.headwater.command;
+
+import io.headwater.keyspace.Keyspace;
+import io.headwater.record.Key;
+import java.util.List;
+
+/** Work on one partition that produces one reply: a command or a transaction. Repeatable. */
+public interface Task {
+  /** Returns the keys that the task accesses, possibly with duplicates. */
+  List<Key> getKeys();
+
+  /** Returns whether the task may change data. */
+  boolean isWrite();
+
+  /** Writes the reply, or throws {@link CommandException}. Callers use {@link #evaluateTask}. */
+  void runTask(Keyspace keyspace, ReplyWriter reply);
+
+  /**
+   * Replaces the contents of {@code reply} with the task's result or error.
+   *
+   * @return the uncommitted changes to {@code keyspace}; none after an error
+   */
+  default StagedKeyspace evaluateTask(Keyspace keyspace, ReplyWriter reply) {
+    StagedKeyspace staged = new StagedKeyspace(keyspace);
+    reply.clear();
+    try {
+      runTask(staged, reply);
+    } catch (CommandException error) {
+      staged.discardChanges();
+      reply.setError(error.getMessage());
+    }
+    return staged;
+  }
+
+  /** Writes the reply of a task whose {@link #getKeys} is empty. */
+  default void evaluateWithoutKeys(ReplyWriter reply) {
+    evaluateTask(new NoKeyspace(), reply);
+  }
+}

@@ -1,0 +1,78 @@
+package io.headwater.command;
+
+import io.headwater.keyspace.Keyspace;
+import io.headwater.record.Key;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * The commands between {@code MULTI} and {@code EXEC}. As in Valkey, a command that fails does not
+ * stop the others. A transaction whose writes or reply exceed their limit fails as a whole.
+ */
+public final class Transaction implements Task {
+  private final List<Task> steps = new ArrayList<>();
+  private final List<WatchedKey> watchedKeys;
+  private final List<Key> keys = new ArrayList<>();
+  private boolean write;
+
+  /** A step whose reply was computed when it was queued. */
+  private record ConstantStep(ReplyWriter result) implements Task {
+    @Override
+    public List<Key> getKeys() {
+      return List.of();
+    }
+
+    @Override
+    public boolean isWrite() {
+      return false;
+    }
+
+    @Override
+    public void runTask(Keyspace keyspace, ReplyWriter reply) {
+      reply.writeReply(result);
+    }
+  }
+
+  public Transaction(Collection<WatchedKey> watchedKeys) {
+    this.watchedKeys = List.copyOf(watchedKeys);
+    watchedKeys.forEach(watched -> keys.add(watched.key()));
+  }
+
+  public void addStep(Task step) {
+    steps.add(step);
+    keys.addAll(step.getKeys());
+    write |= step.isWrite();
+  }
+
+  /** Adds a step that only replies with {@code result}. */
+  public void addConstantStep(ReplyWriter result) {
+    addStep(new ConstantStep(result));
+  }
+
+  @Override
+  public List<Key> getKeys() {
+    return keys;
+  }
+
+  @Override
+  public boolean isWrite() {
+    return write;
+  }
+
+  @Override
+  public void runTask(Keyspace keyspace, ReplyWriter reply) {
+    for (WatchedKey watched : watchedKeys) {
+      if (!watched.equals(WatchedKey.readFrom(keyspace, watched.key()))) {
+        reply.writeNullArray();
+        return;
+      }
+    }
+    reply.writeArrayHeader(steps.size());
+    ReplyWriter stepReply = new ReplyWriter(reply.isResp3());
+    for (Task step : steps) {
+      step.evaluateTask(keyspace, stepReply).commitChanges();
+      reply.writeReply(stepReply);
+    }
+  }
+}

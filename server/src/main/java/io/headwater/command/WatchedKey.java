@@ -1,0 +1,17 @@
+package io.headwater.command;
+
+import io.headwater.keyspace.Keyspace;
+import io.headwater.record.Key;
+import io.headwater.record.Version;
+
+/**
+ * The state of a key at {@code WATCH}.
+ *
+ * @param present needed beside the token, because a key expires before its delete is written
+ */
+public record WatchedKey(Key key, Version changeToken, boolean present) {
+  public static WatchedKey readFrom(Keyspace keyspace, Key key) {
+    boolean present = keyspace.getRecord(key) != null;
+    return new WatchedKey(key, keyspace.getChangeToken(key), present);
+  }
+}

@@ -1,0 +1,134 @@
+package io.headwater.resp;
+
+import io.headwater.command.ReplyWriter;
+import io.headwater.keyspace.Topology.Node;
+import io.headwater.record.Slots;
+import io.headwater.resp.ClusterLayout.SlotRange;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+
+/**
+ * {@code CLUSTER}. In Redis Cluster a node is either a primary or the replica of one primary; here
+ * it leads some partitions and follows others. {@code SLOTS} and {@code SHARDS} can say so, while
+ * {@code NODES} shows every node as a primary. See journal/client-protocol.md.
+ */
+final class ClusterCommands {
+  private ClusterCommands() {}
+
+  static void addCommands(ServerCommands table) {
+    addView(table, "slots", ClusterCommands::writeSlots);
+    addView(table, "shards", ClusterCommands::writeShards);
+    addView(table, "nodes", ClusterCommands::writeNodes);
+    addView(table, "info", ClusterCommands::writeInfo);
+    addView(
+        table,
+        "myid",
+        (layout, reply) -> reply.writeBulk(layout.formatNodeId(layout.topology.localNode())));
+    table.addQuery(
+        "cluster|keyslot",
+        3,
+        (_, arguments, reply) -> reply.writeInteger(Slots.computeSlot(arguments.getBytes(2))));
+  }
+
+  private static void addView(
+      ServerCommands table, String name, BiConsumer<ClusterLayout, ReplyWriter> writer) {
+    table.addQuery(
+        "cluster|" + name,
+        2,
+        (session, _, reply) ->
+            writer.accept(new ClusterLayout(session.server.topology.get()), reply));
+  }
+
+  private static void writeSlots(ClusterLayout layout, ReplyWriter reply) {
+    reply.writeArrayHeader(layout.ranges.size());
+    for (SlotRange range : layout.ranges) {
+      reply.writeArrayHeader(2L + range.nodes().size());
+      reply.writeInteger(range.firstSlot());
+      reply.writeInteger(range.lastSlot());
+      for (Node node : range.nodes()) {
+        reply.writeArrayHeader(4);
+        reply.writeBulk(node.clientHost());
+        reply.writeInteger(node.clientPort());
+        reply.writeBulk(layout.formatNodeId(node));
+        reply.writeMapHeader(0);
+      }
+    }
+  }
+
+  /** Writes one shard for each combination of owner and replicas. */
+  private static void writeShards(ClusterLayout layout, ReplyWriter reply) {
+    Map<List<Node>, List<SlotRange>> shards =
+        layout.ranges.stream()
+            .collect(
+                Collectors.groupingBy(SlotRange::nodes, LinkedHashMap::new, Collectors.toList()));
+    reply.writeArrayHeader(shards.size());
+    shards.forEach(
+        (nodes, ranges) -> {
+          reply.writeMapHeader(2);
+          reply.writeBulk("slots");
+          reply.writeArrayHeader(2L * ranges.size());
+          for (SlotRange range : ranges) {
+            reply.writeInteger(range.firstSlot());
+            reply.writeInteger(range.lastSlot());
+          }
+          reply.writeBulk("nodes");
+          reply.writeArrayHeader(nodes.size());
+          for (Node node : nodes) {
+            reply.writeMapHeader(7);
+            reply.writeEntry("id", layout.formatNodeId(node));
+            reply.writeEntry("port", node.clientPort());
+            reply.writeEntry("ip", node.clientHost());
+            reply.writeEntry("endpoint", node.clientHost());
+            reply.writeEntry("role", node.equals(nodes.getFirst()) ? "master" : "replica");
+            reply.writeEntry("replication-offset", 0);
+            reply.writeEntry("health", "online");
+          }
+        });
+  }
+
+  private static void writeNodes(ClusterLayout layout, ReplyWriter reply) {
+    StringBuilder text = new StringBuilder();
+    long epoch = layout.computeEpoch();
+    for (Node node : layout.topology.nodes()) {
+      boolean reachable = layout.isReachable(node);
+      text.append(
+          "%s %s:%d@0 %smaster%s - 0 0 %d %s"
+              .formatted(
+                  layout.formatNodeId(node),
+                  node.clientHost(),
+                  node.clientPort(),
+                  Routing.isLocal(layout.topology, node) ? "myself," : "",
+                  reachable ? "" : ",fail",
+                  epoch,
+                  reachable ? "connected" : "disconnected"));
+      for (SlotRange range : layout.getRangesOf(node)) {
+        text.append(' ').append(range.firstSlot()).append('-').append(range.lastSlot());
+      }
+      text.append('\n');
+    }
+    reply.writeText(text.toString());
+  }
+
+  /** The state is "ok" while any slot is served, because clients refuse to connect otherwise. */
+  private static void writeInfo(ClusterLayout layout, ReplyWriter reply) {
+    int servedCount =
+        layout.ranges.stream().filter(SlotRange::served).mapToInt(SlotRange::getSlotCount).sum();
+    long ownerCount =
+        layout.ranges.stream().map(range -> range.getOwner().nodeId()).distinct().count();
+    List<String> lines =
+        List.of(
+            "cluster_state:" + (servedCount > 0 ? "ok" : "fail"),
+            "cluster_slots_assigned:" + Slots.SLOT_COUNT,
+            "cluster_slots_ok:" + servedCount,
+            "cluster_slots_pfail:0",
+            "cluster_slots_fail:" + (Slots.SLOT_COUNT - servedCount),
+            "cluster_known_nodes:" + layout.topology.nodes().size(),
+            "cluster_size:" + ownerCount,
+            "cluster_current_epoch:" + layout.computeEpoch(),
+            "cluster_my_epoch:" + layout.computeEpoch());
+    reply.writeText(String.join("\r\n", lines) + "\r\n");
+  }
+}

@@ -1,0 +1,92 @@
+package io.headwater.resp;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.headwater.keyspace.Topology;
+import io.headwater.keyspace.Topology.Node;
+import io.headwater.keyspace.Topology.Partition;
+import io.headwater.record.Slots;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A topology as cluster clients see it: every slot has exactly one owner. That is the partition's
+ * leader or, while none is known and reachable, a reachable replica, which holds commands until it
+ * can serve or redirect them.
+ */
+final class ClusterLayout {
+  private static final Hasher64 NODE_ID_HASHER = Hashing.xxh3_64();
+
+  final Topology topology;
+
+  /** The slots of one partition; {@code nodes} starts with the owner, then the other replicas. */
+  record SlotRange(int partition, int firstSlot, int lastSlot, boolean served, List<Node> nodes) {
+    Node getOwner() {
+      return nodes.getFirst();
+    }
+
+    int getSlotCount() {
+      return lastSlot - firstSlot + 1;
+    }
+  }
+
+  /** One range per partition, in the order of slots. */
+  final List<SlotRange> ranges;
+
+  ClusterLayout(Topology topology) {
+    this.topology = topology;
+    ranges = IntStream.range(0, topology.partitions().size()).mapToObj(this::createRange).toList();
+  }
+
+  /** Returns the partitions that this node owns. */
+  BitSet getLocalPartitions() {
+    BitSet partitions = new BitSet();
+    getRangesOf(topology.localNode()).forEach(range -> partitions.set(range.partition));
+    return partitions;
+  }
+
+  List<SlotRange> getRangesOf(Node node) {
+    return ranges.stream().filter(range -> range.getOwner().nodeId() == node.nodeId()).toList();
+  }
+
+  boolean isReachable(Node node) {
+    return node.reachable() || Routing.isLocal(topology, node);
+  }
+
+  /** Returns 40 hexadecimal digits that are stable, and end in the node's number in its site. */
+  String formatNodeId(Node node) {
+    HexFormat hex = HexFormat.of();
+    return hex.toHexDigits(NODE_ID_HASHER.hashCharsToLong(node.name()))
+        + hex.toHexDigits(NODE_ID_HASHER.hashCharsToLong(topology.siteName()))
+        + hex.toHexDigits(node.nodeId());
+  }
+
+  /** Returns a number that grows with every election. */
+  long computeEpoch() {
+    return topology.partitions().stream().mapToLong(Partition::term).sum();
+  }
+
+  private SlotRange createRange(int index) {
+    Partition partition = topology.partitions().get(index);
+    List<Node> nodes =
+        new ArrayList<>(partition.replicas().stream().filter(this::isReachable).toList());
+    Node leader = partition.leader();
+    boolean served = leader != null && isReachable(leader);
+    if (served && leader != null) {
+      nodes.removeIf(node -> node.nodeId() == leader.nodeId());
+      nodes.addFirst(leader);
+    } else if (nodes.isEmpty()) {
+      nodes.add(topology.localNode());
+    }
+    int partitionCount = topology.partitions().size();
+    return new SlotRange(
+        index,
+        Slots.getFirstSlot(index, partitionCount),
+        Slots.getFirstSlot(index + 1, partitionCount) - 1,
+        served,
+        nodes);
+  }
+}

@@ -1,0 +1,341 @@
+package io.headwater.resp;
+
+import io.headwater.command.Arguments;
+import io.headwater.command.CommandException;
+import io.headwater.command.ReplyWriter;
+import io.headwater.resp.ClientMetrics.Counter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's socket: parses requests while the limits allow, and writes replies in request order.
+ * It stops reading instead of buffering more.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Closing a channel has no result to act on.
+final class Connection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+
+  /** How long input is discarded before closing. Unread input would reset the last reply. */
+  private static final int LINGER_MILLIS = 1000;
+
+  final SocketChannel channel;
+  final Dispatcher dispatcher;
+  final ServerState server;
+  final MemoryAccount memory;
+
+  /** Whether the connection is in the dispatcher's list for this turn. */
+  boolean changed;
+
+  private final RequestParser parser;
+  private final ReplyOutput output;
+  private final Session session;
+  private final ArrayDeque<Request> pendingRequests = new ArrayDeque<>();
+  private final Int2ObjectOpenHashMap<SlotQueue> queuesBySlot = new Int2ObjectOpenHashMap<>();
+  private final Future<?> stallCheck;
+  private ByteBuf input = Unpooled.EMPTY_BUFFER;
+
+  /** A request that runs alone, and the action that starts it once all before it have finished. */
+  private @Nullable Request barrier;
+
+  private @Nullable Runnable barrierAction;
+  private long memoryWaitMillis;
+  private boolean memoryRetryScheduled;
+  private boolean paused;
+  private boolean inputStalled;
+  private boolean inputEnded;
+  private boolean closing;
+  private boolean closed;
+
+  Connection(SocketChannel channel, Dispatcher dispatcher, ServerState server) {
+    this.channel = channel;
+    this.dispatcher = dispatcher;
+    this.server = server;
+    memory = new MemoryAccount(server.limits, server.metrics.memoryBytes);
+    parser = new RequestParser(server.limits, memory);
+    output = new ReplyOutput(this, channel);
+    session = new Session(this);
+    server.sessions.add(session);
+    long stallMillis = server.limits.stallTimeout().toMillis();
+    stallCheck =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                this::checkStall, stallMillis, stallMillis, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf received = (ByteBuf) message;
+    server.metrics.addCount(Counter.BYTES_RECEIVED, received.readableBytes());
+    inputStalled = false;
+    if (closing) {
+      received.release();
+      return;
+    }
+    input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, received);
+    parseRequests();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      inputEnded = true;
+      dispatcher.markChanged(this);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOGGER.error("closing the connection of client {}", channel.remoteAddress(), cause);
+    }
+    channel.close();
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    closing = true;
+    closed = true;
+    stallCheck.cancel(false);
+    server.sessions.remove(session);
+    memory.closeAccount();
+    pendingRequests.clear();
+    input.release();
+    input = Unpooled.EMPTY_BUFFER;
+  }
+
+  boolean isOpen() {
+    return !closed;
+  }
+
+  boolean hasUnparsedInput() {
+    return input.isReadable();
+  }
+
+  /** Returns whether the client has been sent everything before the reply to {@code request}. */
+  boolean isAwaitingReply(Request request) {
+    return pendingRequests.peek() == request && output.getUnsentBytes() == 0;
+  }
+
+  void submitTask(int slot, RoutedTask routed) {
+    SlotQueue queue = queuesBySlot.get(slot);
+    if (queue == null) {
+      queue = new SlotQueue(this, slot);
+      queuesBySlot.put(slot, queue);
+    }
+    queue.addTask(routed);
+  }
+
+  void removeQueue(SlotQueue queue) {
+    queuesBySlot.remove(queue.slot, queue);
+  }
+
+  /**
+   * Runs {@code action} after all earlier requests, and parses on once {@code request} finishes.
+   */
+  void runAlone(Request request, Runnable action) {
+    barrier = request;
+    barrierAction = action;
+    dispatcher.markChanged(this);
+  }
+
+  /** Marks the reply of {@code request} as complete. */
+  void finishRequest(Request request) {
+    request.finished = true;
+    if (request.reply.getLength() > request.chargedReplyBytes) {
+      memory.chargeBytes(request.reply.getLength() - request.chargedReplyBytes);
+      request.chargedReplyBytes = request.reply.getLength();
+    }
+    if (request == pendingRequests.peek()) {
+      dispatcher.markChanged(this);
+    }
+  }
+
+  /** Parses no further request, and closes once the pending ones are answered. */
+  void closeAfterReplies() {
+    closing = true;
+  }
+
+  void closeWithError(@Nullable String message) {
+    Request request = addRequest(0, System.nanoTime());
+    request.reply.setError(message);
+    finishRequest(request);
+    closeAfterReplies();
+  }
+
+  void onOutputSent() {
+    if (paused || closing || inputEnded) {
+      dispatcher.markChanged(this);
+    }
+  }
+
+  /** Writes the finished replies and continues with whatever waited for them. */
+  void advanceConnection() {
+    try {
+      if (!closed) {
+        writeReplies();
+        startBarrier();
+        parseRequests();
+        closeIfFinished();
+      }
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      channel.pipeline().fireExceptionCaught(failure);
+    }
+  }
+
+  private void startBarrier() {
+    if (barrier != null && barrier.finished) {
+      barrier = null;
+    } else if (barrierAction != null && pendingRequests.peek() == barrier) {
+      Runnable action = barrierAction;
+      barrierAction = null;
+      action.run();
+    }
+  }
+
+  private void parseRequests() {
+    if (input.isReadable() || parser.isWaitingForMemory()) {
+      long nowNanos = System.nanoTime();
+      boolean parsed = true;
+      while (parsed && !closing && canAcceptRequest()) {
+        parsed = parseRequest(nowNanos);
+      }
+      paused = !closing && (parsed ? input.isReadable() : parser.isWaitingForMemory());
+      if (!input.isReadable()) {
+        input.release();
+        input = Unpooled.EMPTY_BUFFER;
+      } else if (!parsed) {
+        input.discardSomeReadBytes();
+      }
+    } else {
+      paused = false;
+    }
+    if (channel.config().isAutoRead() == paused) {
+      channel.config().setAutoRead(!paused);
+    }
+  }
+
+  private boolean canAcceptRequest() {
+    return barrier == null
+        && pendingRequests.size() < server.limits.maxPendingRequests()
+        && (isIdle() || memory.hasRoom(Request.REPLY_ALLOWANCE_BYTES));
+  }
+
+  private boolean isIdle() {
+    return pendingRequests.isEmpty() && output.getUnsentBytes() == 0;
+  }
+
+  /** Returns whether a request was added. */
+  private boolean parseRequest(long nowNanos) {
+    Arguments arguments;
+    try {
+      arguments = parser.parseRequest(input);
+      if (arguments == null) {
+        awaitParserMemory();
+        return false;
+      }
+    } catch (CommandException rejection) {
+      memoryWaitMillis = 0;
+      session.rejectRequest(addRequest(0, nowNanos), rejection);
+      return true;
+    } catch (ProtocolException malformed) {
+      server.metrics.addCount(Counter.PROTOCOL_ERRORS, 1);
+      closeWithError(malformed.getMessage());
+      return true;
+    }
+    memoryWaitMillis = 0;
+    session.handleRequest(addRequest(parser.getRequestBytes(), nowNanos), arguments);
+    return true;
+  }
+
+  private void awaitParserMemory() {
+    if (!parser.isWaitingForMemory() || memoryRetryScheduled) {
+      return;
+    }
+    if (memoryWaitMillis > server.limits.holdTimeout().toMillis()) {
+      throw parser.rejectRequest(new CommandException(Routing.MEMORY_ERROR));
+    }
+    memoryWaitMillis += Dispatcher.RETRY_INTERVAL_MILLIS;
+    memoryRetryScheduled = true;
+    dispatcher.scheduleTask(
+        () -> {
+          memoryRetryScheduled = false;
+          dispatcher.markChanged(this);
+        },
+        Dispatcher.RETRY_INTERVAL_MILLIS);
+  }
+
+  private Request addRequest(long argumentBytes, long nowNanos) {
+    Request request = new Request(session.resp3, nowNanos);
+    request.argumentBytes = argumentBytes;
+    memory.chargeBytes(argumentBytes + request.chargedReplyBytes);
+    pendingRequests.add(request);
+    return request;
+  }
+
+  private void writeReplies() {
+    int replyCount = 0;
+    long replyBytes = 0;
+    long chargedBytes = 0;
+    for (Request request : pendingRequests) {
+      if (!request.finished) {
+        break;
+      }
+      replyCount++;
+      replyBytes += request.reply.getLength();
+      chargedBytes += request.argumentBytes + request.chargedReplyBytes;
+    }
+    if (replyCount == 0) {
+      return;
+    }
+    server.metrics.addCount(Counter.COMMANDS, replyCount);
+    memory.chargeBytes(replyBytes - chargedBytes);
+    output.startReplies(replyBytes);
+    for (int index = 0; index < replyCount; index++) {
+      ReplyWriter reply = pendingRequests.removeFirst().reply;
+      if (reply.isError()) {
+        server.metrics.addCount(Counter.ERROR_REPLIES, 1);
+      }
+      reply.copyTo(output);
+    }
+    output.flushReplies();
+  }
+
+  private void closeIfFinished() {
+    if (!isIdle()) {
+      return;
+    }
+    if (inputEnded && !paused) {
+      channel.close();
+    } else if (closing && !channel.isOutputShutdown()) {
+      channel.shutdownOutput();
+      dispatcher.scheduleTask(channel::close, LINGER_MILLIS);
+    }
+  }
+
+  private void checkStall() {
+    if (output.checkStall() || inputStalled) {
+      server.metrics.addCount(Counter.CONNECTIONS_STALLED, 1);
+      LOGGER.warn(
+          "closing the connection of client {}: no progress for {} with unsentBytes={}",
+          channel.remoteAddress(),
+          server.limits.stallTimeout(),
+          output.getUnsentBytes());
+      channel.close();
+    }
+    inputStalled = !paused && parser.hasChargedMemory();
+  }
+}

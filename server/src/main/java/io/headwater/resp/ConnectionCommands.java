@@ -1,0 +1,183 @@
+package io.headwater.resp;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.headwater.command.Arguments;
+import io.headwater.command.CommandException;
+import io.headwater.command.ReplyWriter;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.Comparator;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Commands that read or change the state of a connection. */
+final class ConnectionCommands {
+  private static final int MAX_NAME_BYTES = 256;
+  private static final String NAME_ERROR =
+      "ERR Client names cannot contain spaces, newlines or special characters.";
+
+  private ConnectionCommands() {}
+
+  static void addCommands(ServerCommands table) {
+    table.addQuery("ping", -1, ConnectionCommands::replyToPing);
+    table.addQuery("echo", 2, (_, arguments, reply) -> reply.writeBulk(arguments.getBytes(1)));
+    table.addQuery("select", 2, ConnectionCommands::selectDatabase);
+    // Slots never migrate between partitions, so there is no state for ASKING to change.
+    table.addQuery("asking", 1, (_, _, reply) -> reply.writeOk());
+    table.addSessionCommand(
+        "readonly", 1, (session, _, reply) -> setReadOnly(session, true, reply));
+    table.addSessionCommand(
+        "readwrite", 1, (session, _, reply) -> setReadOnly(session, false, reply));
+    table.addSessionCommand("hello", -1, ConnectionCommands::negotiateProtocol);
+    table.addSessionCommand("auth", -2, ConnectionCommands::authenticateUser);
+    table.addSessionCommand("reset", 1, ConnectionCommands::resetSession);
+    table.addSessionCommand("quit", -1, ConnectionCommands::closeConnection);
+    table.addQuery("client|id", 2, (session, _, reply) -> reply.writeInteger(session.id));
+    table.addQuery(
+        "client|info", 2, (session, _, reply) -> reply.writeText(formatSession(session)));
+    table.addQuery("client|list", 2, ConnectionCommands::listClients);
+    table.addQuery("client|getname", 2, ConnectionCommands::getName);
+    table.addSessionCommand("client|setname", 3, ConnectionCommands::setName);
+    table.addSessionCommand("client|setinfo", 4, ConnectionCommands::setLibrary);
+  }
+
+  private static void replyToPing(Session session, Arguments arguments, ReplyWriter reply) {
+    switch (arguments.getCount()) {
+      case 1 -> reply.writeStatus("PONG");
+      case 2 -> reply.writeBulk(arguments.getBytes(1));
+      default -> throw CommandException.createArityError("ping");
+    }
+  }
+
+  private static void selectDatabase(Session session, Arguments arguments, ReplyWriter reply) {
+    if (arguments.parseLong(1) != 0) {
+      throw new CommandException("ERR DB index is out of range");
+    }
+    reply.writeOk();
+  }
+
+  private static void setReadOnly(Session session, boolean readOnly, ReplyWriter reply) {
+    session.readOnly = readOnly;
+    reply.writeOk();
+  }
+
+  private static void negotiateProtocol(Session session, Arguments arguments, ReplyWriter reply) {
+    long version = session.resp3 ? 3 : 2;
+    if (arguments.getCount() > 1) {
+      version =
+          arguments.parseLong(
+              1, Long.MIN_VALUE, "ERR Protocol version is not an integer or out of range");
+    }
+    if (version != 2 && version != 3) {
+      throw new CommandException("NOPROTO unsupported protocol version");
+    }
+    String name = session.name;
+    for (int index = 2; index < arguments.getCount(); index++) {
+      if (arguments.isKeyword(index, "auth") && index + 2 < arguments.getCount()) {
+        Authentication.authenticateUser(arguments.getExcerpt(index + 1));
+        index += 2;
+      } else if (arguments.isKeyword(index, "setname") && index + 1 < arguments.getCount()) {
+        name = parseName(arguments, ++index, NAME_ERROR);
+      } else {
+        throw new CommandException(
+            "ERR Syntax error in HELLO option '" + arguments.getExcerpt(index) + "'");
+      }
+    }
+    session.name = name;
+    session.resp3 = version == 3;
+    ReplyWriter greeting = new ReplyWriter(session.resp3);
+    greeting.writeMapHeader(7);
+    greeting.writeEntry("server", "headwater");
+    greeting.writeEntry("version", InfoCommands.COMPATIBLE_VERSION);
+    greeting.writeEntry("proto", version);
+    greeting.writeEntry("id", session.id);
+    greeting.writeEntry("mode", "cluster");
+    greeting.writeEntry("role", "master");
+    greeting.writeBulk("modules");
+    greeting.writeArrayHeader(0);
+    reply.writeReply(greeting);
+  }
+
+  private static void authenticateUser(Session session, Arguments arguments, ReplyWriter reply) {
+    if (arguments.getCount() > 3) {
+      throw CommandException.createSyntaxError();
+    }
+    Authentication.authenticateUser(arguments.getCount() == 3 ? arguments.getExcerpt(1) : null);
+    reply.writeOk();
+  }
+
+  private static void resetSession(Session session, Arguments arguments, ReplyWriter reply) {
+    session.transaction.resetState();
+    session.resp3 = false;
+    session.readOnly = false;
+    session.name = "";
+    reply.writeStatus("RESET");
+  }
+
+  private static void closeConnection(Session session, Arguments arguments, ReplyWriter reply) {
+    session.connection.closeAfterReplies();
+    reply.writeOk();
+  }
+
+  private static void listClients(Session session, Arguments arguments, ReplyWriter reply) {
+    reply.writeText(
+        session.server.sessions.stream()
+            .sorted(Comparator.comparingLong(other -> other.id))
+            .map(ConnectionCommands::formatSession)
+            .collect(Collectors.joining()));
+  }
+
+  private static void getName(Session session, Arguments arguments, ReplyWriter reply) {
+    reply.writeBulk(session.name.isEmpty() ? null : session.name.getBytes(ISO_8859_1));
+  }
+
+  private static void setName(Session session, Arguments arguments, ReplyWriter reply) {
+    session.name = parseName(arguments, 2, NAME_ERROR);
+    reply.writeOk();
+  }
+
+  private static void setLibrary(Session session, Arguments arguments, ReplyWriter reply) {
+    String attribute = arguments.getExcerpt(2);
+    String error = "ERR " + attribute + " cannot contain spaces, newlines or special characters.";
+    switch (arguments.getKeyword(2)) {
+      case "lib-name" -> session.libraryName = parseName(arguments, 3, error);
+      case "lib-ver" -> session.libraryVersion = parseName(arguments, 3, error);
+      default -> throw new CommandException("ERR Unrecognized option '" + attribute + "'");
+    }
+    reply.writeOk();
+  }
+
+  private static String parseName(Arguments arguments, int index, String errorMessage) {
+    byte[] bytes = arguments.getBytes(index);
+    if (bytes.length > MAX_NAME_BYTES) {
+      throw CommandException.createSizeError("name", bytes.length, MAX_NAME_BYTES);
+    }
+    String name = new String(bytes, ISO_8859_1);
+    if (!name.chars().allMatch(character -> character > ' ' && character <= '~')) {
+      throw new CommandException(errorMessage);
+    }
+    return name;
+  }
+
+  private static String formatSession(Session session) {
+    return "id=%d addr=%s laddr=%s name=%s age=%d flags=%s db=0 user=default resp=%d lib-name=%s lib-ver=%s\n"
+        .formatted(
+            session.id,
+            formatAddress(session.connection.channel.remoteAddress()),
+            formatAddress(session.connection.channel.localAddress()),
+            session.name,
+            TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - session.startNanos),
+            session.readOnly ? "r" : "N",
+            session.resp3 ? 3 : 2,
+            session.libraryName,
+            session.libraryVersion);
+  }
+
+  private static String formatAddress(@Nullable SocketAddress address) {
+    return address instanceof InetSocketAddress socket
+        ? socket.getHostString() + ":" + socket.getPort()
+        : "";
+  }
+}

@@ -1,0 +1,139 @@
+package io.headwater.resp;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.headwater.command.Arguments;
+import io.headwater.command.GlobPattern;
+import io.headwater.command.ReplyWriter;
+import io.headwater.keyspace.Topology;
+import io.headwater.record.Records;
+import io.headwater.resp.ClientMetrics.Counter;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** {@code INFO}, {@code CONFIG GET} and {@code TIME}. */
+final class InfoCommands {
+  /** The Redis version whose protocol this server follows. Clients enable features by it. */
+  static final String COMPATIBLE_VERSION = "7.2.4";
+
+  private static final List<String> ALL_SECTIONS = List.of("all", "default", "everything");
+
+  private InfoCommands() {}
+
+  static void addCommands(ServerCommands table) {
+    table.addQuery("info", -1, InfoCommands::getInfo);
+    table.addQuery("config|get", -3, InfoCommands::getConfig);
+    table.addQuery("time", 1, (_, _, reply) -> writeTime(reply));
+  }
+
+  private static void getInfo(Session session, Arguments arguments, ReplyWriter reply) {
+    Set<String> requested = new HashSet<>();
+    for (int index = 1; index < arguments.getCount(); index++) {
+      requested.add(arguments.getKeyword(index));
+    }
+    boolean all = requested.isEmpty() || !Collections.disjoint(requested, ALL_SECTIONS);
+    StringJoiner text = new StringJoiner("\r\n");
+    createSections(session.server)
+        .forEach(
+            (name, lines) -> {
+              if (all || requested.contains(name.toLowerCase(Locale.ROOT))) {
+                text.add("# " + name + "\r\n" + String.join("\r\n", lines) + "\r\n");
+              }
+            });
+    reply.writeText(text.toString());
+  }
+
+  private static Map<String, List<String>> createSections(ServerState server) {
+    Topology topology = server.topology.get();
+    ClientMetrics metrics = server.metrics;
+    Map<String, List<String>> sections = new LinkedHashMap<>();
+    sections.put(
+        "Server",
+        List.of(
+            "redis_version:" + COMPATIBLE_VERSION,
+            "server_name:headwater",
+            "redis_mode:cluster",
+            "process_id:" + ProcessHandle.current().pid(),
+            "tcp_port:" + topology.localNode().clientPort(),
+            "uptime_in_seconds:"
+                + TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - server.startNanos),
+            "node_name:" + topology.localNode().name()));
+    sections.put(
+        "Clients",
+        List.of(
+            "connected_clients:" + metrics.getConnectionCount(),
+            "maxclients:" + server.limits.maxConnections()));
+    sections.put(
+        "Memory",
+        List.of(
+            "used_memory:"
+                + (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()),
+            "mem_clients_normal:" + metrics.getMemoryBytes(),
+            "maxmemory_policy:noeviction"));
+    // Loading concerns single partitions, and the commands for those get a LOADING error.
+    sections.put("Persistence", List.of("loading:0"));
+    sections.put(
+        "Stats",
+        List.of(
+            "total_connections_received:" + metrics.getCount(Counter.CONNECTIONS_ACCEPTED),
+            "rejected_connections:" + metrics.getCount(Counter.CONNECTIONS_REJECTED),
+            "total_commands_processed:" + metrics.getCount(Counter.COMMANDS),
+            "total_error_replies:" + metrics.getCount(Counter.ERROR_REPLIES),
+            "total_net_input_bytes:" + metrics.getCount(Counter.BYTES_RECEIVED),
+            "total_net_output_bytes:" + metrics.getCount(Counter.BYTES_SENT),
+            "total_key_reads:" + metrics.getCount(Counter.READS),
+            "total_key_writes:" + metrics.getCount(Counter.WRITES),
+            "total_redirects:" + metrics.getCount(Counter.REDIRECTS)));
+    sections.put(
+        "Replication",
+        List.of(
+            "role:master",
+            "site_name:" + topology.siteName(),
+            "site_role:" + (topology.sink() ? "sink" : "source")));
+    sections.put("Cluster", List.of("cluster_enabled:1"));
+    return sections;
+  }
+
+  private static void getConfig(Session session, Arguments arguments, ReplyWriter reply) {
+    Map<String, String> parameters = new TreeMap<>();
+    parameters.put("save", "");
+    parameters.put("appendonly", "yes");
+    parameters.put("appendfsync", "always");
+    parameters.put("cluster-enabled", "yes");
+    parameters.put("cluster-require-full-coverage", "no");
+    parameters.put("databases", "1");
+    parameters.put("maxclients", Integer.toString(session.server.limits.maxConnections()));
+    parameters.put("maxmemory", "0");
+    parameters.put("maxmemory-policy", "noeviction");
+    parameters.put("proto-max-bulk-len", Integer.toString(Records.MAX_PAYLOAD_BYTES));
+    parameters.put("timeout", "0");
+    List<GlobPattern> patterns =
+        IntStream.range(2, arguments.getCount())
+            .mapToObj(index -> new GlobPattern(arguments.getKeyword(index).getBytes(ISO_8859_1)))
+            .toList();
+    parameters
+        .keySet()
+        .removeIf(
+            name ->
+                patterns.stream().noneMatch(glob -> glob.matchesText(name.getBytes(ISO_8859_1))));
+    reply.writeMapHeader(parameters.size());
+    parameters.forEach(reply::writeEntry);
+  }
+
+  private static void writeTime(ReplyWriter reply) {
+    Instant now = Instant.now();
+    reply.writeArrayHeader(2);
+    reply.writeBulk(Long.toString(now.getEpochSecond()));
+    reply.writeBulk(Integer.toString(now.getNano() / 1000));
+  }
+}

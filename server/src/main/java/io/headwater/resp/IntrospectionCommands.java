@@ -1,0 +1,103 @@
+package io.headwater.resp;
+
+import io.headwater.command.Arguments;
+import io.headwater.command.Command;
+import io.headwater.command.Command.Access;
+import io.headwater.command.Command.KeyPositions;
+import io.headwater.command.CommandException;
+import io.headwater.command.CommandTable;
+import io.headwater.command.ReplyWriter;
+import io.headwater.record.Key;
+import java.util.ArrayList;
+import java.util.List;
+
+/** {@code COMMAND}, from which clients learn the key positions that they route by. */
+final class IntrospectionCommands {
+  private IntrospectionCommands() {}
+
+  static void addCommands(ServerCommands table) {
+    table.addQuery("command", 1, IntrospectionCommands::describeCommands);
+    table.addQuery("command|info", -2, IntrospectionCommands::describeCommands);
+    table.addQuery("command|getkeys", -3, IntrospectionCommands::getKeys);
+    table.addQuery(
+        "command|count",
+        2,
+        (session, _, reply) -> reply.writeInteger(session.server.commands.getCommands().size()));
+    table.addQuery(
+        "command|list",
+        2,
+        (session, _, reply) -> writeNames(session.server.commands.getCommands(), reply));
+  }
+
+  private static void writeNames(List<Command> commands, ReplyWriter reply) {
+    reply.writeArrayHeader(commands.size());
+    commands.forEach(command -> reply.writeBulk(command.name()));
+  }
+
+  private static void describeCommands(Session session, Arguments arguments, ReplyWriter reply) {
+    CommandTable table = session.server.commands;
+    if (arguments.getCount() <= 2) {
+      writeCommands(table, table.getCommands(), reply);
+      return;
+    }
+    reply.writeArrayHeader(arguments.getCount() - 2L);
+    for (int index = 2; index < arguments.getCount(); index++) {
+      Command command = table.findCommand(arguments.getKeyword(index));
+      if (command == null) {
+        reply.writeNull();
+      } else {
+        writeCommand(table, command, reply);
+      }
+    }
+  }
+
+  private static void writeCommands(CommandTable table, List<Command> commands, ReplyWriter reply) {
+    reply.writeArrayHeader(commands.size());
+    commands.forEach(command -> writeCommand(table, command, reply));
+  }
+
+  /** Writes the ten fields of Redis 7: name, arity, flags, key positions, and four lists. */
+  private static void writeCommand(CommandTable table, Command command, ReplyWriter reply) {
+    KeyPositions keys = command.keys();
+    List<String> flags = new ArrayList<>();
+    List<String> categories = new ArrayList<>(List.of("@" + command.category()));
+    if (command.access() != Access.NONE) {
+      flags.add(command.access() == Access.WRITE ? "write" : "readonly");
+      categories.add(command.access() == Access.WRITE ? "@write" : "@read");
+    }
+    if (keys.countIndex() > 0) {
+      flags.add("movablekeys");
+    }
+    reply.writeArrayHeader(10);
+    reply.writeBulk(command.name());
+    reply.writeInteger(command.arity());
+    writeStatuses(flags, reply);
+    reply.writeInteger(keys.first());
+    reply.writeInteger(keys.last());
+    reply.writeInteger(keys.step());
+    writeStatuses(categories, reply);
+    reply.writeSetHeader(0); // Tips.
+    reply.writeSetHeader(0); // Key specifications.
+    writeCommands(table, table.getSubcommands(command), reply);
+  }
+
+  private static void writeStatuses(List<String> statuses, ReplyWriter reply) {
+    reply.writeSetHeader(statuses.size());
+    statuses.forEach(reply::writeStatus);
+  }
+
+  private static void getKeys(Session session, Arguments arguments, ReplyWriter reply) {
+    Arguments call = new Arguments(arguments.getRemaining(2).toArray(byte[][]::new));
+    Command command = session.server.commands.findCommand(call.getKeyword(0));
+    if (command == null) {
+      throw new CommandException("ERR Invalid command specified");
+    } else if (command.keys().equals(KeyPositions.NONE)) {
+      throw new CommandException("ERR The command has no key arguments");
+    } else if (!command.acceptsArgumentCount(call.getCount())) {
+      throw new CommandException("ERR Invalid number of arguments specified for command");
+    }
+    List<Key> keys = command.keys().extractKeys(call);
+    reply.writeArrayHeader(keys.size());
+    keys.forEach(key -> reply.writeBulk(key.getBytes()));
+  }
+}

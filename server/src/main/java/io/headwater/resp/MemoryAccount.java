@@ -1,0 +1,64 @@
+package io.headwater.resp;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The bytes that one connection holds in requests and replies. Thread-safe.
+ *
+ * <p>Only whole blocks of 64 KiB count toward the total. Small requests therefore work even when
+ * other clients have exhausted it, and threads seldom touch the shared counter.
+ */
+final class MemoryAccount {
+  private static final long BLOCK_MASK = -(64L << 10);
+
+  private final ClientLimits limits;
+  private final AtomicLong totalBytes;
+  private long usedBytes;
+  private boolean closed;
+
+  MemoryAccount(ClientLimits limits, AtomicLong totalBytes) {
+    this.limits = limits;
+    this.totalBytes = totalBytes;
+  }
+
+  /** Returns whether {@code bytes} fit the connection's limit and half of the total limit. */
+  synchronized boolean hasRoom(long bytes) {
+    long newBytes = usedBytes + bytes;
+    return newBytes <= limits.connectionMemoryBytes()
+        && ((newBytes & BLOCK_MASK) == 0
+            || totalBytes.get() + bytes <= limits.totalMemoryBytes() / 2);
+  }
+
+  /**
+   * Charges {@code bytes} if they fit.
+   *
+   * @param essential whether the connection cannot make progress without them; only the full total
+   *     limit applies then
+   */
+  synchronized boolean tryCharge(long bytes, boolean essential) {
+    boolean fits =
+        hasRoom(bytes) || (essential && totalBytes.get() + bytes <= limits.totalMemoryBytes());
+    if (fits) {
+      chargeBytes(bytes);
+    }
+    return fits;
+  }
+
+  /** Charges {@code bytes} regardless of the limits, or releases them if negative. */
+  synchronized void chargeBytes(long bytes) {
+    if (closed) {
+      return;
+    }
+    long totalChange = ((usedBytes + bytes) & BLOCK_MASK) - (usedBytes & BLOCK_MASK);
+    usedBytes += bytes;
+    if (totalChange != 0) {
+      totalBytes.addAndGet(totalChange);
+    }
+  }
+
+  /** Releases everything and ignores later charges. */
+  synchronized void closeAccount() {
+    chargeBytes(-usedBytes);
+    closed = true;
+  }
+}

@@ -1,0 +1,153 @@
+package io.headwater.resp;
+
+import io.headwater.command.Command.Access;
+import io.headwater.command.Command.KeyPositions;
+import io.headwater.command.CommandException;
+import io.headwater.command.KeyScan;
+import io.headwater.command.ReplyWriter;
+import io.headwater.command.Task;
+import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.Topology;
+import io.headwater.record.Key;
+import io.headwater.record.Slots;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs {@code SCAN} or {@code DBSIZE} over the partitions that {@link ClusterLayout} shows for this
+ * node. One without a leader fails the command instead of being left out.
+ */
+final class NodeScan {
+  /** A {@code SCAN} continues in the next partition while it has fewer keys than this. */
+  private static final int MIN_PAGE_KEY_COUNT = 10;
+
+  private final Connection connection;
+  private final Request request;
+  private final int partitionCount;
+  private final BitSet ownedPartitions;
+  private final List<Key> keys = new ArrayList<>();
+  private long keyCount;
+
+  /** Reads a {@code result} from a partition instead of writing a reply. */
+  private static final class PartitionTask<T> implements Task {
+    private final Function<Keyspace, T> reader;
+    private @Nullable T result;
+
+    PartitionTask(Function<Keyspace, T> reader) {
+      this.reader = reader;
+    }
+
+    @Override
+    public List<Key> getKeys() {
+      return List.of();
+    }
+
+    @Override
+    public boolean isWrite() {
+      return false;
+    }
+
+    @Override
+    public void runTask(Keyspace keyspace, ReplyWriter reply) {
+      result = reader.apply(keyspace);
+    }
+  }
+
+  private NodeScan(Session session, Request request) {
+    connection = session.connection;
+    this.request = request;
+    Topology topology = session.server.topology.get();
+    partitionCount = topology.partitions().size();
+    ownedPartitions = new ClusterLayout(topology).getLocalPartitions();
+  }
+
+  static void addCommands(ServerCommands table) {
+    table.addAsyncCommand(
+        "dbsize",
+        1,
+        Access.READ,
+        KeyPositions.NONE,
+        (session, _, request) ->
+            session.connection.runAlone(
+                request, () -> new NodeScan(session, request).countKeys(0)));
+    table.addAsyncCommand(
+        "scan",
+        -2,
+        Access.READ,
+        KeyPositions.NONE,
+        (session, arguments, request) -> {
+          KeyScan scan = new KeyScan(arguments);
+          session.connection.runAlone(
+              request, () -> new NodeScan(session, request).scanKeys(scan, scan.getPartition()));
+        });
+  }
+
+  private void countKeys(int firstPartition) {
+    int partition = ownedPartitions.nextSetBit(firstPartition);
+    if (partition < 0) {
+      request.reply.writeInteger(keyCount);
+      connection.finishRequest(request);
+      return;
+    }
+    readPartition(
+        partition,
+        Keyspace::getKeyCount,
+        count -> {
+          keyCount += count;
+          countKeys(partition + 1);
+        });
+  }
+
+  private void scanKeys(KeyScan scan, int firstPartition) {
+    int partition = ownedPartitions.nextSetBit(firstPartition);
+    if (partition < 0 || keys.size() >= MIN_PAGE_KEY_COUNT) {
+      finishScan(Math.max(0, partition), 0);
+      return;
+    }
+    readPartition(
+        partition,
+        keyspace -> scan.readPage(keyspace, partition),
+        page -> {
+          keys.addAll(page.keys());
+          if (page.nextCursor() == 0) {
+            scanKeys(scan, partition + 1);
+          } else {
+            finishScan(partition, page.nextCursor());
+          }
+        });
+  }
+
+  private void finishScan(int partition, long partitionCursor) {
+    try {
+      KeyScan.writeReply(request.reply, keys, partition, partitionCursor);
+    } catch (CommandException tooLarge) {
+      request.reply.setError(tooLarge.getMessage());
+    }
+    connection.finishRequest(request);
+  }
+
+  /** Passes the result of {@code reader} to {@code continuation}, or finishes with the error. */
+  private <T> void readPartition(
+      int partition, Function<Keyspace, T> reader, Consumer<T> continuation) {
+    PartitionTask<T> task = new PartitionTask<>(reader);
+    Runnable completionHandler =
+        () -> {
+          if (request.reply.isError()) {
+            request.reply.setError(
+                "TRYAGAIN Partition " + partition + " is unavailable or has moved to another node");
+            connection.finishRequest(request);
+          } else {
+            continuation.accept(Objects.requireNonNull(task.result));
+          }
+        };
+    // A follower may answer, in case the leadership has moved since the command started.
+    connection.submitTask(
+        Slots.getFirstSlot(partition, partitionCount),
+        new RoutedTask(request, task, true, completionHandler));
+  }
+}

@@ -1,0 +1,43 @@
+package io.headwater.resp;
+
+import io.headwater.command.ReplyWriter;
+
+/** A request from its parsing until its reply is written. */
+final class Request {
+  /** Charged in advance, so that most replies need no accounting on a partition's thread. */
+  static final int REPLY_ALLOWANCE_BYTES = 4 << 10;
+
+  final long receivedNanos;
+  ReplyWriter reply;
+
+  /** The size of the arguments, which is charged to the connection. */
+  long argumentBytes;
+
+  /** The size that is charged to the connection for the reply. */
+  long chargedReplyBytes = REPLY_ALLOWANCE_BYTES;
+
+  /** The size of a reply that was dropped for lack of memory; charged before the next run. */
+  long requiredReplyBytes;
+
+  boolean finished;
+
+  Request(boolean resp3, long receivedNanos) {
+    this.reply = new ReplyWriter(resp3);
+    this.receivedNanos = receivedNanos;
+  }
+
+  /** Raises the charge for the reply to {@code bytes}; see {@link MemoryAccount#tryCharge}. */
+  boolean tryChargeReply(MemoryAccount memory, long bytes, boolean essential) {
+    if (bytes > chargedReplyBytes) {
+      if (!memory.tryCharge(bytes - chargedReplyBytes, essential)) {
+        return false;
+      }
+      chargedReplyBytes = bytes;
+    }
+    return true;
+  }
+
+  void dropReply() {
+    reply = new ReplyWriter(reply.isResp3());
+  }
+}

@@ -1,0 +1,140 @@
+package io.headwater.resp;
+
+import io.headwater.keyspace.KeyValueService;
+import io.headwater.keyspace.Topology;
+import io.headwater.resp.ClientMetrics.Counter;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** The listener of the client port. */
+public final class RespServer implements AutoCloseable {
+  private static final int ACCEPT_BACKLOG = 4096;
+  private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  private final ServerState state;
+  private final EventLoopGroup eventLoops;
+  private final Map<EventExecutor, Dispatcher> dispatchers = new HashMap<>();
+  private final Channel listener;
+
+  /**
+   * Listens on {@code address} and serves clients on {@code threadCount} event loops.
+   *
+   * @param topology called on event loops for every batch of requests, so it must be cheap
+   * @param metrics a new instance, which the caller may already have given to its readers
+   * @throws UncheckedIOException if {@code address} cannot be bound
+   */
+  public static RespServer start(
+      InetSocketAddress address,
+      int threadCount,
+      ClientLimits limits,
+      ClientMetrics metrics,
+      KeyValueService service,
+      Supplier<Topology> topology) {
+    return new RespServer(
+        address, threadCount, new ServerState(service, topology, limits, metrics));
+  }
+
+  /** Starts a server with default limits and its own metrics. */
+  public static RespServer start(
+      InetSocketAddress address,
+      int threadCount,
+      KeyValueService service,
+      Supplier<Topology> topology) {
+    return start(
+        address, threadCount, ClientLimits.createDefault(), new ClientMetrics(), service, topology);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Sampling ends with the event loops.
+  private RespServer(InetSocketAddress address, int threadCount, ServerState state) {
+    this.state = state;
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            threadCount,
+            new DefaultThreadFactory("client"),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    eventLoops.forEach(loop -> dispatchers.put(loop, new Dispatcher(loop, state)));
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    acceptConnection(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    listener = bound.channel();
+    if (!bound.isSuccess()) {
+      close();
+      throw new UncheckedIOException(
+          "cannot listen for clients on %s:%d: %s"
+              .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()),
+          new IOException(bound.cause()));
+    }
+    long intervalMillis = ClientMetrics.SAMPLE_INTERVAL.toMillis();
+    eventLoops.scheduleAtFixedRate(
+        state.metrics::takeSample, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns the bound address. */
+  public InetSocketAddress getAddress() {
+    return (InetSocketAddress) listener.localAddress();
+  }
+
+  public ClientMetrics getMetrics() {
+    return state.metrics;
+  }
+
+  /** Closes the port and all connections. The outcome of unanswered writes is unknown. */
+  @Override
+  public void close() {
+    eventLoops
+        .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .awaitUninterruptibly();
+  }
+
+  /** Builds the pipeline of a new connection. A TLS handler belongs at its front. */
+  private void acceptConnection(SocketChannel channel) {
+    Connection connection =
+        new Connection(
+            channel, Objects.requireNonNull(dispatchers.get(channel.eventLoop())), state);
+    channel.pipeline().addLast(connection);
+    channel.closeFuture().addListener(_ -> state.metrics.connectionCount.decrementAndGet());
+    if (state.metrics.connectionCount.incrementAndGet() > state.limits.maxConnections()) {
+      state.metrics.addCount(Counter.CONNECTIONS_REJECTED, 1);
+      connection.closeWithError("ERR max number of clients reached");
+    } else {
+      state.metrics.addCount(Counter.CONNECTIONS_ACCEPTED, 1);
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package io.headwater.resp;
+
+import io.headwater.command.Task;
+import io.headwater.keyspace.Failure;
+import org.jspecify.annotations.Nullable;
+
+/** A task on its way to a partition, and the request that receives its reply. */
+final class RoutedTask {
+  final Request request;
+  final Task task;
+
+  /** Runs on the event loop once the reply is complete. */
+  final Runnable completionHandler;
+
+  boolean followerAllowed;
+  boolean held;
+
+  /** Why the last attempt failed, or null. */
+  @Nullable Failure failure;
+
+  RoutedTask(Request request, Task task, boolean followerAllowed, Runnable completionHandler) {
+    this.request = request;
+    this.task = task;
+    this.followerAllowed = followerAllowed && !task.isWrite();
+    this.completionHandler = completionHandler;
+  }
+}

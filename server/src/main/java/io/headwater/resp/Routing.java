@@ -1,0 +1,79 @@
+package io.headwater.resp;
+
+import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.KeyValueService;
+import io.headwater.keyspace.Topology;
+import io.headwater.keyspace.Topology.Node;
+import io.headwater.keyspace.Topology.Partition;
+import io.headwater.record.Slots;
+import java.util.Objects;
+
+/** Decides where a task runs, and words the errors for those that do not run here. */
+final class Routing {
+  static final String READ_ONLY_ERROR =
+      "READONLY You can't write against a read only replica. This site is a sink.";
+  static final String MEMORY_ERROR =
+      "TRYAGAIN The node's memory for client requests and replies is exhausted";
+  static final String ORDER_ERROR =
+      "TRYAGAIN The command did not run, and a later one for the same slot may have";
+
+  /** The decision for one task. */
+  enum Route {
+    LOCAL,
+    REDIRECT,
+    READ_ONLY,
+    NO_LEADER
+  }
+
+  private Routing() {}
+
+  static int getPartition(Topology topology, int slot) {
+    return Slots.getPartition(slot, topology.partitions().size());
+  }
+
+  static Route chooseRoute(Topology topology, int slot, boolean write, boolean followerAllowed) {
+    if (write && topology.sink()) {
+      return Route.READ_ONLY;
+    }
+    Partition partition = topology.partitions().get(getPartition(topology, slot));
+    Node leader = partition.leader();
+    if (leader != null && isLocal(topology, leader)) {
+      return Route.LOCAL;
+    }
+    if (leader == null || !leader.reachable()) {
+      return Route.NO_LEADER;
+    }
+    if (followerAllowed) {
+      for (Node replica : partition.replicas()) {
+        if (isLocal(topology, replica)) {
+          return Route.LOCAL;
+        }
+      }
+    }
+    return Route.REDIRECT;
+  }
+
+  static boolean isLocal(Topology topology, Node node) {
+    return node.nodeId() == topology.localNode().nodeId();
+  }
+
+  static String formatRedirect(Topology topology, int slot) {
+    Node leader =
+        Objects.requireNonNull(topology.partitions().get(getPartition(topology, slot)).leader());
+    return "MOVED " + slot + " " + leader.clientHost() + ":" + leader.clientPort();
+  }
+
+  static String formatFailure(Failure failure, int slot) {
+    return switch (failure) {
+      case NOT_LEADER, UNAVAILABLE -> "CLUSTERDOWN No leader is serving slot " + slot;
+      case OVERLOADED -> "TRYAGAIN The queue of the partition of slot " + slot + " is full";
+      case LOADING -> "LOADING The partition of slot " + slot + " is being repaired";
+      case READ_ONLY -> READ_ONLY_ERROR;
+      case DISK_FULL -> "ERR disk full: the write was refused";
+      case TOO_LARGE ->
+          "ERR write exceeds the limit of " + KeyValueService.MAX_OPERATION_BYTES + " bytes";
+      case UNKNOWN_OUTCOME ->
+          "ERR unknown outcome: the leader changed, and the write may or may not take effect";
+    };
+  }
+}

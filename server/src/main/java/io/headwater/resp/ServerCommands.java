@@ -1,0 +1,61 @@
+package io.headwater.resp;
+
+import io.headwater.command.Arguments;
+import io.headwater.command.Command;
+import io.headwater.command.Command.Access;
+import io.headwater.command.Command.KeyPositions;
+import io.headwater.command.CommandTable;
+import io.headwater.command.ReplyWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The rows of the command table that need a connection or the topology. */
+final class ServerCommands {
+  /** A command that replies at once. */
+  @FunctionalInterface
+  interface SessionHandler extends Command.Handler {
+    void runCommand(Session session, Arguments arguments, ReplyWriter reply);
+  }
+
+  /** A {@link SessionHandler} that changes nothing, so that a transaction may contain it. */
+  @FunctionalInterface
+  interface QueryHandler extends SessionHandler {}
+
+  /** A command that calls {@link Connection#finishRequest} itself, unless it throws. */
+  @FunctionalInterface
+  interface AsyncHandler extends Command.Handler {
+    void startCommand(Session session, Arguments arguments, Request request);
+  }
+
+  private final String category;
+  private final List<Command> commands;
+
+  private ServerCommands(String category, List<Command> commands) {
+    this.category = category;
+    this.commands = commands;
+  }
+
+  static CommandTable createTable() {
+    List<Command> commands = new ArrayList<>();
+    ConnectionCommands.addCommands(new ServerCommands("connection", commands));
+    IntrospectionCommands.addCommands(new ServerCommands("connection", commands));
+    InfoCommands.addCommands(new ServerCommands("slow", commands));
+    ClusterCommands.addCommands(new ServerCommands("slow", commands));
+    TransactionState.addCommands(new ServerCommands("transaction", commands));
+    NodeScan.addCommands(new ServerCommands("keyspace", commands));
+    return new CommandTable(commands);
+  }
+
+  void addQuery(String name, int arity, QueryHandler handler) {
+    addSessionCommand(name, arity, handler);
+  }
+
+  void addSessionCommand(String name, int arity, SessionHandler handler) {
+    commands.add(new Command(name, arity, Access.NONE, KeyPositions.NONE, category, handler));
+  }
+
+  void addAsyncCommand(
+      String name, int arity, Access access, KeyPositions keys, AsyncHandler handler) {
+    commands.add(new Command(name, arity, access, keys, category, handler));
+  }
+}

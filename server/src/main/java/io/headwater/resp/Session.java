@@ -1,0 +1,81 @@
+package io.headwater.resp;
+
+import io.headwater.command.Arguments;
+import io.headwater.command.Command;
+import io.headwater.command.CommandException;
+import io.headwater.command.Invocation;
+import io.headwater.command.Task;
+import io.headwater.resp.ServerCommands.AsyncHandler;
+import io.headwater.resp.ServerCommands.SessionHandler;
+
+/** The protocol state of one connection. It turns each request into a reply or a task. */
+final class Session {
+  final Connection connection;
+  final ServerState server;
+  final TransactionState transaction = new TransactionState(this);
+  final long id;
+  final long startNanos = System.nanoTime();
+
+  // Volatile because CLIENT LIST reads them from other event loops.
+  volatile boolean resp3;
+  volatile boolean readOnly;
+  volatile String name = "";
+  volatile String libraryName = "";
+  volatile String libraryVersion = "";
+
+  Session(Connection connection) {
+    this.connection = connection;
+    server = connection.server;
+    id = server.lastSessionId.incrementAndGet();
+  }
+
+  void handleRequest(Request request, Arguments arguments) {
+    Command command;
+    try {
+      command = server.commands.resolveCommand(arguments);
+    } catch (CommandException error) {
+      rejectRequest(request, error);
+      return;
+    }
+    try {
+      if (transaction.isQueueing() && !TransactionState.runsImmediately(command)) {
+        transaction.queueCommand(request, command, arguments);
+      } else {
+        runCommand(request, command, arguments);
+      }
+    } catch (CommandException error) {
+      request.reply.setError(error.getMessage());
+      connection.finishRequest(request);
+    }
+  }
+
+  /** Answers a request that names no valid command. It aborts an open transaction. */
+  void rejectRequest(Request request, CommandException error) {
+    transaction.markAborted();
+    request.reply.setError(error.getMessage());
+    connection.finishRequest(request);
+  }
+
+  /** Runs {@code task} on the partition of its keys, or at once if it has none. */
+  void submitTask(Request request, Task task) {
+    int slot = Invocation.computeCommonSlot(task.getKeys(), Invocation.NO_SLOT);
+    if (slot == Invocation.NO_SLOT) {
+      task.evaluateWithoutKeys(request.reply);
+      connection.finishRequest(request);
+    } else {
+      connection.submitTask(
+          slot, new RoutedTask(request, task, readOnly, () -> connection.finishRequest(request)));
+    }
+  }
+
+  private void runCommand(Request request, Command command, Arguments arguments) {
+    switch (command.handler()) {
+      case SessionHandler handler -> {
+        handler.runCommand(this, arguments, request.reply);
+        connection.finishRequest(request);
+      }
+      case AsyncHandler handler -> handler.startCommand(this, arguments, request);
+      default -> submitTask(request, new Invocation(command, arguments));
+    }
+  }
+}

@@ -1,0 +1,220 @@
+package io.headwater.resp;
+
+import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.Topology;
+import io.headwater.resp.ClientMetrics.Counter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unfinished tasks of one connection on one slot, which take effect in order.
+ *
+ * <p>Batches on the write path are ordered by the partition, so any number may be in flight, and
+ * reads behind them take that path too. A batch on the read path is ordered with nothing, so it is
+ * alone in flight: even a second read could otherwise return an older value. Tasks that did not run
+ * are submitted again once all batches have finished, unless that would put them behind a later
+ * one.
+ */
+final class SlotQueue {
+  private static final int MAX_BATCH_TASK_COUNT = 256;
+
+  final Connection connection;
+  final int slot;
+
+  /** Whether the queue is in the dispatcher's list for this turn, or in that for its timer. */
+  boolean ready;
+
+  boolean held;
+
+  private final ArrayDeque<RoutedTask> waitingTasks = new ArrayDeque<>(1);
+  private @Nullable List<RoutedTask> retryTasks;
+  private @Nullable RequestBatch firstBatch;
+  private @Nullable RequestBatch lastBatch;
+
+  SlotQueue(Connection connection, int slot) {
+    this.connection = connection;
+    this.slot = slot;
+  }
+
+  void addTask(RoutedTask routed) {
+    waitingTasks.add(routed);
+    connection.dispatcher.markReady(this);
+  }
+
+  /** Submits or answers as many waiting tasks as the order allows. */
+  void dispatchTasks(Topology topology) {
+    boolean blocked = held || retryTasks != null || !connection.isOpen();
+    while (!blocked && !waitingTasks.isEmpty() && (lastBatch == null || lastBatch.ordered)) {
+      List<RoutedTask> tasks = takeLocalTasks(topology);
+      if (!tasks.isEmpty()) {
+        submitBatch(tasks, Routing.getPartition(topology, slot));
+      }
+      blocked = held;
+    }
+    removeIfEmpty();
+  }
+
+  /** Processes the finished batches at the front, in the order of submission. */
+  void finishBatches() {
+    while (firstBatch != null && firstBatch.finished) {
+      RequestBatch batch = firstBatch;
+      firstBatch = batch.successor;
+      finishBatch(batch);
+    }
+    if (firstBatch == null) {
+      lastBatch = null;
+      if (retryTasks != null) {
+        retryTasks.reversed().forEach(waitingTasks::addFirst);
+        retryTasks = null;
+        if (waitingTasks.getFirst().failure != null) {
+          holdTask(waitingTasks.getFirst());
+        }
+      }
+      if (!removeIfEmpty()) {
+        connection.dispatcher.markReady(this);
+      }
+    }
+  }
+
+  private boolean removeIfEmpty() {
+    boolean empty = waitingTasks.isEmpty() && firstBatch == null;
+    if (empty) {
+      connection.removeQueue(this);
+    }
+    return empty;
+  }
+
+  private List<RoutedTask> takeLocalTasks(Topology topology) {
+    List<RoutedTask> tasks = new ArrayList<>(Math.min(waitingTasks.size(), MAX_BATCH_TASK_COUNT));
+    while (!held && !waitingTasks.isEmpty() && tasks.size() < MAX_BATCH_TASK_COUNT) {
+      RoutedTask routed = waitingTasks.getFirst();
+      String error = null;
+      switch (Routing.chooseRoute(topology, slot, routed.task.isWrite(), routed.followerAllowed)) {
+        case LOCAL -> error = admitTask(routed);
+        case READ_ONLY -> error = Routing.READ_ONLY_ERROR;
+        case NO_LEADER ->
+            error = holdUntilTimeout(routed, Routing.formatFailure(Failure.UNAVAILABLE, slot));
+        case REDIRECT -> {
+          error = Routing.formatRedirect(topology, slot);
+          connection.server.metrics.addCount(Counter.REDIRECTS, 1);
+        }
+      }
+      if (error != null) {
+        failTask(waitingTasks.removeFirst(), error);
+      } else if (!held) {
+        tasks.add(waitingTasks.removeFirst());
+      }
+    }
+    return tasks;
+  }
+
+  /** Returns the error for a local task, or null after admitting or holding it. */
+  private @Nullable String admitTask(RoutedTask routed) {
+    if (routed.failure != null && hasTimedOut(routed)) {
+      return Routing.formatFailure(routed.failure, slot);
+    }
+    Request request = routed.request;
+    boolean essential = connection.isAwaitingReply(request);
+    if (request.tryChargeReply(connection.memory, request.requiredReplyBytes, essential)) {
+      return null;
+    }
+    if (essential) {
+      return holdUntilTimeout(routed, Routing.MEMORY_ERROR);
+    }
+    holdTask(routed);
+    return null;
+  }
+
+  private @Nullable String holdUntilTimeout(RoutedTask routed, String error) {
+    if (hasTimedOut(routed)) {
+      return error;
+    }
+    holdTask(routed);
+    return null;
+  }
+
+  private boolean hasTimedOut(RoutedTask routed) {
+    return System.nanoTime() - routed.request.receivedNanos
+        > connection.server.limits.holdTimeout().toNanos();
+  }
+
+  private void holdTask(RoutedTask routed) {
+    if (!routed.held) {
+      routed.held = true;
+      connection.server.metrics.addCount(Counter.HELD_COMMANDS, 1);
+    }
+    connection.dispatcher.holdQueue(this);
+  }
+
+  private void submitBatch(List<RoutedTask> tasks, int partition) {
+    boolean ordered = lastBatch != null;
+    boolean followerAllowed = true;
+    for (int index = 0; index < tasks.size(); index++) {
+      ordered |= tasks.get(index).task.isWrite();
+      followerAllowed &= tasks.get(index).followerAllowed;
+    }
+    RequestBatch batch = new RequestBatch(this, tasks, ordered, lastBatch);
+    if (lastBatch == null) {
+      firstBatch = batch;
+    } else {
+      lastBatch.successor = batch;
+    }
+    lastBatch = batch;
+    connection.dispatcher.addBatch(partition, batch, followerAllowed);
+  }
+
+  private void finishBatch(RequestBatch batch) {
+    Failure failure = batch.failure;
+    if (retryTasks != null
+        && (failure == null ? batch.executedCount > 0 : failure == Failure.UNKNOWN_OUTCOME)) {
+      retryTasks.forEach(routed -> failTask(routed, Routing.ORDER_ERROR));
+      retryTasks = null;
+    }
+    // A read cannot be repeated once a later write of its batch may take effect.
+    int lastUnknownIndex = -1;
+    for (int index = 0; failure == Failure.UNKNOWN_OUTCOME && index < batch.tasks.size(); index++) {
+      lastUnknownIndex = batch.tasks.get(index).task.isWrite() ? index : lastUnknownIndex;
+    }
+    for (int index = 0; index < batch.tasks.size(); index++) {
+      RoutedTask routed = batch.tasks.get(index);
+      if (failure == null && index < batch.executedCount) {
+        connection.dispatcher.recordLatency(routed);
+        routed.completionHandler.run();
+      } else if (failure != null && isFinalFailure(routed, failure)) {
+        connection.server.metrics.addCount(
+            Counter.UNKNOWN_OUTCOMES, failure == Failure.UNKNOWN_OUTCOME ? 1 : 0);
+        failTask(routed, Routing.formatFailure(failure, slot));
+      } else if (index < lastUnknownIndex) {
+        failTask(routed, Routing.ORDER_ERROR);
+      } else {
+        scheduleRetry(routed, failure);
+      }
+    }
+  }
+
+  private static boolean isFinalFailure(RoutedTask routed, Failure failure) {
+    return switch (failure) {
+      case NOT_LEADER, UNAVAILABLE, OVERLOADED -> false;
+      case LOADING -> !routed.followerAllowed;
+      case READ_ONLY, DISK_FULL, TOO_LARGE, UNKNOWN_OUTCOME -> routed.task.isWrite();
+    };
+  }
+
+  private void scheduleRetry(RoutedTask routed, @Nullable Failure failure) {
+    routed.request.dropReply();
+    routed.failure =
+        failure == null || failure == Failure.OVERLOADED ? failure : Failure.UNAVAILABLE;
+    routed.followerAllowed &= failure == null;
+    if (retryTasks == null) {
+      retryTasks = new ArrayList<>();
+    }
+    retryTasks.add(routed);
+  }
+
+  private static void failTask(RoutedTask routed, String error) {
+    routed.request.reply.setError(error);
+    routed.completionHandler.run();
+  }
+}

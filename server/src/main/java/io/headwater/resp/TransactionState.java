@@ -1,0 +1,245 @@
+package io.headwater.resp;
+
+import io.headwater.command.Arguments;
+import io.headwater.command.Command;
+import io.headwater.command.Command.Access;
+import io.headwater.command.Command.KeyPositions;
+import io.headwater.command.CommandException;
+import io.headwater.command.Invocation;
+import io.headwater.command.ReplyWriter;
+import io.headwater.command.Task;
+import io.headwater.command.Transaction;
+import io.headwater.command.WatchedKey;
+import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.Topology;
+import io.headwater.record.Key;
+import io.headwater.resp.ServerCommands.AsyncHandler;
+import io.headwater.resp.ServerCommands.QueryHandler;
+import io.headwater.resp.ServerCommands.SessionHandler;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A connection's watched keys and the commands queued since {@code MULTI}. */
+final class TransactionState {
+  private static final Set<String> IMMEDIATE_COMMANDS = Set.of("exec", "discard", "quit", "reset");
+
+  /** The heap that a queued command or watched key needs beside its arguments. */
+  private static final int ENTRY_OVERHEAD_BYTES = 128;
+
+  private final Session session;
+  private final Map<Key, WatchedKey> watchedKeys = new LinkedHashMap<>();
+  private @Nullable Transaction queued;
+  private long chargedBytes;
+  private boolean aborted;
+
+  /** Whether a {@code WATCH} failed although the client had already sent further commands. */
+  private boolean watchFailed;
+
+  /** Reads the state of keys for {@code WATCH}. */
+  private record WatchTask(List<Key> keys, List<WatchedKey> result) implements Task {
+    @Override
+    public List<Key> getKeys() {
+      return keys;
+    }
+
+    @Override
+    public boolean isWrite() {
+      return false;
+    }
+
+    @Override
+    public void runTask(Keyspace keyspace, ReplyWriter reply) {
+      result.clear();
+      keys.forEach(key -> result.add(WatchedKey.readFrom(keyspace, key)));
+      reply.writeOk();
+    }
+  }
+
+  TransactionState(Session session) {
+    this.session = session;
+  }
+
+  static void addCommands(ServerCommands table) {
+    table.addSessionCommand(
+        "multi", 1, (session, _, reply) -> session.transaction.startQueueing(reply));
+    table.addSessionCommand(
+        "discard", 1, (session, _, reply) -> session.transaction.discardQueue(reply));
+    table.addSessionCommand(
+        "unwatch",
+        1,
+        (session, _, reply) -> {
+          session.transaction.resetState();
+          reply.writeOk();
+        });
+    table.addAsyncCommand(
+        "exec",
+        1,
+        Access.NONE,
+        KeyPositions.NONE,
+        (session, _, request) -> session.transaction.executeQueue(request));
+    table.addAsyncCommand(
+        "watch",
+        -2,
+        Access.NONE,
+        KeyPositions.ALL,
+        (session, arguments, request) -> session.transaction.watchKeys(arguments, request));
+  }
+
+  /** Returns whether {@code command} runs, instead of being queued, after {@code MULTI}. */
+  static boolean runsImmediately(Command command) {
+    return IMMEDIATE_COMMANDS.contains(command.name());
+  }
+
+  boolean isQueueing() {
+    return queued != null;
+  }
+
+  /** Makes the {@code EXEC} of an open transaction fail. */
+  void markAborted() {
+    aborted = queued != null;
+  }
+
+  void resetState() {
+    session.connection.memory.chargeBytes(-chargedBytes);
+    chargedBytes = 0;
+    watchedKeys.clear();
+    queued = null;
+    aborted = false;
+    watchFailed = false;
+  }
+
+  /** Queues a command. One that is refused aborts the transaction. */
+  void queueCommand(Request request, Command command, Arguments arguments) {
+    Transaction transaction = Objects.requireNonNull(queued);
+    try {
+      if (command.handler() instanceof SessionHandler
+          || command.handler() instanceof AsyncHandler) {
+        ReplyWriter result = evaluateQuery(command, arguments);
+        if (chargeEntry(result.getLength())) {
+          transaction.addConstantStep(result);
+        }
+      } else {
+        Invocation invocation = new Invocation(command, arguments);
+        requireLocalRoute(invocation);
+        if (chargeEntry(request.argumentBytes)) {
+          transaction.addStep(invocation);
+        }
+      }
+    } catch (CommandException error) {
+      markAborted();
+      throw error;
+    }
+    request.reply.writeStatus("QUEUED");
+    session.connection.finishRequest(request);
+  }
+
+  private ReplyWriter evaluateQuery(Command command, Arguments arguments) {
+    ReplyWriter result = new ReplyWriter(session.resp3);
+    if (command.name().equals("unwatch")) {
+      result.writeOk();
+    } else if (command.handler() instanceof QueryHandler handler) {
+      try {
+        handler.runCommand(session, arguments, result);
+      } catch (CommandException error) {
+        result.setError(error.getMessage());
+      }
+    } else {
+      throw new CommandException(
+          "ERR Command '" + command.name() + "' not allowed inside a transaction");
+    }
+    return result;
+  }
+
+  /** Fails as {@code invocation} would outside a transaction; without a leader, EXEC waits. */
+  private void requireLocalRoute(Invocation invocation) {
+    int slot = Invocation.computeCommonSlot(invocation.getKeys(), Invocation.NO_SLOT);
+    if (slot == Invocation.NO_SLOT) {
+      return;
+    }
+    Topology topology = session.server.topology.get();
+    boolean write = invocation.isWrite();
+    switch (Routing.chooseRoute(topology, slot, write, session.readOnly && !write)) {
+      case READ_ONLY -> throw new CommandException(Routing.READ_ONLY_ERROR);
+      case REDIRECT -> throw new CommandException(Routing.formatRedirect(topology, slot));
+      case LOCAL, NO_LEADER -> {}
+    }
+  }
+
+  /** Charges an entry of {@code bytes}, and returns false if it need not be kept. */
+  private boolean chargeEntry(long bytes) {
+    if (aborted) {
+      return false;
+    }
+    long entryBytes = bytes + ENTRY_OVERHEAD_BYTES;
+    int limit = session.server.limits.maxRequestBytes();
+    if (chargedBytes + entryBytes > limit) {
+      throw CommandException.createSizeError("transaction", chargedBytes + entryBytes, limit);
+    }
+    if (!session.connection.memory.tryCharge(entryBytes, true)) {
+      throw new CommandException(Routing.MEMORY_ERROR);
+    }
+    chargedBytes += entryBytes;
+    return true;
+  }
+
+  private void startQueueing(ReplyWriter reply) {
+    queued = new Transaction(watchedKeys.values());
+    reply.writeOk();
+  }
+
+  private void discardQueue(ReplyWriter reply) {
+    if (queued == null) {
+      throw new CommandException("ERR DISCARD without MULTI");
+    }
+    resetState();
+    reply.writeOk();
+  }
+
+  private void executeQueue(Request request) {
+    Transaction transaction = queued;
+    if (transaction == null) {
+      throw new CommandException("ERR EXEC without MULTI");
+    }
+    boolean wasAborted = aborted;
+    boolean unguarded = watchFailed;
+    request.argumentBytes += chargedBytes;
+    chargedBytes = 0;
+    resetState();
+    if (wasAborted) {
+      throw new CommandException("EXECABORT Transaction discarded because of previous errors.");
+    } else if (unguarded) {
+      request.reply.writeNullArray();
+      session.connection.finishRequest(request);
+    } else {
+      session.submitTask(request, transaction);
+    }
+  }
+
+  private void watchKeys(Arguments arguments, Request request) {
+    Connection connection = session.connection;
+    boolean failedBefore = watchFailed;
+    watchFailed |= connection.hasUnparsedInput();
+    List<Key> keys = KeyPositions.ALL.extractKeys(arguments);
+    int slot = Invocation.computeCommonSlot(keys, Invocation.NO_SLOT);
+    chargeEntry(request.argumentBytes + (long) keys.size() * ENTRY_OVERHEAD_BYTES);
+    WatchTask task = new WatchTask(keys, new ArrayList<>());
+    Runnable completionHandler =
+        () -> {
+          watchFailed = failedBefore || (request.reply.isError() && connection.hasUnparsedInput());
+          if (!request.reply.isError()) {
+            task.result.forEach(watched -> watchedKeys.putIfAbsent(watched.key(), watched));
+          }
+          connection.finishRequest(request);
+        };
+    connection.runAlone(
+        request,
+        () ->
+            connection.submitTask(
+                slot, new RoutedTask(request, task, session.readOnly, completionHandler)));
+  }
+}
