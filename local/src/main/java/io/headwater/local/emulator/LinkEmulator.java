@@ -18,6 +18,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,7 +42,9 @@ public final class LinkEmulator implements AutoCloseable {
   private final boolean epoll = Epoll.isAvailable();
   private final EventLoopGroup group =
       new MultiThreadIoEventLoopGroup(
-          1, epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+          1,
+          new DefaultThreadFactory("link-emulator"),
+          epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   private final EventLoop eventLoop = group.next();
   private final Set<ProxyConnection> connections = new LinkedHashSet<>();
   private final Bootstrap bootstrap = createBootstrap();

@@ -1,0 +1,103 @@
+package io.headwater.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.headwater.config.NodeConfig;
+import io.headwater.local.emulator.Route;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DeploymentConfigTest {
+  private static final Path DIRECTORY = Path.of("/deployments/with \"quotes\" and spaces");
+
+  @Test
+  void assignsDistinctPortsWithinTheRangeToThreeSitesOfFortyNodes() {
+    var layout = new DeploymentLayout(3, 40, 7000);
+    List<Integer> ports = new ArrayList<>(List.of(layout.getControlPort()));
+    layout.getRoutes(DIRECTORY).stream().map(Route::listenPort).forEach(ports::add);
+    for (LocalNode node : layout.getNodes(DIRECTORY)) {
+      IntStream.rangeClosed(node.clientPort(), node.getLinkPort()).forEach(ports::add);
+    }
+
+    assertThat(ports).hasSize(721).doesNotHaveDuplicates().allMatch(p -> p >= 7000 && p < 8000);
+    assertThatThrownBy(() -> new DeploymentLayout(3, 56, 7000)).hasMessageContaining("nodes=56");
+    assertThatThrownBy(() -> new DeploymentLayout(3, 3, 65500)).hasMessageContaining("base-port");
+  }
+
+  @Test
+  void sizesNineNodesForTwoCoresAnd24GiB() {
+    NodeConfig config = createConfig(new DeploymentOptions(), 24, 2);
+
+    assertThat(config.node().memoryBytes()).isEqualTo(1365L << 20);
+    assertThat(config.node().dataDirectory()).isEqualTo(DIRECTORY.resolve("site-a-1/data"));
+    assertThat(config.cluster().partitionCount()).isEqualTo(24);
+    assertThat(NodeJvmOptions.createOptions(config))
+        .contains("-Xmx455m", "-XX:ActiveProcessorCount=1");
+  }
+
+  @Test
+  void limitsPartitionsAndRefusesMoreNodesThanFitInMemory() {
+    var options = new DeploymentOptions().setNodeCount(40);
+
+    assertThat(createConfig(options, 128, 32).cluster().partitionCount()).isEqualTo(256);
+    assertThatThrownBy(() -> createConfig(options, 24, 2)).hasMessageContaining("120 nodes");
+  }
+
+  @Test
+  void infersTheTypeOfOverrides() {
+    var options =
+        new DeploymentOptions()
+            .setNodeMemory("3GiB")
+            .setConfig("cluster.partition_count", "5")
+            .setConfig("replication.link_max_mbps", "0.5")
+            .setConfig("replication.fullsync_interval", "\"2s\"");
+
+    NodeConfig config = createConfig(options, 24, 2);
+
+    assertThat(config.node().memoryBytes()).isEqualTo(3L << 30);
+    assertThat(config.cluster().partitionCount()).isEqualTo(5);
+    assertThat(config.replication().linkMaxMbps()).isEqualTo(0.5);
+    assertThat(config.replication().fullsyncInterval()).isEqualTo(Duration.ofSeconds(2));
+    assertThatThrownBy(() -> createConfig(options.setConfig("node.name", "x"), 24, 2))
+        .hasMessageContaining("node.name");
+  }
+
+  @Test
+  void keepsSavedSettingsThatOptionsDoNotOverride(@TempDir Path directory) throws IOException {
+    DeploymentSettings saved =
+        new DeploymentOptions()
+            .setBasePort(9000)
+            .setLinkMbps(47.0)
+            .setLinkCut(true)
+            .setNodeMemory("1GiB")
+            .resolveSettings(null);
+    saved.save(directory);
+
+    assertThat(new DeploymentOptions().resolveSettings(DeploymentSettings.load(directory)))
+        .isEqualTo(saved);
+    assertThatThrownBy(() -> new DeploymentOptions().setNodeCount(5).resolveSettings(saved))
+        .hasMessageContaining("--nodes 3");
+  }
+
+  @Test
+  void reservesDisjointPortRanges() throws IOException {
+    try (var first = PortReservation.reservePorts(55);
+        var second = PortReservation.reservePorts(55)) {
+      assertThat(Math.abs(first.getBasePort() - second.getBasePort())).isGreaterThanOrEqualTo(55);
+    }
+  }
+
+  private static NodeConfig createConfig(DeploymentOptions options, long memoryGiB, int cores) {
+    DeploymentSettings settings = options.resolveSettings(null);
+    LocalNode node = settings.layout().getNodes(DIRECTORY).getFirst();
+    var writer = new NodeConfigWriter(DIRECTORY, settings, memoryGiB << 30, cores);
+    return NodeConfig.parse(writer.formatConfig(node), node.getConfigFile());
+  }
+}
