@@ -25,7 +25,8 @@ public interface Network {
     long getQueuedBytes();
 
     /**
-     * Closes the connection and discards queued messages. The local listener gets no further call.
+     * Closes the connection and discards what the operating system does not accept at once. The
+     * local listener gets no further call.
      */
     void close();
   }

@@ -1,0 +1,95 @@
+package io.headwater.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * A thread pool whose byte rate falls while foreground reads are slow. Tasks start in submission
+ * order. Callers bound the queue by submitting a scan's next step only when its last has run.
+ */
+public final class ThrottledBackgroundExecutor implements BackgroundExecutor, AutoCloseable {
+  /**
+   * The range of the rate limit, and the latency that steers it.
+   *
+   * @param minBytesPerSecond the rate that is allowed however slow reads are, so that work finishes
+   * @param targetReadLatency the foreground read latency above which the rate falls
+   */
+  public record Limits(long minBytesPerSecond, long maxBytesPerSecond, Duration targetReadLatency) {
+    /** The target leaves more than half of a 10 ms read p99 to the network and to Raft. */
+    public static final Limits DEFAULT = new Limits(16 << 20, 1 << 30, Duration.ofMillis(4));
+
+    public Limits {
+      if (minBytesPerSecond < 1 || minBytesPerSecond > maxBytesPerSecond) {
+        throw new IllegalArgumentException(
+            "minBytesPerSecond=%d must be between 1 and maxBytesPerSecond=%d"
+                .formatted(minBytesPerSecond, maxBytesPerSecond));
+      }
+    }
+  }
+
+  private static final long MAX_PARK_NANOS = 20_000_000;
+
+  private final ExecutorService threads;
+  private final AdaptiveRateLimiter limiter;
+  private final Consumer<Throwable> fatalErrorHandler;
+
+  /**
+   * @param readLatencyNanos returns a high percentile of the foreground read latency since its last
+   *     call, or 0 without reads; called at most every 100 ms, by one thread at a time
+   * @param fatalErrorHandler gets each exception that escapes a task
+   */
+  public ThrottledBackgroundExecutor(
+      int threadCount,
+      Limits limits,
+      LongSupplier readLatencyNanos,
+      Consumer<Throwable> fatalErrorHandler) {
+    this.threads =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("background-", 0).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    this.limiter = new AdaptiveRateLimiter(limits, new SystemClock(), readLatencyNanos);
+    this.fatalErrorHandler = fatalErrorHandler;
+  }
+
+  @Override
+  public void submit(LongSupplier task) {
+    threads.execute(() -> runThrottled(task));
+  }
+
+  /** Returns the current rate limit. */
+  public long getBytesPerSecond() {
+    return limiter.getBytesPerSecond();
+  }
+
+  /** Drops the queued tasks and waits for the running ones, which it does not interrupt. */
+  @Override
+  public void close() {
+    threads.close();
+  }
+
+  private void runThrottled(LongSupplier task) {
+    while (!threads.isShutdown()) {
+      long delayNanos = limiter.getDelayNanos();
+      if (delayNanos <= 0) {
+        try {
+          limiter.chargeBytes(task.getAsLong());
+        } catch (Throwable failure) {
+          fatalErrorHandler.accept(failure);
+        }
+        return;
+      }
+      LockSupport.parkNanos(Math.min(delayNanos, MAX_PARK_NANOS));
+    }
+  }
+}

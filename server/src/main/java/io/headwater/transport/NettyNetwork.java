@@ -1,0 +1,197 @@
+package io.headwater.transport;
+
+import io.headwater.runtime.EventExecutorScheduler;
+import io.headwater.runtime.Scheduler;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * A {@link Network} over TCP, with epoll where it is available and NIO elsewhere. Connections run
+ * on schedulers from {@link #createScheduler}. {@link NettyConnection} describes the wire format.
+ */
+public final class NettyNetwork implements Network, AutoCloseable {
+  private static final WriteBufferWaterMark WRITE_BUFFER_LIMITS =
+      new WriteBufferWaterMark(256 << 10, 512 << 10);
+
+  private final boolean usesEpoll;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final List<EventLoopScheduler> schedulers = new CopyOnWriteArrayList<>();
+
+  /** Owns the listening sockets, so that any other scheduler can wait in {@link #listen}. */
+  private final EventLoopScheduler acceptScheduler;
+
+  /**
+   * @param fatalErrorHandler gets each exception that escapes a task or a listener
+   */
+  public NettyNetwork(Consumer<Throwable> fatalErrorHandler) {
+    this(fatalErrorHandler, Epoll.isAvailable());
+  }
+
+  NettyNetwork(Consumer<Throwable> fatalErrorHandler, boolean usesEpoll) {
+    this.usesEpoll = usesEpoll;
+    this.fatalErrorHandler = fatalErrorHandler;
+    this.acceptScheduler = createEventLoopScheduler("accept");
+  }
+
+  /** Returns a new event loop, whose tasks must not block. {@link #close} stops it. */
+  public Scheduler createScheduler(String threadName) {
+    return createEventLoopScheduler(threadName);
+  }
+
+  /**
+   * @throws UncheckedIOException if {@code address} cannot be bound
+   */
+  @Override
+  public void listen(String address, Scheduler scheduler, Function<Connection, Listener> acceptor) {
+    EventLoopScheduler owner = requireEventLoop(scheduler);
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(acceptScheduler.eventLoop, owner.eventLoop)
+            .channel(usesEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                createInitializer(
+                    channel -> {
+                      var connection = new NettyConnection(owner);
+                      configureChannel(channel, connection);
+                      owner.runInline(() -> connection.setListener(acceptor.apply(connection)));
+                    }))
+            .bind(resolveAddress(parseAddress(address)))
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new UncheckedIOException(
+          "cannot listen on %s: %s".formatted(address, describeFailure(binding.cause())),
+          new IOException(binding.cause()));
+    }
+  }
+
+  @Override
+  public Connection connect(String address, Scheduler scheduler, Listener listener) {
+    EventLoopScheduler owner = requireEventLoop(scheduler);
+    InetSocketAddress unresolved = parseAddress(address);
+    var connection = new NettyConnection(owner);
+    connection.setListener(listener);
+    Runnable resolveAndConnect =
+        () -> {
+          InetSocketAddress resolved = resolveAddress(unresolved);
+          owner.execute(() -> openChannel(resolved, owner, connection));
+        };
+    if (NetUtil.createByteArrayFromIpAddressString(unresolved.getHostString()) != null) {
+      resolveAndConnect.run();
+    } else {
+      // A DNS lookup blocks, which the event loop must not.
+      Thread.ofPlatform().name("dns-lookup").daemon().start(resolveAndConnect);
+    }
+    return connection;
+  }
+
+  /** Closes all sockets and stops all schedulers. Listeners get no further call. */
+  @Override
+  public void close() {
+    schedulers.forEach(EventLoopScheduler::close);
+  }
+
+  static String describeFailure(Throwable failure) {
+    return failure.getMessage() == null ? failure.getClass().getSimpleName() : failure.getMessage();
+  }
+
+  private void openChannel(
+      InetSocketAddress address, EventLoopScheduler owner, NettyConnection connection) {
+    var _ =
+        new Bootstrap()
+            .group(owner.eventLoop)
+            .channel(usesEpoll ? EpollSocketChannel.class : NioSocketChannel.class)
+            .disableResolver()
+            .handler(createInitializer(channel -> configureChannel(channel, connection)))
+            .connect(address)
+            .addListener(
+                result -> {
+                  if (!result.isSuccess()) {
+                    connection.fail(describeFailure(result.cause()));
+                  }
+                });
+  }
+
+  /** Configures every accepted and opened channel. A TLS handler belongs first in its pipeline. */
+  private static void configureChannel(Channel channel, NettyConnection connection) {
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    channel.config().setWriteBufferWaterMark(WRITE_BUFFER_LIMITS);
+    channel.pipeline().addLast(connection);
+  }
+
+  private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> action) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        action.accept(channel);
+      }
+    };
+  }
+
+  private EventLoopScheduler createEventLoopScheduler(String threadName) {
+    var eventLoop =
+        new SingleThreadIoEventLoop(
+            null,
+            new DefaultThreadFactory(threadName, /* daemon= */ true),
+            usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    var scheduler = new EventLoopScheduler(eventLoop, fatalErrorHandler);
+    schedulers.add(scheduler);
+    return scheduler;
+  }
+
+  private static EventLoopScheduler requireEventLoop(Scheduler scheduler) {
+    if (scheduler instanceof EventLoopScheduler eventLoopScheduler) {
+      return eventLoopScheduler;
+    }
+    throw new IllegalArgumentException(
+        "scheduler=" + scheduler + " does not come from NettyNetwork.createScheduler");
+  }
+
+  private static InetSocketAddress parseAddress(String address) {
+    int separatorIndex = address.lastIndexOf(':');
+    String port = address.substring(separatorIndex + 1);
+    if (separatorIndex < 1 || !port.matches("[0-9]{1,5}") || Integer.parseInt(port) > 65535) {
+      throw new IllegalArgumentException("address=" + address + " is not of the form host:port");
+    }
+    return InetSocketAddress.createUnresolved(
+        address.substring(0, separatorIndex), Integer.parseInt(port));
+  }
+
+  /** Returns an unresolved address if the lookup fails, which makes bind and connect fail. */
+  private static InetSocketAddress resolveAddress(InetSocketAddress address) {
+    return new InetSocketAddress(address.getHostString(), address.getPort());
+  }
+
+  private static final class EventLoopScheduler extends EventExecutorScheduler {
+    final EventLoop eventLoop;
+
+    EventLoopScheduler(EventLoop eventLoop, Consumer<Throwable> fatalErrorHandler) {
+      super(eventLoop, fatalErrorHandler);
+      this.eventLoop = eventLoop;
+    }
+  }
+}

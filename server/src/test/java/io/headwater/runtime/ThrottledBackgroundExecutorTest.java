@@ -1,0 +1,60 @@
+package io.headwater.runtime;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.headwater.runtime.ThrottledBackgroundExecutor.Limits;
+import io.headwater.simulation.SimulatedProcess;
+import io.headwater.simulation.Simulator;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class ThrottledBackgroundExecutorTest {
+  private static final Limits LIMITS = new Limits(1_000_000, 100_000_000, Duration.ofMillis(4));
+
+  private final Simulator simulator = new Simulator(1);
+  private final AtomicLong latencyNanos = new AtomicLong();
+  private final AdaptiveRateLimiter limiter =
+      new AdaptiveRateLimiter(
+          LIMITS, new SimulatedProcess(simulator, "host").getClock(), latencyNanos::get);
+
+  private long measureBytesPerSecond(int seconds) {
+    long endNanos = simulator.getNanoTime() + seconds * 1_000_000_000L;
+    long byteCount = 0;
+    while (simulator.getNanoTime() < endNanos) {
+      simulator.runFor(Duration.ofNanos(Math.max(1000, limiter.getDelayNanos())));
+      limiter.chargeBytes(10_000);
+      byteCount += 10_000;
+    }
+    return byteCount / seconds;
+  }
+
+  @Test
+  void rateFallsToTheFloorWhileReadsAreSlowAndRecovers() {
+    assertThat(measureBytesPerSecond(1)).isCloseTo(100_000_000, withinPercentage(3));
+    latencyNanos.set(5_000_000);
+    measureBytesPerSecond(2);
+    assertThat(measureBytesPerSecond(5)).isCloseTo(1_000_000, withinPercentage(3));
+    latencyNanos.set(1_000_000);
+    measureBytesPerSecond(3);
+    assertThat(measureBytesPerSecond(1)).isCloseTo(100_000_000, withinPercentage(3));
+  }
+
+  @Test
+  void delaysTaskAfterLargeReadAndReportsItsException() throws Exception {
+    var fatalError = new CompletableFuture<Throwable>();
+    try (var executor = new ThrottledBackgroundExecutor(1, LIMITS, () -> 0, fatalError::complete)) {
+      long startNanos = System.nanoTime();
+      executor.submit(() -> 10_000_000);
+      executor.submit(
+          () -> {
+            throw new IllegalStateException("injected");
+          });
+      assertThat(fatalError.get(20, SECONDS)).hasMessage("injected");
+      assertThat(System.nanoTime() - startNanos).isGreaterThan(80_000_000);
+    }
+  }
+}
