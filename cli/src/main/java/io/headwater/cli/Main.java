@@ -1,5 +1,7 @@
 package io.headwater.cli;
 
+import io.headwater.bench.BenchCommand;
+import io.headwater.bench.DemoCommand;
 import io.headwater.local.LocalCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -29,7 +31,9 @@ import picocli.CommandLine.ScopeType;
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      DemoCommand.class,
       LocalCommand.class,
+      BenchCommand.class,
       HelpCommand.class,
     })
 public final class Main {

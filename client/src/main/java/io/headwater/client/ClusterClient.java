@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * complete exceptionally. Commands that one thread sends to one node arrive in order, so {@link
  * #sendToNode} can carry a transaction.
  *
- * <p>All methods are thread-safe. Callbacks run on the client's event loop, possibly before the
- * sending method returns, and must not block.
+ * <p>All methods but {@link #selectLeader} are thread-safe. Callbacks run on the client's event
+ * loop, possibly before the sending method returns, and must not block.
  */
 public final class ClusterClient implements AutoCloseable {
   /** The delay of a retry or a reconnection, and the period of timeout checks and refreshes. */
@@ -150,6 +150,12 @@ public final class ClusterClient implements AutoCloseable {
   public CompletableFuture<List<InetSocketAddress>> findNodes(byte[] key) {
     return CompletableFuture.supplyAsync(
         () -> List.copyOf(slotMap.getNodes(computeSlot(key))), eventLoop);
+  }
+
+  /** Returns the node that a write of {@code key} would go to now. Call it on the event loop. */
+  public InetSocketAddress selectLeader(byte[] key) {
+    List<InetSocketAddress> nodes = slotMap.getNodes(computeSlot(key));
+    return nodes.isEmpty() ? seeds.get(seedCounter) : nodes.getFirst();
   }
 
   /**

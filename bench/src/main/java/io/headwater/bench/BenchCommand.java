@@ -1,0 +1,146 @@
+package io.headwater.bench;
+
+import io.headwater.bench.recording.BenchmarkPlan;
+import io.headwater.bench.recording.RunRecording;
+import io.headwater.bench.report.BenchmarkReport;
+import io.headwater.bench.report.Condition;
+import io.headwater.bench.report.LagPlot;
+import io.headwater.bench.report.ReportSummary;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** The {@code bench} command; docs/benchmark.md describes its method. */
+@Command(
+    name = "bench",
+    sortOptions = false,
+    description = {
+      "Measures lag and catch-up after a link cut under load, and checks every answer.",
+      "Prints the result as JSON. The exit code is 1 if the run is invalid."
+    })
+public final class BenchCommand implements Callable<Integer> {
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+
+  @Spec private CommandSpec spec;
+  @Mixin private PlanOptions planOptions;
+  @Mixin private RemoteOptions remoteOptions;
+
+  @Option(names = "--dir", paramLabel = "DIR", description = "Temporary data of the local sites.")
+  private @Nullable Path directory;
+
+  @Option(names = "--base-port", paramLabel = "PORT", description = "Default: any free range.")
+  private @Nullable Integer basePort;
+
+  @Option(
+      names = "--output-directory",
+      paramLabel = "DIR",
+      description = "For the report, plot, recording and logs. Default: bench-results/TIME.")
+  private @Nullable Path outputDirectory;
+
+  @Option(
+      names = "--merge",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "Runs nothing; reports on the recording.json files of one run's processes.")
+  private List<Path> recordingFiles = new ArrayList<>();
+
+  @Option(names = "--json", description = "No effect: the output is always JSON.")
+  boolean json;
+
+  @Override
+  public Integer call() throws IOException {
+    Path output = Objects.requireNonNullElseGet(outputDirectory, BenchCommand::nameOutputDirectory);
+    RunRecording recording;
+    try {
+      recording = recordingFiles.isEmpty() ? executeRun(output) : mergeRecordings();
+    } catch (InterruptedException _) {
+      printProgress("Interrupted");
+      return ExitCode.SOFTWARE;
+    }
+    Files.createDirectories(output);
+    recording.writeFile(output.resolve("recording.json"));
+    BenchmarkReport report = BenchmarkReport.computeReport(recording);
+    String reportJson = RunRecording.formatJson(report);
+    Files.writeString(output.resolve("report.json"), reportJson + "\n");
+    Files.writeString(output.resolve("plot.svg"), LagPlot.renderSvg(recording));
+    ReportSummary.formatFigures(report).forEach(this::printProgress);
+    for (Condition condition : report.conditions()) {
+      printProgress(
+          "  %-12s %s: %s".formatted(condition.verdict(), condition.name(), condition.detail()));
+    }
+    printProgress("The run is %s; see %s".formatted(report.valid() ? "valid" : "INVALID", output));
+    spec.commandLine().getOut().println(reportJson);
+    spec.commandLine().getOut().flush();
+    return report.valid() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private RunRecording executeRun(Path output) throws IOException, InterruptedException {
+    BenchmarkPlan plan;
+    RemoteSites remoteSites = null;
+    try {
+      boolean remote = !remoteOptions.sites.isEmpty();
+      if (remote) {
+        planOptions.siteCount = remoteOptions.sites.size();
+        remoteSites = new RemoteSites(remoteOptions, planOptions.nodeCount);
+      }
+      plan =
+          planOptions.createPlan(
+              planOptions.getProfileName(), remote ? null : Machine.inspectMachine());
+      remoteOptions.validateOptions(plan);
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    }
+    Files.createDirectories(output);
+    printProgress(BenchmarkReport.formatScale(plan));
+    try (Sites sites = remoteSites != null ? remoteSites : createLocalSites(plan, output)) {
+      if (sites instanceof LocalSites localSites) {
+        localSites.startSites(basePort, this::printProgress);
+      }
+      return new BenchmarkRun(
+              plan, remoteOptions.processIndex, sites, PROGRESS_INTERVAL, this::printProgress)
+          .executeRun(remoteOptions.startTime);
+    }
+  }
+
+  private LocalSites createLocalSites(BenchmarkPlan plan, Path output) throws IOException {
+    return new LocalSites(
+        plan.cluster(),
+        Objects.requireNonNullElseGet(directory, LocalSites::createDefaultDirectoryName),
+        output.resolve("logs"));
+  }
+
+  private RunRecording mergeRecordings() throws IOException {
+    List<RunRecording> recordings = new ArrayList<>();
+    for (Path file : recordingFiles) {
+      recordings.add(RunRecording.readFile(file));
+    }
+    return RunRecording.mergeRecordings(recordings);
+  }
+
+  private void printProgress(String line) {
+    spec.commandLine().getErr().println(line);
+    spec.commandLine().getErr().flush();
+  }
+
+  private static Path nameOutputDirectory() {
+    var format = DateTimeFormatter.ofPattern("uuuuMMdd-HHmmss").withZone(ZoneOffset.UTC);
+    return Path.of(
+        "bench-results", format.format(Instant.now()) + "-" + ProcessHandle.current().pid());
+  }
+}

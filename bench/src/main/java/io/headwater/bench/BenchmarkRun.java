@@ -1,0 +1,146 @@
+package io.headwater.bench;
+
+import io.headwater.bench.load.LoadGenerator;
+import io.headwater.bench.load.RunClock;
+import io.headwater.bench.load.SiteAddresses;
+import io.headwater.bench.recording.BenchmarkPlan;
+import io.headwater.bench.recording.RunRecording;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One generator process's run: preload, load with faults, and the final comparison. */
+final class BenchmarkRun {
+  private static final Duration PRELOAD_SYNC_TIMEOUT = Duration.ofHours(1);
+  private static final Duration FINAL_SYNC_TIMEOUT = Duration.ofMinutes(5);
+
+  /** Without status, the wait for the sinks is the promised lag plus a margin. */
+  private static final Duration FIXED_SYNC_WAIT = Duration.ofSeconds(15);
+
+  private final BenchmarkPlan plan;
+  private final int processIndex;
+  private final Sites sites;
+  private final SourceAdmin admin;
+  private final Duration progressInterval;
+  private final Consumer<String> output;
+
+  BenchmarkRun(
+      BenchmarkPlan plan,
+      int processIndex,
+      Sites sites,
+      Duration progressInterval,
+      Consumer<String> output) {
+    this.plan = plan;
+    this.processIndex = processIndex;
+    this.sites = sites;
+    this.progressInterval = progressInterval;
+    this.output = output;
+    admin = new SourceAdmin(sites.getSourceAdminAddresses());
+  }
+
+  /** {@code startTime} is that of the warm-up; null starts it after the preload. */
+  RunRecording executeRun(@Nullable Instant startTime) throws IOException, InterruptedException {
+    // Other processes may have begun their preload, so with several the sites must start empty.
+    long existingKeyCount =
+        plan.load().processCount() == 1
+            ? LoadGenerator.countSiteKeys(sites.getAddresses().getFirst())
+            : 0;
+    try (var generator = new LoadGenerator(plan, processIndex, sites.getAddresses())) {
+      double preloadSeconds = preloadSites(generator);
+      RunClock clock = createClock(startTime);
+      sites.setLinkCapped(true);
+      generator.startLoad(clock);
+      var printer = new ProgressPrinter(plan, generator, clock, progressInterval, output);
+      var monitor = new RunMonitor(sites, admin, clock, printer, output);
+      RunRecording.Timeline timeline;
+      try (monitor) {
+        timeline =
+            new LoadScenario(plan, sites, admin, generator, clock, output)
+                .runScenario(preloadSeconds);
+      }
+      generator.stopLoad();
+      RunRecording.Comparison comparison = compareSites(generator, existingKeyCount);
+      return new RunRecording(
+          RunRecording.FORMAT_VERSION,
+          plan,
+          List.of(processIndex),
+          clock.toInstant(0).toEpochMilli(),
+          timeline,
+          generator.copyRecording(),
+          comparison,
+          monitor.copyResources(),
+          monitor.copyStatuses());
+    }
+  }
+
+  private double preloadSites(LoadGenerator generator) throws IOException, InterruptedException {
+    var clock = new RunClock(Instant.now());
+    long keyCount = plan.countInitialKeys() / plan.load().processCount();
+    output.accept(String.format(Locale.ROOT, "Preloading %,d keys", keyCount));
+    generator.preloadKeys(count -> printKeyCount(count, clock));
+    if (!waitForSinks(PRELOAD_SYNC_TIMEOUT)) {
+      throw new IOException(
+          "the sinks lack preloaded keys after " + PRELOAD_SYNC_TIMEOUT.toMinutes() + " minutes");
+    }
+    output.accept("All sites hold the keys after %.0f s".formatted(clock.getSeconds()));
+    return clock.getMillis() / 1000.0;
+  }
+
+  private RunClock createClock(@Nullable Instant startTime) throws IOException {
+    Instant now = Instant.now();
+    if (startTime != null && startTime.isBefore(now)) {
+      throw new IOException("the preload ended at " + now + ", after --start-at " + startTime);
+    }
+    BenchmarkPlan.Schedule schedule = plan.schedule();
+    var clock =
+        new RunClock(
+            (startTime == null ? now : startTime)
+                .plusMillis(Math.round(schedule.warmUpSeconds() * 1000)));
+    output.accept("Starting the load; measurements begin at 0 s, after the warm-up");
+    if (plan.mode() == BenchmarkPlan.Mode.CUT && sites instanceof RemoteSites) {
+      output.accept(
+          "The cut lasts from %s to %s"
+              .formatted(
+                  clock.toInstant(schedule.steadySeconds()),
+                  clock.toInstant(schedule.steadySeconds() + schedule.cutSeconds())));
+    }
+    return clock;
+  }
+
+  private RunRecording.Comparison compareSites(LoadGenerator generator, long existingKeyCount)
+      throws IOException, InterruptedException {
+    output.accept("Load stopped; comparing every key at every site through the client protocol");
+    sites.setLinkCapped(false);
+    if (!waitForSinks(FINAL_SYNC_TIMEOUT)) {
+      output.accept("Status still reports a gap; comparing nevertheless");
+    }
+    var clock = new RunClock(Instant.now());
+    long comparedKeyCount = generator.compareKeys(count -> printKeyCount(count, clock));
+    Map<String, Long> siteKeyCounts = new LinkedHashMap<>();
+    for (SiteAddresses site : sites.getAddresses()) {
+      siteKeyCounts.put(site.name(), LoadGenerator.countSiteKeys(site));
+    }
+    return new RunRecording.Comparison(
+        comparedKeyCount, existingKeyCount + generator.countPresentKeys(), siteKeyCounts);
+  }
+
+  private boolean waitForSinks(Duration timeout) throws InterruptedException {
+    // Other processes stop up to one latency window later, and their keys are counted too.
+    if (!admin.hasAddresses() || plan.load().processCount() > 1) {
+      Thread.sleep(FIXED_SYNC_WAIT);
+    }
+    return !admin.hasAddresses()
+        || admin.waitForSinks(sites.getAddresses().size() - 1, timeout, output);
+  }
+
+  private void printKeyCount(long count, RunClock clock) {
+    output.accept(
+        String.format(Locale.ROOT, "  %,d keys, %,.0f/s", count, count / clock.getSeconds()));
+  }
+}

@@ -1,0 +1,188 @@
+package io.headwater.bench;
+
+import io.headwater.bench.load.LoadGenerator;
+import io.headwater.bench.load.RunClock;
+import io.headwater.bench.recording.BenchmarkPlan;
+import io.headwater.bench.recording.Interval;
+import io.headwater.bench.recording.LatencySeries;
+import io.headwater.bench.recording.RunRecording.Fullsync;
+import io.headwater.bench.recording.RunRecording.Restart;
+import io.headwater.bench.recording.RunRecording.SearchStep;
+import io.headwater.bench.recording.RunRecording.Timeline;
+import io.headwater.bench.report.SearchStepEvaluator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The events of a run while the load is on: cut, restarts, heal, fullsync and rate changes. */
+final class LoadScenario {
+  private static final double POLL_SECONDS = 0.25;
+
+  /** The kills follow the heal by this share of the cut, well before any catch-up can end. */
+  private static final double KILL_DELAY_FRACTION = 0.05;
+
+  private final BenchmarkPlan plan;
+  private final BenchmarkPlan.Schedule schedule;
+  private final Sites sites;
+  private final SourceAdmin admin;
+  private final LoadGenerator generator;
+  private final RunClock clock;
+  private final Consumer<String> output;
+  private final List<Restart> restarts = new ArrayList<>();
+  private final List<SearchStep> searchSteps = new ArrayList<>();
+  private @Nullable Interval cut;
+  private @Nullable Fullsync fullsync;
+
+  LoadScenario(
+      BenchmarkPlan plan,
+      Sites sites,
+      SourceAdmin admin,
+      LoadGenerator generator,
+      RunClock clock,
+      Consumer<String> output) {
+    this.plan = plan;
+    this.sites = sites;
+    this.admin = admin;
+    this.generator = generator;
+    this.clock = clock;
+    this.output = output;
+    schedule = plan.schedule();
+  }
+
+  /** Returns when the load should stop. */
+  Timeline runScenario(double preloadSeconds) throws IOException, InterruptedException {
+    switch (plan.mode()) {
+      case CUT -> runCut();
+      case STEADY -> runSteadyLoad();
+      case SEARCH -> runSearch();
+    }
+    return new Timeline(preloadSeconds, cut, clock.getSeconds(), restarts, fullsync, searchSteps);
+  }
+
+  private void runSteadyLoad() throws InterruptedException {
+    clock.sleepUntil(schedule.steadySeconds());
+    measureFullsync();
+    finishLatencyWindow();
+  }
+
+  private void runCut() throws IOException, InterruptedException {
+    clock.sleepUntil(schedule.steadySeconds());
+    output.accept(
+        "Cutting the source off from the sinks for %.0f s".formatted(schedule.cutSeconds()));
+    double cutStart = clock.getSeconds();
+    sites.setLinkCut(true);
+    if (schedule.restartDuringCut()) {
+      // The restarts begin after the first quarter of the cut, when the queue has overflowed.
+      List<String> nodes = sites.listNodeNames(0);
+      for (int index = 0; index < nodes.size(); index++) {
+        clock.sleepUntil(cutStart + schedule.cutSeconds() * (0.25 + 0.7 * index / nodes.size()));
+        restartNodes(List.of(nodes.get(index)));
+      }
+    }
+    clock.sleepUntil(schedule.steadySeconds() + schedule.cutSeconds());
+    output.accept("Healing the link; the load continues");
+    double heal = clock.getSeconds();
+    cut = new Interval(cutStart, heal);
+    sites.setLinkCut(false);
+    if (schedule.killDuringCatchUp()) {
+      clock.sleepUntil(heal + KILL_DELAY_FRACTION * schedule.cutSeconds());
+      restartNodes(List.of(sites.listNodeNames(0).getLast(), sites.listNodeNames(1).getLast()));
+    }
+    double deadline =
+        schedule.steadySeconds() + schedule.cutSeconds() + schedule.catchUpTimeoutSeconds();
+    if (waitUntilCurrent(heal, schedule.settleSeconds(), deadline)) {
+      output.accept("The sinks have been current for %.0f s".formatted(schedule.settleSeconds()));
+      measureFullsync();
+    } else {
+      output.accept("The sinks did not catch up within --catch-up-timeout");
+    }
+    if (schedule.fixedDuration()) {
+      clock.sleepUntil(deadline);
+    }
+    do {
+      finishLatencyWindow();
+    } while (!isCurrent(heal, schedule.settleSeconds()) && clock.getSeconds() < deadline);
+  }
+
+  private void runSearch() throws InterruptedException {
+    int peakRate = plan.load().writesPerSecond();
+    double stepSeconds = roundUpToWindow(schedule.steadySeconds());
+    double start = 0;
+    for (OptionalInt rate = OptionalInt.of(peakRate);
+        rate.isPresent();
+        rate = RateSearch.selectNextRate(peakRate, searchSteps)) {
+      clock.sleepUntil(start);
+      output.accept("Trying " + rate.getAsInt() + " writes/s");
+      generator.setWriteRate(rate.getAsInt());
+      var interval = new Interval(start, start + stepSeconds);
+      clock.sleepUntil(interval.endSeconds());
+      // At a low rate the step's last writes complete and a backlog drains.
+      generator.setWriteRate(Math.ceilDiv(rate.getAsInt(), 10));
+      double end = interval.endSeconds();
+      boolean recovered = waitUntilCurrent(end, 3, end + schedule.catchUpTimeoutSeconds());
+      SearchStep step =
+          SearchStepEvaluator.evaluateStep(generator.copyRecording(), rate.getAsInt(), interval);
+      searchSteps.add(step);
+      output.accept(
+          rate.getAsInt()
+              + " writes/s: "
+              + Objects.requireNonNullElse(step.failure(), "sustained"));
+      if (!recovered) {
+        return;
+      }
+      start = roundUpToWindow(clock.getSeconds());
+    }
+  }
+
+  private void restartNodes(List<String> nodes) throws IOException, InterruptedException {
+    output.accept("Killing and restarting " + String.join(" and ", nodes));
+    double startSeconds = clock.getSeconds();
+    sites.restartNodes(nodes);
+    var interval = new Interval(startSeconds, clock.getSeconds());
+    nodes.forEach(node -> restarts.add(new Restart(node, interval)));
+  }
+
+  private void measureFullsync() {
+    if (admin.hasAddresses()
+        && generator.getProgress().lagSeconds() * 1000 <= BenchmarkPlan.MAX_LAG_MILLIS) {
+      output.accept("Running a fullsync of the equal sites");
+      fullsync = admin.runFullsync(clock);
+      if (fullsync.error() != null) {
+        output.accept("The fullsync failed: " + fullsync.error());
+      }
+    }
+  }
+
+  private boolean waitUntilCurrent(double sinceSeconds, double holdSeconds, double deadlineSeconds)
+      throws InterruptedException {
+    while (!isCurrent(sinceSeconds, holdSeconds)) {
+      if (clock.getSeconds() >= deadlineSeconds) {
+        return false;
+      }
+      clock.sleepUntil(clock.getSeconds() + POLL_SECONDS);
+    }
+    return true;
+  }
+
+  /** Returns whether lag has been within its bound for {@code holdSeconds} after a given time. */
+  private boolean isCurrent(double sinceSeconds, double holdSeconds) {
+    double lastExcess = Math.max(sinceSeconds, generator.getProgress().lastExcessLagSeconds());
+    return clock.getSeconds() - lastExcess >= holdSeconds + POLL_SECONDS;
+  }
+
+  /**
+   * Waits until just before the next boundary between latency windows, because the p99 of a window
+   * with few requests is their maximum.
+   */
+  private void finishLatencyWindow() throws InterruptedException {
+    clock.sleepUntil(roundUpToWindow(clock.getSeconds() + 2 * POLL_SECONDS) - POLL_SECONDS);
+  }
+
+  private static double roundUpToWindow(double seconds) {
+    return Math.ceil(seconds / LatencySeries.WINDOW_SECONDS) * LatencySeries.WINDOW_SECONDS;
+  }
+}

@@ -1,0 +1,309 @@
+package io.headwater.bench;
+
+import static io.headwater.bench.recording.BenchmarkPlan.PEAK_WRITES_PER_SECOND;
+import static java.util.Objects.requireNonNullElse;
+
+import io.headwater.bench.recording.BenchmarkPlan;
+import io.headwater.bench.recording.BenchmarkPlan.Mode;
+import io.headwater.bench.recording.BenchmarkPlan.Recovery;
+import io.headwater.config.Units;
+import io.headwater.workload.ValueFormat;
+import io.headwater.workload.WorkloadConfig;
+import io.headwater.workload.WorkloadConfig.Writers;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that define a run, and the rules by which a profile supplies the missing ones. */
+final class PlanOptions {
+  static final String QUEUE_KEY = "replication.queue_max_bytes";
+
+  /** Uncompressed deltas average 170 bytes, so a bound computed from this holds fewer writes. */
+  static final int QUEUE_BYTES_PER_WRITE = 160;
+
+  private static final String MEMORY_KEY = "node.memory";
+  private static final String TOMBSTONE_KEY = "replication.tombstone_max_bytes";
+  private static final String REPLICATION_FACTOR_KEY = "cluster.replication_factor";
+
+  private static final double PEAK_LINK_MBPS = 941;
+  private static final double PEAK_CUT_SECONDS = 1200;
+  private static final int PEAK_CONCURRENT_PLAYERS = 3_000_000;
+  private static final int READS_PER_WRITE = 5;
+  private static final int ONE_MACHINE_WRITES_PER_SECOND = PEAK_WRITES_PER_SECOND / 20;
+  private static final int ONE_MACHINE_CORE_COUNT = 32;
+  private static final int SMALL_MACHINE_WRITES_PER_CORE = 300;
+  private static final int REQUESTS_PER_THREAD = 25_000;
+  private static final double OVERFLOW_QUEUE_FRACTION = 0.05;
+
+  /** The default bounds, 8 GiB, per write that one of 40 nodes with 5 replicas gets in the cut. */
+  private static final double DEFAULT_BOUND_BYTES_PER_WRITE =
+      (8L << 30) / (PEAK_WRITES_PER_SECOND * 5 / 40.0 * PEAK_CUT_SECONDS);
+
+  /** Sets of defaults. */
+  enum Profile {
+    QUICK(500_000, 30, 120, 20, 4L << 30),
+    FULL(2_000_000, 120, PEAK_CUT_SECONDS, 60, 8L << 30);
+
+    private final long keyCount;
+    private final double steadySeconds;
+    private final double cutSeconds;
+    private final double settleSeconds;
+    private final long maxNodeMemoryBytes;
+
+    Profile(
+        long keyCount,
+        double steadySeconds,
+        double cutSeconds,
+        double settleSeconds,
+        long maxNodeMemoryBytes) {
+      this.keyCount = keyCount;
+      this.steadySeconds = steadySeconds;
+      this.cutSeconds = cutSeconds;
+      this.settleSeconds = settleSeconds;
+      this.maxNodeMemoryBytes = maxNodeMemoryBytes;
+    }
+  }
+
+  @Option(names = "--profile", description = "quick, or full for 1/20 scale with a 20-minute cut.")
+  Profile profile = Profile.QUICK;
+
+  @Option(names = "--mode", description = "cut, steady, or search for the highest write rate.")
+  Mode mode = Mode.CUT;
+
+  @Option(
+      names = "--recovery",
+      description = "default, or overflow: a small queue, and source restarts during the cut.")
+  Recovery recovery = Recovery.DEFAULT;
+
+  @Option(names = "--workload", description = "The writers: sessions, zipf or uniform.")
+  Writers writers = Writers.SESSIONS;
+
+  @Option(names = "--value-format", description = "json, binary, text or incompressible.")
+  ValueFormat valueFormat = ValueFormat.JSON;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Selects the keys and values.")
+  long seed = 42;
+
+  @Option(names = "--keys", paramLabel = "N", description = "Keys to preload.")
+  @Nullable Long keyCount;
+
+  @Option(names = "--players", paramLabel = "N", description = "Concurrent players of sessions.")
+  @Nullable Integer concurrentPlayerCount;
+
+  @Option(names = "--write-rate", paramLabel = "N", description = "Writes per second.")
+  @Nullable Integer writesPerSecond;
+
+  @Option(names = "--read-rate", paramLabel = "N", description = "Reads per second, all sites.")
+  @Nullable Integer readsPerSecond;
+
+  @Option(names = "--replica-reads", description = "Spread reads over followers with READONLY.")
+  boolean replicaReads;
+
+  @Option(names = "--threads", paramLabel = "N", description = "Generator threads per process.")
+  @Nullable Integer threadCount;
+
+  @Option(names = "--processes", paramLabel = "N", description = "Generators that share the load.")
+  int processCount = 1;
+
+  @Option(names = "--warm-up", paramLabel = "DURATION", description = "Unmeasured initial load.")
+  String warmUp = "20s";
+
+  @Option(
+      names = "--steady",
+      paramLabel = "DURATION",
+      description = "Load before the cut, or one step of a search.")
+  @Nullable String steady;
+
+  @Option(names = "--cut", paramLabel = "DURATION", description = "Duration of the cut.")
+  @Nullable String cut;
+
+  @Option(
+      names = "--settle",
+      paramLabel = "DURATION",
+      description = "How long lag must stay within 2 s after catch-up.")
+  @Nullable String settle;
+
+  @Option(
+      names = "--catch-up-timeout",
+      paramLabel = "DURATION",
+      description = "Limit of the load after the heal; with several processes, its duration.")
+  @Nullable String catchUpTimeout;
+
+  @Option(
+      names = "--restarts",
+      negatable = true,
+      description = "Kill and restart each source node during the cut. Default: with overflow.")
+  @Nullable Boolean restartDuringCut;
+
+  @Option(
+      names = "--kill-during-catch-up",
+      description = "Kill and restart a source node and a sink node shortly after the heal.")
+  boolean killDuringCatchUp;
+
+  @Option(names = "--sites", paramLabel = "N", description = "Local sites, the source included.")
+  int siteCount = 3;
+
+  @Option(names = "--nodes", paramLabel = "N", description = "Nodes per site.")
+  int nodeCount = 3;
+
+  @Option(names = "--link-mbps", paramLabel = "N", description = "Capacity of the source's link.")
+  @Nullable Double linkMbps;
+
+  @Option(names = "--rtt-ms", split = ",", paramLabel = "N", description = "Round trip per sink.")
+  List<Double> roundTripMillis = List.of(80.0, 150.0);
+
+  @Option(names = "--node-memory", paramLabel = "SIZE", description = "Memory bound of each node.")
+  @Nullable String nodeMemory;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "Overrides a configuration key on all local nodes.")
+  Map<String, String> settings = new TreeMap<>();
+
+  /**
+   * Resolves the options, or throws {@link IllegalArgumentException}.
+   *
+   * @param machine the machine of the local sites; null for running sites, whose bounds are known
+   *     only from the options
+   */
+  BenchmarkPlan createPlan(String profileName, @Nullable Machine machine) {
+    BenchmarkPlan.Load load = createLoad(machine);
+    BenchmarkPlan.Schedule schedule = createSchedule();
+    requireRange("--sites", siteCount, 2, 26);
+    requireRange("--nodes", nodeCount, 1, 1000);
+    // Sessions and byte bounds scale with the writes of the cut; a run without one uses its
+    // default.
+    double cutWriteCount = load.writesPerSecond() * schedule.cutSeconds();
+    WorkloadConfig workload = createWorkload(cutWriteCount, load);
+    return new BenchmarkPlan(
+        profileName,
+        mode,
+        recovery,
+        workload,
+        load,
+        schedule,
+        createCluster(load.writesPerSecond(), cutWriteCount, machine));
+  }
+
+  String getProfileName() {
+    return profile.name().toLowerCase(Locale.ROOT);
+  }
+
+  static double computeLinkMbps(int writesPerSecond) {
+    return PEAK_LINK_MBPS * writesPerSecond / PEAK_WRITES_PER_SECOND;
+  }
+
+  private BenchmarkPlan.Load createLoad(@Nullable Machine machine) {
+    int defaultRate =
+        profile == Profile.QUICK && machine != null && machine.coreCount() < ONE_MACHINE_CORE_COUNT
+            ? SMALL_MACHINE_WRITES_PER_CORE * machine.coreCount()
+            : ONE_MACHINE_WRITES_PER_SECOND;
+    int writes = requireNonNullElse(writesPerSecond, defaultRate);
+    requireRange("--write-rate", writes, 1, 10_000_000);
+    int reads = requireNonNullElse(readsPerSecond, READS_PER_WRITE * writes);
+    requireRange("--read-rate", reads, 0, 100_000_000);
+    requireRange("--processes", processCount, 1, mode == Mode.SEARCH ? 1 : 1000);
+    int peakRequests = reads + (mode == Mode.SEARCH ? 4 : 1) * writes;
+    int threads =
+        requireNonNullElse(
+            threadCount, Math.ceilDiv(peakRequests, REQUESTS_PER_THREAD * processCount));
+    requireRange("--threads", threads, 1, 256);
+    return new BenchmarkPlan.Load(writes, reads, replicaReads, threads, processCount);
+  }
+
+  private BenchmarkPlan.Schedule createSchedule() {
+    double cutSeconds = parseSeconds("--cut", cut, profile.cutSeconds);
+    double settleSeconds = parseSeconds("--settle", settle, profile.settleSeconds);
+    double steadySeconds = parseSeconds("--steady", steady, profile.steadySeconds);
+    requireRange("--cut in seconds", (long) cutSeconds, 1, 86_400);
+    requireRange("--steady in seconds", (long) steadySeconds, 1, 86_400);
+    requireRange("--settle in seconds", (long) settleSeconds, 1, 86_400);
+    double defaultTimeout = (processCount > 1 ? 1 : 3) * cutSeconds + settleSeconds;
+    return new BenchmarkPlan.Schedule(
+        parseSeconds("--warm-up", warmUp, 0),
+        steadySeconds,
+        cutSeconds,
+        settleSeconds,
+        parseSeconds("--catch-up-timeout", catchUpTimeout, defaultTimeout),
+        processCount > 1,
+        requireNonNullElse(restartDuringCut, recovery == Recovery.OVERFLOW),
+        killDuringCatchUp);
+  }
+
+  private WorkloadConfig createWorkload(double cutWriteCount, BenchmarkPlan.Load load) {
+    long keys = requireNonNullElse(keyCount, profile.keyCount);
+    requireRange("--keys", keys, 100L * load.countStreams(), 4_000_000_000L);
+    int playerCount = (int) (keys / WorkloadConfig.KEYS_PER_PLAYER);
+    double scale = cutWriteCount / (PEAK_WRITES_PER_SECOND * PEAK_CUT_SECONDS);
+    int scaledPlayers = (int) Math.ceil(PEAK_CONCURRENT_PLAYERS * scale);
+    int players = requireNonNullElse(concurrentPlayerCount, scaledPlayers);
+    if (writers == Writers.SESSIONS) {
+      requireRange("--players (at most an eighth of --keys)", players, 1, playerCount / 2);
+    }
+    double writesPerSession =
+        WorkloadConfig.DEFAULT_WRITES_PER_SESSION * scaledPlayers / Math.max(1, players);
+    return new WorkloadConfig(
+        seed, playerCount, writers, valueFormat, players, Math.max(1, writesPerSession));
+  }
+
+  private BenchmarkPlan.Cluster createCluster(
+      int writeRate, double cutWriteCount, @Nullable Machine machine) {
+    Map<String, String> resolved = new TreeMap<>(settings);
+    if (nodeMemory != null) {
+      resolved.put(MEMORY_KEY, nodeMemory);
+    }
+    int replicationFactor =
+        settings.containsKey(REPLICATION_FACTOR_KEY)
+            ? Integer.parseInt(settings.get(REPLICATION_FACTOR_KEY))
+            : nodeCount >= 5 ? 5 : Math.min(3, nodeCount);
+    if (machine != null) {
+      double nodeWriteCount = cutWriteCount * replicationFactor / nodeCount;
+      double defaultBound = DEFAULT_BOUND_BYTES_PER_WRITE * nodeWriteCount;
+      double overflowBound = OVERFLOW_QUEUE_FRACTION * QUEUE_BYTES_PER_WRITE * nodeWriteCount;
+      resolved.putIfAbsent(
+          QUEUE_KEY, formatBytes(recovery == Recovery.OVERFLOW ? overflowBound : defaultBound));
+      resolved.putIfAbsent(TOMBSTONE_KEY, formatBytes(defaultBound));
+      // The other half of the machine is for the page cache and the generator.
+      long share = machine.memoryBytes() / 2 / ((long) siteCount * nodeCount);
+      resolved.putIfAbsent(
+          MEMORY_KEY,
+          formatBytes((double) Math.clamp(share, 256L << 20, profile.maxNodeMemoryBytes)));
+    }
+    double mbps = requireNonNullElse(linkMbps, computeLinkMbps(writeRate));
+    if (!(mbps >= 0.01 && mbps <= 100_000)) {
+      throw new IllegalArgumentException("--link-mbps=" + mbps + " must be from 0.01 to 100000");
+    }
+    return new BenchmarkPlan.Cluster(
+        siteCount,
+        nodeCount,
+        replicationFactor,
+        mbps,
+        roundTripMillis,
+        Units.parseSize(resolved.getOrDefault(MEMORY_KEY, "0B")),
+        Units.parseSize(resolved.getOrDefault(QUEUE_KEY, "0B")),
+        resolved);
+  }
+
+  static String formatBytes(double bytes) {
+    return Math.max(1, (long) bytes >> 10) + "KiB";
+  }
+
+  private static double parseSeconds(String option, @Nullable String text, double defaultSeconds) {
+    try {
+      return text == null ? defaultSeconds : Units.parseDuration(text).toMillis() / 1000.0;
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(option + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static void requireRange(String option, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          "%s is %d; expected %d to %d".formatted(option, value, minimum, maximum));
+    }
+  }
+}

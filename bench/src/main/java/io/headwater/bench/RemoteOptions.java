@@ -1,0 +1,89 @@
+package io.headwater.bench;
+
+import io.headwater.bench.recording.BenchmarkPlan;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of a run against sites that are already running. */
+final class RemoteOptions {
+  @Option(
+      names = "--site",
+      paramLabel = "NAME=HOST:PORT[,HOST:PORT...]",
+      description = "A running site and its client addresses: first the source, then each sink.")
+  List<String> sites = new ArrayList<>();
+
+  @Option(
+      names = "--admin",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Admin addresses of the running source, for status and fullsync.")
+  List<String> adminAddresses = new ArrayList<>();
+
+  @Option(
+      names = "--cut-command",
+      paramLabel = "COMMAND",
+      description = "Shell command that cuts the link. Without it, cut it at the printed time.")
+  @Nullable String cutCommand;
+
+  @Option(
+      names = "--heal-command",
+      paramLabel = "COMMAND",
+      description = "Shell command that ends the cut.")
+  @Nullable String healCommand;
+
+  @Option(
+      names = "--restart-command",
+      paramLabel = "COMMAND",
+      description = "Shell command that restarts the node $1, such as site-a-2, and waits for it.")
+  @Nullable String restartCommand;
+
+  @Option(
+      names = "--link-bytes-command",
+      paramLabel = "COMMAND",
+      description = "Shell command that prints the source's cumulative bytes: SENT RECEIVED.")
+  @Nullable String linkBytesCommand;
+
+  @Option(
+      names = "--process-index",
+      paramLabel = "N",
+      description = "This generator's index. Process 0 injects the faults and reads status.")
+  int processIndex;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "TIME",
+      description = "When the warm-up starts, in RFC 3339. Default: after the preload.")
+  @Nullable Instant startTime;
+
+  /** Throws {@link IllegalArgumentException} if these options cannot carry out {@code plan}. */
+  void validateOptions(BenchmarkPlan plan) {
+    int processCount = plan.load().processCount();
+    if (processIndex < 0 || processIndex >= processCount) {
+      throw new IllegalArgumentException(
+          "--process-index is %d; expected 0 to %d".formatted(processIndex, processCount - 1));
+    }
+    if (processCount > 1 && (sites.isEmpty() || startTime == null)) {
+      throw new IllegalArgumentException("--processes above 1 requires --site and --start-at");
+    }
+    if ((cutCommand == null) != (healCommand == null)) {
+      throw new IllegalArgumentException("--cut-command and --heal-command require each other");
+    }
+    if (sites.isEmpty()) {
+      if (!adminAddresses.isEmpty()
+          || cutCommand != null
+          || restartCommand != null
+          || linkBytesCommand != null) {
+        throw new IllegalArgumentException("--admin and the command options require --site");
+      }
+    } else if (processIndex == 0
+        && restartCommand == null
+        && plan.mode() == BenchmarkPlan.Mode.CUT
+        && (plan.schedule().restartDuringCut() || plan.schedule().killDuringCatchUp())) {
+      throw new IllegalArgumentException(
+          "restarts of running sites require --restart-command; or pass --no-restarts");
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package io.headwater.bench;
+
+import io.headwater.bench.load.SiteAddresses;
+import io.headwater.bench.recording.ResourceSample;
+import java.io.IOException;
+import java.util.List;
+
+/** The sites under test, and the faults that a run injects into them. Thread-safe. */
+interface Sites extends AutoCloseable {
+  /** Returns the source, then the sinks. */
+  List<SiteAddresses> getAddresses();
+
+  /** Returns the admin addresses of the source's nodes; empty if this process does not use them. */
+  List<String> getSourceAdminAddresses();
+
+  /** Cuts the source off from all sinks, or ends that cut. */
+  void setLinkCut(boolean cut) throws IOException, InterruptedException;
+
+  /** Applies or lifts the cap of the link, where the run controls it. */
+  void setLinkCapped(boolean capped) throws IOException;
+
+  /** Returns the names of the nodes of a site that {@link #restartNodes} accepts. */
+  List<String> listNodeNames(int siteIndex) throws IOException;
+
+  /** Kills the nodes, starts them again, and returns once they are ready. */
+  void restartNodes(List<String> names) throws IOException, InterruptedException;
+
+  /** Reads the counters of the link and the nodes. Only one thread calls this method. */
+  ResourceSample sampleResources(double timeSeconds, double generatorCpuSeconds)
+      throws IOException, InterruptedException;
+
+  @Override
+  void close() throws IOException;
+}

@@ -1,0 +1,147 @@
+package io.headwater.bench.load;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.headwater.bench.recording.BenchmarkPlan;
+import io.headwater.bench.recording.LoadRecording;
+import io.headwater.client.ClientOptions;
+import io.headwater.client.ClusterClient;
+import io.headwater.workload.GameWorkload;
+import io.netty.channel.IoEventLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stream's keys through the phases of a run: preload, load and comparison. Every method but the
+ * constructor and {@link #close} runs on {@link #eventLoop}.
+ */
+final class KeyStream implements AutoCloseable {
+  /** Long, because a write that times out could still overtake its retry. */
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration RETRY_DURATION = Duration.ofSeconds(5);
+
+  /** Over the streams of one process. */
+  private static final int SCAN_CONCURRENCY = 2048;
+
+  final IoEventLoop eventLoop;
+
+  private final BenchmarkPlan plan;
+  private final int streamIndex;
+  private final GameWorkload workload;
+  private final KeyTable keys;
+  private final ClusterClient writeClient;
+  private final List<ClusterClient> readClients;
+  private final LoadRecording recording;
+  private @Nullable StreamLoad load;
+  private long presentKeyCount;
+
+  KeyStream(BenchmarkPlan plan, int streamIndex, List<SiteAddresses> sites) {
+    this.plan = plan;
+    this.streamIndex = streamIndex;
+    int streamCount = plan.load().countStreams();
+    workload = new GameWorkload(plan.workload(), streamIndex, streamCount);
+    keys = new KeyTable(workload.getData(), plan.workload(), streamCount, sites.size());
+    recording = LoadRecording.createEmpty(sites.stream().map(SiteAddresses::name).toList());
+    eventLoop = ClusterClient.createEventLoop("load-" + streamIndex);
+    ClientOptions options = ClientOptions.DEFAULT.withTimeouts(REPLY_TIMEOUT, RETRY_DURATION);
+    // Replies arrive in order, so reads on the connection of the writes would wait for their fsync.
+    writeClient = new ClusterClient(sites.getFirst().clientAddresses(), options, eventLoop);
+    ClientOptions readOptions = options.withReplicaReads(plan.load().replicaReads());
+    readClients =
+        sites.stream()
+            .map(site -> new ClusterClient(site.clientAddresses(), readOptions, eventLoop))
+            .toList();
+  }
+
+  LoadRecording getRecording() {
+    return recording;
+  }
+
+  StreamLoad getLoad() {
+    return Objects.requireNonNull(load, "the load has not started");
+  }
+
+  /** Returns how many keys {@link #compareKeys} expected to exist. */
+  long getPresentKeyCount() {
+    return presentKeyCount;
+  }
+
+  CompletableFuture<Void> preloadKeys(LongAdder writtenKeyCount) {
+    return scanKeys(
+        writtenKeyCount,
+        (scan, kind, id, onCompletion) ->
+            scan.sendUntilSuccess(
+                writeClient,
+                kind.buildWrite(workload.getData(), id, -1, keys.getLatestVersion(kind, id)),
+                _ -> onCompletion.run()));
+  }
+
+  void startLoad(RunClock clock) {
+    load =
+        new StreamLoad(plan, workload, keys, writeClient, readClients, eventLoop, clock, recording);
+  }
+
+  /** Compares each key at each site with its latest version, which is generated anew. */
+  CompletableFuture<Void> compareKeys(LongAdder comparedKeyCount) {
+    return scanKeys(
+        comparedKeyCount,
+        (scan, kind, id, onCompletion) -> {
+          int version = keys.getLatestVersion(kind, id);
+          long expectedHash = kind.computeValueHash(workload.getData(), id, version);
+          presentKeyCount += expectedHash == ValueHashes.ABSENT ? 0 : 1;
+          byte[][] command = kind.buildRead(workload.getData(), id);
+          int[] remainingSiteCount = {readClients.size()};
+          for (int index = 0; index < readClients.size(); index++) {
+            int site = index;
+            scan.sendUntilSuccess(
+                readClients.get(site),
+                command,
+                reply -> {
+                  long hash = ValueHashes.hashReply(reply.value());
+                  if (hash != expectedHash) {
+                    recordMismatch(site, keys.getHistory(kind, id), hash);
+                  }
+                  if (--remainingSiteCount[0] == 0) {
+                    onCompletion.run();
+                  }
+                });
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    writeClient.close();
+    readClients.forEach(ClusterClient::close);
+    var _ = eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+  }
+
+  private void recordMismatch(int site, KeyHistory history, long hash) {
+    recording
+        .mismatches()
+        .recordError(
+            "%s: %s is %s, expected version %d"
+                .formatted(
+                    recording.sites().get(site).name(),
+                    new String(history.kind.buildKey(workload.getData(), history.id), US_ASCII),
+                    CheckedReader.describeValue(history, hash),
+                    history.getLatestVersion()));
+  }
+
+  private CompletableFuture<Void> scanKeys(LongAdder visitedKeyCount, KeyScan.Visitor visitor) {
+    var range =
+        new KeyScan.IdRange(
+            streamIndex,
+            plan.load().countStreams(),
+            plan.workload().playerCount(),
+            workload.getNextMatchToCreate());
+    return new KeyScan(eventLoop, range, visitedKeyCount, visitor)
+        .startScan(Math.ceilDiv(SCAN_CONCURRENCY, plan.load().threadCount()));
+  }
+}

@@ -1,0 +1,109 @@
+package io.headwater.bench.load;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.headwater.bench.recording.ErrorLog;
+import io.headwater.client.ClusterClient;
+import io.headwater.client.Reply;
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+
+/**
+ * Writes versions of keys so that a correct store never takes a key to an older version.
+ *
+ * <p>The writes of one key are pipelined, but only ever to one node at a time. A failed write is
+ * retried with the key's latest version, which supersedes it.
+ */
+final class OrderedWriter {
+  private static final long RETRY_DELAY_MILLIS = 10;
+
+  /** Receives the result of each write once. */
+  interface Listener {
+    void onWriteCompleted(KeyHistory history, int version, long scheduledNanos, boolean succeeded);
+  }
+
+  private final ClusterClient client;
+  private final EventLoop eventLoop;
+  private final KeyTable keys;
+  private final ErrorLog failedAttempts;
+  private final Listener listener;
+  private boolean retryEnabled = true;
+
+  OrderedWriter(
+      ClusterClient client,
+      EventLoop eventLoop,
+      KeyTable keys,
+      ErrorLog failedAttempts,
+      Listener listener) {
+    this.client = client;
+    this.eventLoop = eventLoop;
+    this.keys = keys;
+    this.failedAttempts = failedAttempts;
+    this.listener = listener;
+  }
+
+  void writeNextVersion(KeyHistory history, long scheduledNanos) {
+    byte[][] command = keys.issueNextVersion(history);
+    new PendingWrite(history, scheduledNanos).sendCommand(command);
+  }
+
+  /** Makes every unfinished write fail at its next error. */
+  void disableRetries() {
+    retryEnabled = false;
+  }
+
+  private final class PendingWrite {
+    private final KeyHistory history;
+    private final int version;
+    private final long scheduledNanos;
+    private int retryCount;
+
+    PendingWrite(KeyHistory history, long scheduledNanos) {
+      this.history = history;
+      this.scheduledNanos = scheduledNanos;
+      version = history.getLatestVersion();
+    }
+
+    /** {@code command} writes the key's latest version. */
+    void sendCommand(byte[][] command) {
+      InetSocketAddress leader = client.selectLeader(command[1]);
+      if (history.writesInFlight > 0 && !leader.equals(history.writeNode)) {
+        scheduleRetry();
+        return;
+      }
+      int sentVersion = history.getLatestVersion();
+      history.writeNode = leader;
+      history.writesInFlight++;
+      client.sendToNode(leader, command, reply -> handleReply(reply, sentVersion));
+    }
+
+    private void handleReply(Reply reply, int sentVersion) {
+      history.writesInFlight--;
+      if (reply.isSuccess()) {
+        history.raiseMinVersion(KeyHistory.SOURCE_INDEX, sentVersion);
+        listener.onWriteCompleted(history, version, scheduledNanos, true);
+        return;
+      }
+      if (!reply.error().startsWith("MOVED")) {
+        failedAttempts.recordError("write: " + reply.error());
+      }
+      scheduleRetry();
+    }
+
+    private void scheduleRetry() {
+      long delayMillis = retryCount++ == 0 ? 0 : RETRY_DELAY_MILLIS;
+      var _ = eventLoop.schedule(this::retryWrite, delayMillis, MILLISECONDS);
+    }
+
+    private void retryWrite() {
+      int baseVersion = history.getMinVersion(KeyHistory.SOURCE_INDEX);
+      if (baseVersion >= version || !retryEnabled) {
+        listener.onWriteCompleted(history, version, scheduledNanos, baseVersion >= version);
+      } else {
+        sendCommand(
+            history.kind.buildWrite(
+                keys.getData(), history.id, baseVersion, history.getLatestVersion()));
+      }
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.headwater.bench.load;
+
+import java.util.function.LongConsumer;
+
+/** Evenly spaced request times that do not depend on replies. The rate can ramp up at first. */
+final class RequestSchedule {
+  private static final double MIN_RAMP_FRACTION = 0.05;
+
+  private final long startNanos;
+  private final double rampNanos;
+  private double requestsPerSecond;
+  private double nextNanos;
+
+  RequestSchedule(long startNanos, double rampNanos, double requestsPerSecond) {
+    this.startNanos = startNanos;
+    this.rampNanos = Math.max(1, rampNanos);
+    this.requestsPerSecond = requestsPerSecond;
+    nextNanos = requestsPerSecond > 0 ? (double) startNanos : Double.POSITIVE_INFINITY;
+  }
+
+  double getRate() {
+    return requestsPerSecond;
+  }
+
+  /** {@code requestsPerSecond} must be positive. */
+  void setRate(double requestsPerSecond) {
+    this.requestsPerSecond = requestsPerSecond;
+  }
+
+  /** Passes the scheduled time of each request that is due to {@code issuer}. */
+  void issueDueRequests(long nowNanos, LongConsumer issuer) {
+    while (nextNanos <= nowNanos) {
+      issuer.accept((long) nextNanos);
+      double fraction = Math.clamp((nextNanos - startNanos) / rampNanos, MIN_RAMP_FRACTION, 1);
+      nextNanos += 1e9 / (requestsPerSecond * fraction);
+    }
+  }
+}

@@ -1,0 +1,204 @@
+package io.headwater.bench.load;
+
+import static io.headwater.bench.recording.LatencySeries.FAILURE_MICROS;
+
+import io.headwater.bench.recording.BenchmarkPlan;
+import io.headwater.bench.recording.LatencySeries;
+import io.headwater.bench.recording.LoadRecording;
+import io.headwater.client.ClusterClient;
+import io.headwater.workload.GameWorkload;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** The open-loop reads and writes of one stream. Latency runs from a request's scheduled time. */
+final class StreamLoad {
+  private static final long TICK_NANOS = 500_000;
+  private static final long PROBE_INTERVAL_NANOS = 10_000_000;
+
+  /** Over all streams. */
+  private static final int LAG_SAMPLES_PER_SECOND = 400;
+
+  private static final int MAX_LAG_SAMPLE_COUNT = 32_000;
+
+  /** Past this many seconds of unfinished requests, a new one fails without being sent. */
+  private static final int MAX_BACKLOG_SECONDS = 2;
+
+  private static final int PROFILE_READ_PERCENT = 80;
+  private static final int INVENTORY_READ_PERCENT = 15;
+
+  private final GameWorkload workload;
+  private final KeyTable keys;
+  private final RunClock clock;
+  private final LoadRecording recording;
+  private final int streamCount;
+  private final OrderedWriter writer;
+  private final List<CheckedReader> readers = new ArrayList<>();
+  private final List<LagProbe> lagProbes = new ArrayList<>();
+  private final RequestSchedule writeSchedule;
+  private final RequestSchedule readSchedule;
+  private final SplittableRandom random = new SplittableRandom();
+  private final int[] unfinishedReadCounts;
+  private final Future<?> timer;
+  private int unfinishedWriteCount;
+  private long offeredReadCount;
+  private long completedReadCount;
+  private long completedWriteCount;
+  private long lagMillis;
+  private long lastExcessLagMillis = Long.MIN_VALUE;
+  private long nextTickNanos;
+  private long nextProbeNanos = Long.MIN_VALUE;
+
+  /** Starts the load at the beginning of the warm-up; {@code readClients} has one per site. */
+  StreamLoad(
+      BenchmarkPlan plan,
+      GameWorkload workload,
+      KeyTable keys,
+      ClusterClient writeClient,
+      List<ClusterClient> readClients,
+      EventLoop eventLoop,
+      RunClock clock,
+      LoadRecording recording) {
+    this.workload = workload;
+    this.keys = keys;
+    this.clock = clock;
+    this.recording = recording;
+    streamCount = plan.load().countStreams();
+    writer =
+        new OrderedWriter(
+            writeClient, eventLoop, keys, recording.failedAttempts(), this::completeWrite);
+    for (int site = 0; site < readClients.size(); site++) {
+      var reader =
+          new CheckedReader(
+              site, readClients.get(site)::sendToReplica, workload.getData(), clock, recording);
+      readers.add(reader);
+      if (site != KeyHistory.SOURCE_INDEX) {
+        lagProbes.add(
+            new LagProbe(
+                reader, clock, recording.sites().get(site), MAX_LAG_SAMPLE_COUNT / streamCount));
+      }
+    }
+    unfinishedReadCounts = new int[readers.size()];
+    long warmUpNanos = (long) (plan.schedule().warmUpSeconds() * 1e9);
+    writeSchedule =
+        new RequestSchedule(
+            -warmUpNanos, warmUpNanos / 2.0, plan.load().writesPerSecond() / (double) streamCount);
+    readSchedule =
+        new RequestSchedule(
+            -warmUpNanos, warmUpNanos / 2.0, plan.load().readsPerSecond() / (double) streamCount);
+    nextTickNanos = -warmUpNanos;
+    timer = eventLoop.scheduleWithFixedDelay(this::handleTick, 0, TICK_NANOS, TimeUnit.NANOSECONDS);
+  }
+
+  void setWriteRate(int totalWritesPerSecond) {
+    writeSchedule.setRate(totalWritesPerSecond / (double) streamCount);
+  }
+
+  /** Throws if an exception has stopped the timer. */
+  LoadGenerator.Progress getProgress() {
+    if (timer.state() == Future.State.FAILED) {
+      throw new IllegalStateException("the load generator failed", timer.exceptionNow());
+    }
+    int unfinishedCount = unfinishedWriteCount;
+    for (int count : unfinishedReadCounts) {
+      unfinishedCount += count;
+    }
+    return new LoadGenerator.Progress(
+        completedWriteCount,
+        completedReadCount,
+        unfinishedCount,
+        recording.wrongAnswers().getCount(),
+        lagMillis / 1000.0,
+        lastExcessLagMillis / 1000.0);
+  }
+
+  void stopRequests() {
+    timer.cancel(false);
+  }
+
+  void disableRetries() {
+    writer.disableRetries();
+  }
+
+  private void handleTick() {
+    long nowNanos = clock.getNanos();
+    // One entry for every tick that was due, so that a pause weighs by its duration.
+    for (; nextTickNanos <= nowNanos; nextTickNanos += TICK_NANOS) {
+      recording.schedulingDelays().recordLatency(nextTickNanos, (nowNanos - nextTickNanos) / 1000);
+    }
+    writeSchedule.issueDueRequests(nowNanos, this::issueWrite);
+    readSchedule.issueDueRequests(nowNanos, this::issueRead);
+    if (nowNanos >= nextProbeNanos) {
+      nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+      lagMillis = lagProbes.stream().mapToLong(LagProbe::measureLag).max().orElse(0);
+      if (lagMillis > BenchmarkPlan.MAX_LAG_MILLIS) {
+        lastExcessLagMillis = clock.getMillis();
+      }
+    }
+  }
+
+  private void issueWrite(long scheduledNanos) {
+    if (unfinishedWriteCount > MAX_BACKLOG_SECONDS * writeSchedule.getRate()) {
+      recordResult(recording.writeLatencies(), scheduledNanos, false);
+      return;
+    }
+    GameWorkload.Write write = workload.nextWrite();
+    KeyKind kind =
+        switch (write.type()) {
+          case SET_PROFILE -> KeyKind.PROFILE;
+          case HSET_INVENTORY -> KeyKind.INVENTORY;
+          case SET_MATCH, DEL_MATCH -> KeyKind.MATCH;
+        };
+    unfinishedWriteCount++;
+    writer.writeNextVersion(keys.getHistory(kind, write.id()), scheduledNanos);
+  }
+
+  private void completeWrite(
+      KeyHistory history, int version, long scheduledNanos, boolean succeeded) {
+    unfinishedWriteCount--;
+    recordResult(recording.writeLatencies(), scheduledNanos, succeeded);
+    if (succeeded) {
+      long nowMillis = clock.getMillis();
+      completedWriteCount++;
+      recording.acknowledgedWrites().addValue(nowMillis, 1);
+      if (random.nextDouble() * writeSchedule.getRate() * streamCount < LAG_SAMPLES_PER_SECOND) {
+        lagProbes.forEach(probe -> probe.addSample(history, version, nowMillis));
+      }
+    }
+  }
+
+  /** A match is read by the id of a Zipf player; these matches are deleted as the run proceeds. */
+  private void issueRead(long scheduledNanos) {
+    int site = (int) (offeredReadCount++ % readers.size());
+    LatencySeries latencies = recording.sites().get(site).readLatencies();
+    if (unfinishedReadCounts[site]
+        > MAX_BACKLOG_SECONDS * readSchedule.getRate() / readers.size()) {
+      recordResult(latencies, scheduledNanos, false);
+      return;
+    }
+    int percentile = random.nextInt(100);
+    KeyKind kind = KeyKind.PROFILE;
+    if (percentile >= PROFILE_READ_PERCENT) {
+      boolean inventory = percentile < PROFILE_READ_PERCENT + INVENTORY_READ_PERCENT;
+      kind = inventory ? KeyKind.INVENTORY : KeyKind.MATCH;
+    }
+    unfinishedReadCounts[site]++;
+    readers
+        .get(site)
+        .readKey(
+            keys.getHistory(kind, workload.sampleReader()),
+            succeeded -> {
+              unfinishedReadCounts[site]--;
+              completedReadCount += succeeded ? 1 : 0;
+              recordResult(latencies, scheduledNanos, succeeded);
+            });
+  }
+
+  private void recordResult(LatencySeries latencies, long scheduledNanos, boolean succeeded) {
+    latencies.recordLatency(
+        scheduledNanos, succeeded ? (clock.getNanos() - scheduledNanos) / 1000 : FAILURE_MICROS);
+  }
+}

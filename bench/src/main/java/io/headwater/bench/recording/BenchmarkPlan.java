@@ -1,0 +1,95 @@
+package io.headwater.bench.recording;
+
+import io.headwater.workload.WorkloadConfig;
+import java.util.List;
+import java.util.Map;
+
+/** Every parameter of a run, after profile defaults and overrides have been resolved. */
+public record BenchmarkPlan(
+    String profile,
+    Mode mode,
+    Recovery recovery,
+    WorkloadConfig workload,
+    Load load,
+    Schedule schedule,
+    Cluster cluster) {
+  /** The peak write rate at the scale that Headwater is designed for. */
+  public static final int PEAK_WRITES_PER_SECOND = 300_000;
+
+  /** The promised bound of lag on a healthy link. */
+  public static final long MAX_LAG_MILLIS = 2000;
+
+  /** The course of a run. */
+  public enum Mode {
+    /** Steady load, a cut and the catch-up. */
+    CUT,
+    /** Steady load only. */
+    STEADY,
+    /** A search for the highest write rate whose lag stays within the bound. */
+    SEARCH
+  }
+
+  /** What the sinks have to recover from. */
+  public enum Recovery {
+    /** The queue has its default bound, scaled to the load. */
+    DEFAULT,
+    /** The queue holds only a small part of the cut, so that fullsync must repair the sinks. */
+    OVERFLOW
+  }
+
+  /** Rates are totals over all processes and sites; {@code threadCount} is per process. */
+  public record Load(
+      int writesPerSecond,
+      int readsPerSecond,
+      boolean replicaReads,
+      int threadCount,
+      int processCount) {
+    public int countStreams() {
+      return threadCount * processCount;
+    }
+  }
+
+  /**
+   * The durations of the phases.
+   *
+   * @param steadySeconds the load before the cut, or one step of a search
+   * @param settleSeconds how long lag must stay within its bound for catch-up to count as complete
+   * @param catchUpTimeoutSeconds limits the load after the heal
+   * @param fixedDuration whether the load lasts until that limit even after catch-up, so that
+   *     several processes stop together
+   */
+  public record Schedule(
+      double warmUpSeconds,
+      double steadySeconds,
+      double cutSeconds,
+      double settleSeconds,
+      double catchUpTimeoutSeconds,
+      boolean fixedDuration,
+      boolean restartDuringCut,
+      boolean killDuringCatchUp) {}
+
+  /**
+   * The sites under test.
+   *
+   * @param nodeMemoryBytes the configured bound of one node's resident memory; 0 if unknown
+   * @param queueMaxBytes the configured bound of one node's queue; 0 if unknown
+   * @param settings the configuration keys that local nodes get
+   */
+  public record Cluster(
+      int siteCount,
+      int nodeCount,
+      int replicationFactor,
+      double linkMbps,
+      List<Double> roundTripMillis,
+      long nodeMemoryBytes,
+      long queueMaxBytes,
+      Map<String, String> settings) {
+    public double computeLinkBytesPerSecond() {
+      return linkMbps * 1e6 / Byte.SIZE;
+    }
+  }
+
+  public long countInitialKeys() {
+    return (long) workload.playerCount() * WorkloadConfig.KEYS_PER_PLAYER;
+  }
+}

@@ -1,0 +1,122 @@
+package io.headwater.bench.report;
+
+import static io.headwater.bench.report.Statistics.roundFigure;
+
+import io.headwater.bench.recording.Interval;
+import io.headwater.bench.recording.ResourceSample;
+import io.headwater.bench.recording.RunRecording;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The use of the source's link. Bytes are all TCP payload, control messages included. */
+public record LinkFigures(
+    Traffic steady, @Nullable Traffic catchUp, @Nullable Repair repair, Roofline roofline) {
+  /**
+   * The traffic of one phase. Utilizations are fractions of the cap.
+   *
+   * @param writeCount the writes that the phase delivered: in catch-up, those of the cut too
+   */
+  public record Traffic(
+      long writeCount,
+      double bytesPerWritePerSink,
+      double reverseBytesPerWritePerSink,
+      double utilization,
+      double reverseUtilization) {}
+
+  /**
+   * The cost of the writes that the sinks missed.
+   *
+   * @param bytesPerMissedWritePerSink after subtracting the new writes at their steady cost
+   * @param grossBytesPerMissedWritePerSink with all bytes of the catch-up, an upper bound
+   */
+  public record Repair(
+      long missedWriteCount,
+      double bytesPerMissedWritePerSink,
+      double grossBytesPerMissedWritePerSink) {}
+
+  /**
+   * What the link alone allows. These figures are computed, not measured.
+   *
+   * @param budgetBytesPerWritePerSink the cost at which the offered load fills the link
+   * @param replayCatchUpRatio replaying every write at the steady cost over a full link; null if
+   *     the steady load fills the link
+   * @param catchUpTransferSeconds the time that the bytes of this catch-up need on a full link
+   */
+  public record Roofline(
+      double budgetBytesPerWritePerSink,
+      long maxWritesPerSecond,
+      @Nullable Double replayCatchUpRatio,
+      @Nullable Double catchUpTransferSeconds) {}
+
+  /** Returns null if the link's counters were not available. */
+  static @Nullable LinkFigures computeFigures(RunRecording run, Phases phases) {
+    if (listLinkSamples(run).isEmpty()) {
+      return null;
+    }
+    int sinkCount = run.load().listSinks().size();
+    Traffic steady = computeTraffic(run, phases.steady(), countWrites(run, phases.steady()));
+    Traffic catchUp = null;
+    Repair repair = null;
+    Double transferSeconds = null;
+    if (phases.cut() != null && phases.catchUp() != null) {
+      long missedCount = countWrites(run, phases.cut());
+      long newCount = countWrites(run, phases.catchUp());
+      double bytesPerSink = countBytes(run, phases.catchUp(), true) / sinkCount;
+      catchUp = computeTraffic(run, phases.catchUp(), missedCount + newCount);
+      repair =
+          new Repair(
+              missedCount,
+              roundFigure((bytesPerSink - newCount * steady.bytesPerWritePerSink) / missedCount),
+              roundFigure(bytesPerSink / missedCount));
+      transferSeconds =
+          roundFigure(bytesPerSink * sinkCount / run.plan().cluster().computeLinkBytesPerSecond());
+    }
+    double sinkBytesPerSecond = run.plan().cluster().computeLinkBytesPerSecond() / sinkCount;
+    double budget = sinkBytesPerSecond / run.plan().load().writesPerSecond();
+    double cost = steady.bytesPerWritePerSink;
+    return new LinkFigures(
+        steady,
+        catchUp,
+        repair,
+        new Roofline(
+            roundFigure(budget),
+            Math.round(sinkBytesPerSecond / cost),
+            cost < budget ? roundFigure(cost / (budget - cost)) : null,
+            transferSeconds));
+  }
+
+  static List<ResourceSample> listLinkSamples(RunRecording run) {
+    return run.resources().stream().filter(sample -> sample.link() != null).toList();
+  }
+
+  /** Returns the source's sent or received bytes within {@code interval} as a share of the cap. */
+  static double computeUtilization(RunRecording run, Interval interval, boolean sent) {
+    double capacity =
+        run.plan().cluster().computeLinkBytesPerSecond() * interval.computeDurationSeconds();
+    return capacity > 0 ? roundFigure(countBytes(run, interval, sent) / capacity) : 0;
+  }
+
+  private static Traffic computeTraffic(RunRecording run, Interval interval, long writeCount) {
+    double deliveryCount = (double) Math.max(1, writeCount) * run.load().listSinks().size();
+    return new Traffic(
+        writeCount,
+        roundFigure(countBytes(run, interval, true) / deliveryCount),
+        roundFigure(countBytes(run, interval, false) / deliveryCount),
+        computeUtilization(run, interval, true),
+        computeUtilization(run, interval, false));
+  }
+
+  private static long countWrites(RunRecording run, Interval interval) {
+    return run.load().acknowledgedWrites().computeSum(interval);
+  }
+
+  private static double countBytes(RunRecording run, Interval interval, boolean sent) {
+    return Statistics.computeIncrease(
+        listLinkSamples(run),
+        interval,
+        sample -> {
+          ResourceSample.LinkCounters link = sample.link();
+          return link == null ? 0 : (double) (sent ? link.sentBytes() : link.receivedBytes());
+        });
+  }
+}

@@ -1,0 +1,55 @@
+package io.headwater.bench.report;
+
+import static io.headwater.bench.report.BenchmarkReport.formatNumber;
+
+import io.headwater.bench.recording.RunRecording;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The main figures of a report as lines of text. */
+public final class ReportSummary {
+  private final List<String> lines = new ArrayList<>();
+
+  private ReportSummary() {}
+
+  public static List<String> formatFigures(BenchmarkReport report) {
+    var summary = new ReportSummary();
+    summary.lines.add(report.scale());
+    LagFigures lag = report.lag();
+    summary.addLine("Steady lag p99", lag.steadyP99Seconds(), "s");
+    summary.addLine("Catch-up time", lag.catchUpSeconds(), "s");
+    summary.addLine("Catch-up time according to status", lag.statusCatchUpSeconds(), "s");
+    summary.addLine("Catch-up time / cut", lag.catchUpRatio(), "");
+    if (report.link() != null) {
+      summary.addLinkLines(report.link());
+    }
+    if (report.search() != null) {
+      summary.addLine(
+          "Highest sustained write rate", (double) report.search().maxWritesPerSecond(), "/s");
+    }
+    RunRecording.Fullsync fullsync = report.timeline().fullsync();
+    if (fullsync != null && fullsync.error() == null) {
+      summary.addLine("Fullsync of equal sites under load", fullsync.durationSeconds(), "s");
+    }
+    summary.addLine("Write p99", report.requests().writes().p99Ms(), "ms");
+    summary.addLine("Read p99, worst site and window", report.requests().worstReadP99Ms(), "ms");
+    return summary.lines;
+  }
+
+  private void addLinkLines(LinkFigures link) {
+    addLine("Link bytes per write per sink", link.steady().bytesPerWritePerSink(), "");
+    addLine("  at which the link is full", link.roofline().budgetBytesPerWritePerSink(), "");
+    if (link.catchUp() != null && link.repair() != null) {
+      addLine(
+          "Repair bytes per missed write per sink", link.repair().bytesPerMissedWritePerSink(), "");
+      addLine("Link utilization during catch-up", 100 * link.catchUp().utilization(), "%");
+    }
+  }
+
+  private void addLine(String label, @Nullable Double value, String unit) {
+    if (value != null) {
+      lines.add("  %-40s %8s %s".formatted(label, formatNumber(value), unit).stripTrailing());
+    }
+  }
+}

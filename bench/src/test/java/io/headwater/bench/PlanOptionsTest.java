@@ -1,0 +1,90 @@
+package io.headwater.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import io.headwater.bench.recording.BenchmarkPlan;
+import io.headwater.bench.recording.Interval;
+import io.headwater.bench.recording.RunRecording.SearchStep;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+class PlanOptionsTest {
+  private static final Machine LARGE_MACHINE = new Machine(32, 128L << 30);
+  private static final Machine SMALL_MACHINE = new Machine(2, 8L << 30);
+
+  @Test
+  void fullProfileIsOneTwentiethOfTheTargetScale() {
+    BenchmarkPlan plan = createPlan(LARGE_MACHINE, "--profile=full");
+    assertThat(plan.load().writesPerSecond()).isEqualTo(15_000);
+    assertThat(plan.load().readsPerSecond()).isEqualTo(75_000);
+    assertThat(plan.cluster().linkMbps()).isCloseTo(47, within(0.1));
+    assertThat(plan.workload().concurrentPlayerCount()).isEqualTo(150_000);
+    assertThat(plan.workload().meanWritesPerSession()).isEqualTo(15_000 * 1800 / 150_000.0);
+    assertThat(plan.countInitialKeys()).isEqualTo(2_000_000);
+    assertThat(plan.schedule().cutSeconds()).isEqualTo(1200);
+  }
+
+  @Test
+  void quickProfileScalesTheLinkAndTheSessionsWithTheMachine() {
+    BenchmarkPlan plan = createPlan(SMALL_MACHINE, "--profile=quick");
+    assertThat(plan.load().writesPerSecond()).isEqualTo(600);
+    assertThat(plan.cluster().linkMbps()).isCloseTo(941 / 500.0, within(0.001));
+    assertThat(plan.workload().concurrentPlayerCount()).isEqualTo(600);
+    assertThat(9 * plan.cluster().nodeMemoryBytes()).isLessThan(SMALL_MACHINE.memoryBytes());
+  }
+
+  @Test
+  void overflowRecoveryBoundsTheQueueUnlessItIsSet() {
+    BenchmarkPlan plan = createPlan(LARGE_MACHINE, "--recovery=overflow");
+    assertThat(plan.cluster().queueMaxBytes()).isLessThan(15_000L * 120 * 170 / 20);
+    assertThat(plan.schedule().restartDuringCut()).isTrue();
+    plan = createPlan(LARGE_MACHINE, "--recovery=overflow --set=replication.queue_max_bytes=1MiB");
+    assertThat(plan.cluster().queueMaxBytes()).isEqualTo(1 << 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--write-rate=0,--write-rate is 0",
+    "--cut=20,--cut",
+    "--keys=1000,--players",
+    "--sites=1,--sites is 1",
+    "--link-mbps=-1,--link-mbps",
+    "--mode=search --processes=2,--processes is 2"
+  })
+  void rejectsInvalidOptions(String arguments, String expectedMessage) {
+    assertThatThrownBy(() -> createPlan(LARGE_MACHINE, arguments))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4000, 15_000, 70_000})
+  void searchConvergesOnTheCapacity(int capacity) {
+    List<SearchStep> steps = new ArrayList<>();
+    int highestRate = 0;
+    for (OptionalInt next = RateSearch.selectNextRate(15_000, steps);
+        next.isPresent();
+        next = RateSearch.selectNextRate(15_000, steps)) {
+      int rate = next.getAsInt();
+      steps.add(new SearchStep(rate, new Interval(0, 1), 0, 0, rate > capacity ? "lag" : null));
+      highestRate = rate > capacity ? highestRate : Math.max(highestRate, rate);
+    }
+    assertThat(highestRate).isBetween((int) (capacity / 1.1), capacity);
+  }
+
+  private static BenchmarkPlan createPlan(Machine machine, String arguments) {
+    var options = new PlanOptions();
+    new CommandLine(options)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .parseArgs(arguments.split(" ", -1));
+    return options.createPlan(options.getProfileName(), machine);
+  }
+}

@@ -1,0 +1,162 @@
+package io.headwater.bench.report;
+
+import static io.headwater.bench.report.SyntheticRun.createSample;
+import static io.headwater.bench.report.SyntheticRun.recordRequests;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import io.headwater.bench.recording.BenchmarkPlan;
+import io.headwater.bench.recording.Interval;
+import io.headwater.bench.recording.RunRecording;
+import io.headwater.bench.report.Condition.Verdict;
+import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import javax.xml.parsers.DocumentBuilderFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class BenchmarkReportTest {
+  private final SyntheticRun run = new SyntheticRun();
+
+  @Test
+  void computesTheFiguresOfAValidRun() {
+    BenchmarkReport report = run.computeReport();
+    assertThat(report.conditions()).allMatch(condition -> condition.verdict() == Verdict.PASS);
+    assertThat(report.lag().catchUpSeconds()).isEqualTo(10);
+    assertThat(report.lag().catchUpRatio()).isEqualTo(0.25);
+    assertThat(report.lag().statusCatchUpSeconds()).isEqualTo(10.01);
+    assertThat(report.link().steady())
+        .isEqualTo(new LinkFigures.Traffic(20_000, 50, 5, 0.25, 0.025));
+    assertThat(report.link().catchUp()).isEqualTo(new LinkFigures.Traffic(50_000, 40, 4, 1, 0.1));
+    assertThat(report.link().repair()).isEqualTo(new LinkFigures.Repair(40_000, 37.5, 50));
+    assertThat(report.link().roofline())
+        .isEqualTo(new LinkFigures.Roofline(200, 4000, 0.3333, 10.0));
+    assertThat(report.resources().phases().get("steady").cpuMicrosPerWrite())
+        .containsEntry("a", 500.0);
+    assertThat(report.scale()).startsWith("1/300 scale");
+  }
+
+  static Stream<Arguments> listViolations() {
+    return Stream.of(
+        createCase(
+            "requests_on_schedule",
+            run -> recordRequests(run.load.sites().get(2).readLatencies(), 5, 1100, 1500)),
+        createCase("write_p99_ms", run -> recordRequests(run.load.writeLatencies(), 5, 1100, 26)),
+        createCase(
+            "read_p99_ms_in_every_window",
+            run -> recordRequests(run.load.sites().get(2).readLatencies(), 65, 110, 11)),
+        createCase("steady_lag_p99_seconds", run -> run.recordLag(5, 6, 2100)),
+        createCase("caught_up", run -> run.recordLag(70, 95, 2100)),
+        createCase("lag_p99_seconds_after_catch_up", run -> run.recordLag(80, 81, 2100)),
+        createCase("queue_overflowed", run -> run.recovery = BenchmarkPlan.Recovery.OVERFLOW),
+        createCase("no_wrong_answers", run -> run.load.wrongAnswers().recordError("stale")),
+        createCase("final_values_equal", run -> run.load.mismatches().recordError("missing")),
+        createCase("final_key_counts_equal", run -> run.keyCounts.put("c", 401L)),
+        createCase("status_understatement_seconds", run -> run.recordStatus(65, 44, 0)),
+        createCase(
+            "resident_bytes",
+            run -> run.resources.add(createSample(100, 0, SyntheticRun.MEMORY_BOUND_BYTES + 1))),
+        createCase(
+            "queue_bytes", run -> run.recordStatus(99, 1, SyntheticRun.QUEUE_BOUND_BYTES + 1)),
+        createCase("no_unplanned_node_exit", run -> run.resources.add(createSample(100, 0, 0))));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listViolations")
+  void eachConditionCanFail(String name, Consumer<SyntheticRun> violation) {
+    violation.accept(run);
+    BenchmarkReport report = run.computeReport();
+    assertThat(report.valid()).isFalse();
+    assertThat(listNames(report, Verdict.FAIL)).contains(name);
+  }
+
+  @Test
+  void catchUpEndsWhenLagExceedsItsBoundForTheLastTime() {
+    run.recordLag(80, 81, 2100);
+    assertThat(run.computeReport().lag().catchUpSeconds()).isEqualTo(21);
+  }
+
+  @Test
+  void listsWindowsWithARestartSeparately() {
+    run.restarts.add(new RunRecording.Restart("a-1", new Interval(38, 41)));
+    run.resources.set(39, createSample(39, 2_000_000, 0));
+    recordRequests(run.load.sites().getFirst().readLatencies(), 40, 500, 900);
+    BenchmarkReport report = run.computeReport();
+    assertThat(report.valid()).isTrue();
+    assertThat(report.requests().restartWindows())
+        .extracting(RequestFigures.Window::startSeconds)
+        .containsExactly(30.0, 40.0);
+  }
+
+  @Test
+  void marksConditionsWithoutSamplesAsNotMeasured() {
+    run.resources.clear();
+    run.statuses.clear();
+    BenchmarkReport report = run.computeReport();
+    assertThat(report.link()).isNull();
+    assertThat(listNames(report, Verdict.NOT_MEASURED))
+        .containsExactly(
+            "status_understatement_seconds",
+            "resident_bytes",
+            "queue_bytes",
+            "no_unplanned_node_exit");
+  }
+
+  @Test
+  void mergesTheRecordingFilesOfSeveralProcesses(@TempDir Path directory) throws Exception {
+    List<RunRecording> recordings = new ArrayList<>();
+    for (int index = 0; index < 2; index++) {
+      var part = new SyntheticRun();
+      part.processCount = 2;
+      part.processIndex = index;
+      part.recordLag(70, 70 + 4 * index, 2100);
+      part.buildRecording().writeFile(directory.resolve("recording.json"));
+      recordings.add(RunRecording.readFile(directory.resolve("recording.json")));
+    }
+    var report = BenchmarkReport.computeReport(RunRecording.mergeRecordings(recordings));
+    assertThat(report.conditions()).allMatch(condition -> condition.verdict() == Verdict.PASS);
+    assertThat(report.requests().writes().offeredCount()).isEqualTo(200_000);
+    assertThat(report.lag().catchUpSeconds()).isEqualTo(14);
+    assertThatThrownBy(() -> RunRecording.mergeRecordings(recordings.subList(0, 1)))
+        .hasMessageContaining("each of 2 processes");
+  }
+
+  @Test
+  void searchStepFailsIfLagGrowsEvenWithinItsBound() {
+    var interval = new Interval(70, 100);
+    assertThat(SearchStepEvaluator.evaluateStep(run.load, 1000, interval).failure()).isNull();
+    run.recordLag(90, 100, 400);
+    assertThat(SearchStepEvaluator.evaluateStep(run.load, 1000, interval).failure())
+        .contains("lag grows");
+  }
+
+  @Test
+  void plotIsWellFormedAndHasOneCurvePerSeries() throws Exception {
+    byte[] svg = LagPlot.renderSvg(run.buildRecording()).getBytes(StandardCharsets.UTF_8);
+    var document =
+        DocumentBuilderFactory.newInstance()
+            .newDocumentBuilder()
+            .parse(new ByteArrayInputStream(svg));
+    assertThat(document.getElementsByTagName("polyline").getLength()).isEqualTo(6);
+  }
+
+  private static Arguments createCase(String name, Consumer<SyntheticRun> violation) {
+    return arguments(name, violation);
+  }
+
+  private static List<String> listNames(BenchmarkReport report, Verdict verdict) {
+    return report.conditions().stream()
+        .filter(condition -> condition.verdict() == verdict)
+        .map(Condition::name)
+        .toList();
+  }
+}
