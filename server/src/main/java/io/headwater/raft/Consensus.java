@@ -8,7 +8,8 @@ public interface Consensus {
    * Starts the local replica of {@code groupId}, which is not negative.
    *
    * @param initialMembership the membership when the site was created, the same on all nodes; a
-   *     later one in the log overrides it
+   *     later one in the log overrides it. A replica that joins an existing group must pass one
+   *     without voters, or empty replicas on all the initial voters could form a second group.
    * @param appliedPosition the position of {@code machine}; {@link LogPosition#START} if it is
    *     empty
    */

@@ -1,0 +1,160 @@
+package io.headwater.raft;
+
+import io.headwater.raft.Message.VoteRequest;
+import io.headwater.raft.Message.VoteResponse;
+import io.headwater.wal.Integrity;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One pre-vote or election. A candidate wins with a majority of replicas that are not recovering,
+ * or unanimously.
+ *
+ * <p>A unanimous election is safe because every earlier majority contains a replica that forgot
+ * nothing. That holds only for votes cast after the recovering replicas restarted, so each of those
+ * must show the same recovery identifier in the pre-vote and in the election.
+ */
+final class Candidate implements Role {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Candidate.class);
+
+  private final GroupReplica replica;
+  private final long electionId;
+  private final boolean preVote;
+  private final Map<Integer, VoteResponse> preVotes;
+  private final @Nullable Membership targetMembership;
+  private final Map<Integer, VoteResponse> responses = new TreeMap<>();
+  private boolean refused;
+  private boolean damageReported;
+
+  private Candidate(
+      GroupReplica replica,
+      boolean preVote,
+      Map<Integer, VoteResponse> preVotes,
+      @Nullable Membership targetMembership) {
+    this.replica = replica;
+    this.electionId = replica.context.createId();
+    this.preVote = preVote;
+    this.preVotes = preVotes;
+    this.targetMembership = targetMembership;
+  }
+
+  static void startPreVote(GroupReplica replica) {
+    var candidate = new Candidate(replica, true, Map.of(), null);
+    replica.setRole(candidate);
+    candidate.requestVotes();
+  }
+
+  static void startHandoverElection(GroupReplica replica, @Nullable Membership targetMembership) {
+    new Candidate(replica, false, Map.of(), targetMembership).startElection();
+  }
+
+  private void startElection() {
+    replica.enterTerm(replica.getTerm() + 1, replica.context.localNodeId);
+    replica.setRole(this);
+    replica.voter.resetElectionTimer();
+    replica.log.runWhenDurable(
+        () -> {
+          if (replica.hasRole(this)) {
+            replica.voter.resetElectionTimer();
+            requestVotes();
+          }
+        });
+  }
+
+  boolean isPreVote() {
+    return preVote;
+  }
+
+  boolean isAwaitingVotes() {
+    return !preVote && !refused;
+  }
+
+  void requestVotes() {
+    responses.clear();
+    int localNodeId = replica.context.localNodeId;
+    var request =
+        new VoteRequest(preVote, electionId, replica.getPositionAt(replica.log.getLastIndex()));
+    for (int nodeId : replica.getMembership().voters()) {
+      if (nodeId != localNodeId) {
+        replica.sendMessage(nodeId, request);
+      }
+    }
+    boolean damaged = replica.log.getIntegrity() == Integrity.DAMAGED;
+    handleVoteResponse(
+        localNodeId, new VoteResponse(preVote, electionId, true, replica.getRecoveryId(), damaged));
+  }
+
+  void handleVoteResponse(int voterNodeId, VoteResponse response) {
+    if (response.electionId() != electionId) {
+      return;
+    }
+    responses.put(voterNodeId, response);
+    if (!response.granted()) {
+      if (isAwaitingVotes()) {
+        refused = true;
+        replica.voter.scheduleElectionRetry();
+      }
+      return;
+    }
+    boolean unanimous = hasWonUnanimously();
+    if (!unanimous && !hasWonMajority()) {
+      return;
+    }
+    if (preVote) {
+      new Candidate(replica, false, responses, null).startElection();
+      return;
+    }
+    Map<Integer, Long> confirmedRecoveryIds = new TreeMap<>();
+    if (unanimous) {
+      responses.forEach((nodeId, vote) -> confirmedRecoveryIds.put(nodeId, vote.recoveryId()));
+    }
+    Leader.startLeading(replica, confirmedRecoveryIds, targetMembership);
+  }
+
+  private boolean hasWonMajority() {
+    // A recovering candidate could have led in this term before, and been voted for then.
+    return !replica.isRecovering()
+        && Memberships.hasQuorum(
+            replica.getMembership().voters(),
+            nodeId -> {
+              VoteResponse vote = responses.get(nodeId);
+              return vote != null && vote.granted() && vote.recoveryId() == 0;
+            });
+  }
+
+  private boolean hasWonUnanimously() {
+    List<Integer> voters = replica.getMembership().voters();
+    int damagedCount = 0;
+    for (int nodeId : voters) {
+      VoteResponse vote = responses.get(nodeId);
+      if (vote == null || !vote.granted() || !hasStableRecoveryId(nodeId, vote)) {
+        return false;
+      }
+      damagedCount += vote.damaged() ? 1 : 0;
+    }
+    if (damagedCount < Memberships.getQuorumSize(voters)) {
+      return true;
+    }
+    if (!damageReported) {
+      damageReported = true;
+      LOGGER.error(
+          "{} elects no leader: the logs of {} of its {} voters are damaged, so acknowledged writes"
+              + " may be lost. Restore a log, or override recovery.",
+          replica,
+          damagedCount,
+          voters.size());
+    }
+    return false;
+  }
+
+  private boolean hasStableRecoveryId(int nodeId, VoteResponse vote) {
+    VoteResponse earlierVote = preVotes.get(nodeId);
+    return preVote
+        || vote.recoveryId() == 0
+        || (earlierVote != null && earlierVote.recoveryId() == vote.recoveryId());
+  }
+}

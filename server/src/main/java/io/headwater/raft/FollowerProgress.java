@@ -1,0 +1,188 @@
+package io.headwater.raft;
+
+import io.headwater.raft.Message.Append;
+import io.headwater.raft.Message.AppendResponse;
+import io.headwater.raft.Message.Commit;
+import io.headwater.wal.GroupLog;
+import io.headwater.wal.LogEntry;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * Replicates the leader's log to one follower or learner. Appends are pipelined within a byte
+ * window. After a rejection, only empty appends probe for the shared prefix.
+ */
+final class FollowerProgress {
+  private static final long MAX_APPEND_BYTES = 1 << 20;
+
+  private record SentAppend(long lastIndex, long byteCount) {}
+
+  final int nodeId;
+  private final GroupReplica replica;
+  private final Leader leader;
+  private final GroupLog log;
+  private final ArrayDeque<SentAppend> sentAppends = new ArrayDeque<>();
+  private long sentBytes;
+  private long nextIndex;
+  private long matchIndex;
+  private long sentCommitIndex;
+  private int attempt = 1;
+  private int silentTicks;
+  private boolean responded;
+  private boolean probing;
+  private boolean reading;
+  private boolean stateValid = true;
+
+  /** The follower's recovery identifier, or 0. */
+  private long recoveryId;
+
+  /** The entry that a recovering follower must have before its recovery ends. */
+  private long barrierIndex;
+
+  /** Whether this leader is known to have led after the recovering follower restarted. */
+  private boolean leadershipConfirmed;
+
+  FollowerProgress(GroupReplica replica, Leader leader, int nodeId, long nextIndex) {
+    this.replica = replica;
+    this.leader = leader;
+    this.log = replica.log;
+    this.nodeId = nodeId;
+    this.nextIndex = nextIndex;
+  }
+
+  /** Records that the follower, recovering as {@code id}, voted in a unanimous election. */
+  void confirmRecovery(long id, long firstIndexOfTerm) {
+    recoveryId = id;
+    barrierIndex = firstIndexOfTerm;
+    leadershipConfirmed = true;
+  }
+
+  void handleResponse(AppendResponse response) {
+    silentTicks = 0;
+    responded = true;
+    stateValid = response.stateValid();
+    if (response.recoveryId() != recoveryId && response.recoveryId() != 0) {
+      // Committing a new entry without the follower confirms this leadership, and also defeats
+      // any candidate that still holds a vote which the follower has forgotten.
+      matchIndex = 0;
+      leadershipConfirmed = false;
+      barrierIndex = leader.appendEmptyEntry();
+    }
+    recoveryId = response.recoveryId();
+    LogPosition position = response.position();
+    if (response.accepted() && position.index() <= log.getLastIndex()) {
+      acknowledgeEntries(response.durableIndex());
+      if (probing && response.attempt() == attempt && !response.paused()) {
+        probing = false;
+        nextIndex = position.index() + 1;
+      }
+      nextIndex = Math.max(nextIndex, position.index() + 1);
+    } else if (!response.accepted() && response.attempt() == attempt) {
+      attempt++;
+      probing = true;
+      sentAppends.clear();
+      sentBytes = 0;
+      nextIndex = log.findLastIndex(position.index(), position.term()) + 1;
+      if (!isBehindLog() && !response.paused()) {
+        sendHeartbeat();
+      }
+    }
+  }
+
+  private void acknowledgeEntries(long durableIndex) {
+    matchIndex = Math.max(matchIndex, durableIndex);
+    while (!sentAppends.isEmpty() && sentAppends.getFirst().lastIndex() <= matchIndex) {
+      sentBytes -= sentAppends.removeFirst().byteCount();
+    }
+  }
+
+  void sendEntries() {
+    long windowBytes = replica.context.getGroupWindowBytes();
+    long maxBytes = Math.min(windowBytes, MAX_APPEND_BYTES);
+    while (!probing
+        && !reading
+        && sentBytes < windowBytes
+        && nextIndex > log.getBaseIndex()
+        && nextIndex <= log.getLastIndex()) {
+      List<LogEntry> entries = log.getCachedEntries(nextIndex, log.getLastIndex(), maxBytes);
+      if (entries != null) {
+        sendAppend(entries);
+      } else {
+        reading = true;
+        log.readEntries(nextIndex, log.getLastIndex(), maxBytes, this::sendEntriesFromDisk);
+      }
+    }
+  }
+
+  private void sendEntriesFromDisk(List<LogEntry> entries) {
+    reading = false;
+    if (replica.hasRole(leader)
+        && !probing
+        && !entries.isEmpty()
+        && entries.getFirst().index() == nextIndex) {
+      sendAppend(entries);
+    }
+    replica.markChanged();
+  }
+
+  void sendHeartbeat() {
+    sendAppend(List.of());
+  }
+
+  private void sendAppend(List<LogEntry> entries) {
+    sentCommitIndex = replica.getCommitIndex();
+    boolean recovered = countsTowardQuorum() && matchIndex >= barrierIndex;
+    LogPosition previous = replica.getPositionAt(Math.max(nextIndex - 1, log.getBaseIndex()));
+    replica.sendMessage(
+        nodeId,
+        new Append(attempt, previous, sentCommitIndex, recovered ? recoveryId : 0, entries));
+    if (!entries.isEmpty()) {
+      var sent =
+          new SentAppend(
+              entries.getLast().index(), log.getEntryBytes(nextIndex, entries.getLast().index()));
+      sentAppends.add(sent);
+      sentBytes += sent.byteCount();
+      nextIndex = sent.lastIndex() + 1;
+    }
+  }
+
+  void sendCommitIndex() {
+    if (sentCommitIndex < replica.getCommitIndex() && !probing && isResponsive()) {
+      sentCommitIndex = replica.getCommitIndex();
+      replica.sendMessage(nodeId, new Commit(sentCommitIndex));
+    }
+  }
+
+  void handleTick() {
+    silentTicks = Math.min(silentTicks + 1, Ticks.FOLLOWER_TIMEOUT);
+  }
+
+  boolean countsTowardQuorum() {
+    return recoveryId == 0 || leadershipConfirmed || replica.getCommitIndex() >= barrierIndex;
+  }
+
+  boolean isResponsive() {
+    return silentTicks < Ticks.FOLLOWER_TIMEOUT;
+  }
+
+  /** Returns whether the follower could lead, and has synced the entries up to {@code index}. */
+  boolean isCurrentThrough(long index) {
+    return hasRespondedRecently() && recoveryId == 0 && stateValid && matchIndex >= index;
+  }
+
+  boolean needsSnapshot() {
+    return hasRespondedRecently() && (!stateValid || isBehindLog());
+  }
+
+  private boolean hasRespondedRecently() {
+    return responded && silentTicks < Ticks.LEADER_STICKINESS;
+  }
+
+  boolean isBehindLog() {
+    return probing && nextIndex <= log.getBaseIndex();
+  }
+
+  long getMatchIndex() {
+    return matchIndex;
+  }
+}

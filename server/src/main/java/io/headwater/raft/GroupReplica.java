@@ -1,0 +1,343 @@
+package io.headwater.raft;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.raft.Message.Append;
+import io.headwater.raft.Message.AppendResponse;
+import io.headwater.raft.Message.Commit;
+import io.headwater.raft.Message.ReadProbe;
+import io.headwater.raft.Message.ReadReply;
+import io.headwater.raft.Message.SnapshotAck;
+import io.headwater.raft.Message.SnapshotChunk;
+import io.headwater.raft.Message.SnapshotOffer;
+import io.headwater.raft.Message.TimeoutNow;
+import io.headwater.raft.Message.VoteRequest;
+import io.headwater.raft.Message.VoteResponse;
+import io.headwater.runtime.Scheduler;
+import io.headwater.wal.GroupLog;
+import io.headwater.wal.Integrity;
+import io.headwater.wal.LogEntry;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The state that all roles of one group's replica share, and the transitions between them. */
+final class GroupReplica {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupReplica.class);
+
+  /** The arguments of {@link Consensus#startGroup}. */
+  record Definition(
+      int groupId,
+      Membership initialMembership,
+      LogPosition appliedPosition,
+      StateMachine machine,
+      Scheduler machineScheduler) {}
+
+  final HostContext context;
+  final int groupId;
+  final GroupLog log;
+  final MachineDriver machine;
+  final ReadIndexTracker reads;
+  final Voter voter;
+  private final Definition definition;
+  private final Consumer<RaftGroup.Status> statusListener;
+  private Role role = new Role.Leaderless();
+  private Membership membership;
+  private long membershipIndex;
+  private long commitIndex;
+  private long recoveryId;
+  private boolean changed;
+  private boolean stopped;
+
+  GroupReplica(
+      HostContext context, Definition definition, Consumer<RaftGroup.Status> statusListener) {
+    this.context = context;
+    this.groupId = definition.groupId();
+    this.definition = definition;
+    this.statusListener = statusListener;
+    this.log = context.log.openGroup(groupId);
+    this.membership = definition.initialMembership();
+    this.machine = new MachineDriver(this, definition);
+    this.reads = new ReadIndexTracker(this);
+    this.voter = new Voter(this);
+  }
+
+  void start() {
+    LogPosition applied = definition.appliedPosition();
+    log.resolveMissingEntries(applied.term(), applied.index());
+    if (applied.term() > getTerm()) {
+      log.saveState(applied.term(), GroupLog.NO_VOTE, log.getIntegrity());
+    }
+    recoveryId = log.getIntegrity() == Integrity.CURRENT ? 0 : context.createId();
+    commitIndex = log.getBaseIndex();
+    reloadMembership();
+    machine.start();
+    voter.start();
+    publishStatus();
+    markChanged();
+  }
+
+  void stop() {
+    setRole(new Role.Leaderless());
+    stopped = true;
+    machine.stop();
+    reads.failAllReads();
+  }
+
+  void handleMessage(int senderNodeId, long term, Message message) {
+    // A pre-vote must not depose a leader, so its term is not adopted.
+    if (term > getTerm() && !(message instanceof VoteRequest request && request.preVote())) {
+      enterTerm(term, GroupLog.NO_VOTE);
+    }
+    if (message instanceof VoteRequest request) {
+      voter.handleVoteRequest(senderNodeId, term, request);
+    } else if (message instanceof VoteResponse response) {
+      if (role instanceof Candidate candidate) {
+        candidate.handleVoteResponse(senderNodeId, response);
+      }
+    } else if (message instanceof ReadProbe probe) {
+      reads.handleProbe(senderNodeId, probe);
+    } else if (term == getTerm()) {
+      handleMessageOfCurrentTerm(senderNodeId, message);
+    } else if (message instanceof Append append && append.entries().isEmpty()) {
+      // Only the term of this response matters: it deposes the sender.
+      sendMessage(
+          senderNodeId, new AppendResponse(0, false, LogPosition.START, 0, recoveryId, true, true));
+    }
+  }
+
+  private void handleMessageOfCurrentTerm(int senderNodeId, Message message) {
+    markChanged();
+    switch (message) {
+      case Append append -> followLeader(senderNodeId).handleAppend(append);
+      case Commit commit -> followLeader(senderNodeId).learnCommitIndex(commit.commitIndex());
+      case SnapshotOffer offer -> followLeader(senderNodeId).handleSnapshotOffer(offer);
+      case SnapshotChunk chunk -> followLeader(senderNodeId).handleSnapshotChunk(chunk);
+      case TimeoutNow timeout -> voter.acceptHandover(timeout.targetMembership());
+      case ReadReply reply -> reads.handleReply(senderNodeId, reply);
+      case AppendResponse response when role instanceof Leader leader ->
+          leader.handleAppendResponse(senderNodeId, response);
+      case SnapshotAck ack when role instanceof Leader leader -> leader.handleSnapshotAck(ack);
+      case AppendResponse _, SnapshotAck _, VoteRequest _, VoteResponse _, ReadProbe _ -> {}
+    }
+  }
+
+  private Follower followLeader(int leaderNodeId) {
+    if (role instanceof Leader) {
+      throw new IllegalStateException(
+          "%s and node %d both lead in term %d".formatted(this, leaderNodeId, getTerm()));
+    }
+    voter.noteLeaderContact();
+    if (role instanceof Follower follower) {
+      return follower;
+    }
+    var follower = new Follower(this, leaderNodeId);
+    setRole(follower);
+    return follower;
+  }
+
+  void handleTick(boolean heartbeatDue) {
+    if (role instanceof Leader leader) {
+      leader.handleTick(heartbeatDue);
+    } else {
+      if (role instanceof Follower follower) {
+        follower.handleTick();
+      }
+      voter.handleTick();
+    }
+    reads.handleTick();
+    publishStatus();
+    markChanged();
+  }
+
+  /** Schedules {@link #produceOutput} for the end of this scheduler turn. */
+  void markChanged() {
+    if (!changed) {
+      changed = true;
+      context.addChangedReplica(this);
+    }
+  }
+
+  void produceOutput() {
+    changed = false;
+    if (stopped) {
+      return;
+    }
+    long neededIndex = Long.MAX_VALUE;
+    if (role instanceof Leader leader) {
+      leader.produceOutput();
+      neededIndex = leader.getReplicatedIndex();
+    } else if (role instanceof Follower follower) {
+      follower.produceOutput();
+    }
+    machine.applyCommittedEntries();
+    reads.produceOutput();
+    log.releaseEntries(
+        context.log.isCacheFull()
+            ? Long.MAX_VALUE
+            : Math.min(neededIndex, machine.getDispatchedIndex()));
+  }
+
+  void enterTerm(long term, int votedFor) {
+    log.saveState(term, votedFor, log.getIntegrity());
+    setRole(new Role.Leaderless());
+  }
+
+  void setRole(Role newRole) {
+    Role oldRole = role;
+    role = newRole;
+    publishStatus();
+    if (oldRole instanceof Leader leader) {
+      leader.close();
+      voter.resetElectionTimer();
+    } else if (oldRole instanceof Follower follower) {
+      follower.abortInstall();
+    }
+    reads.forgetReplies();
+    markChanged();
+  }
+
+  Role getRole() {
+    return role;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Roles are compared to detect their replacement.
+  boolean hasRole(Role expectedRole) {
+    return role == expectedRole;
+  }
+
+  /** Marks the state machine as unusable until a snapshot replaces it. */
+  void invalidateState(String cause) {
+    LOGGER.warn("{} needs a snapshot: {}", this, cause);
+    if (role instanceof Follower follower) {
+      follower.abortInstall();
+    } else if (role instanceof Leader leader) {
+      leader.startHandover(RaftGroup.NO_LEADER);
+    }
+    machine.invalidate();
+    markChanged();
+  }
+
+  /** Empties a replica whose committed entries the group lost, which an override can cause. */
+  void discardDivergedLog() {
+    invalidateState("its committed entries differ from the leader's log");
+    resetLog(LogPosition.START, null);
+    log.saveState(getTerm(), log.getVotedFor(), Integrity.UNPROVEN);
+    recoveryId = context.createId();
+    setRole(new Role.Leaderless());
+  }
+
+  /** Replaces the log by an empty one that continues after the committed position {@code base}. */
+  void resetLog(LogPosition base, @Nullable LogEntry configuration) {
+    log.resetTo(base.term(), base.index(), configuration);
+    commitIndex = base.index();
+    reloadMembership();
+  }
+
+  void appendEntry(LogEntry entry) {
+    log.appendEntry(entry);
+    if (entry.configuration() || entry.index() <= membershipIndex) {
+      reloadMembership();
+    }
+  }
+
+  private void reloadMembership() {
+    LogEntry configuration = log.getConfigurationAt(log.getLastIndex());
+    membershipIndex = configuration == null ? 0 : configuration.index();
+    membership = getMembershipAt(log.getLastIndex());
+  }
+
+  Membership getMembershipAt(long index) {
+    LogEntry configuration = log.getConfigurationAt(index);
+    return configuration == null
+        ? definition.initialMembership()
+        : Memberships.readFrom(new ByteReader(configuration.payload()));
+  }
+
+  /** Returns the last membership in the log, committed or not. */
+  Membership getMembership() {
+    return membership;
+  }
+
+  long getMembershipIndex() {
+    return membershipIndex;
+  }
+
+  boolean isVoter() {
+    return membership.voters().contains(context.localNodeId);
+  }
+
+  /** Returns whether this replica could serve as leader, not merely hand leadership over. */
+  boolean canServe() {
+    return machine.isValid() && isVoter();
+  }
+
+  long getCommitIndex() {
+    return commitIndex;
+  }
+
+  void advanceCommitIndex(long index) {
+    commitIndex = Math.max(commitIndex, index);
+  }
+
+  long getTerm() {
+    return log.getTerm();
+  }
+
+  LogPosition getPositionAt(long index) {
+    return new LogPosition(log.getTermAt(index), index);
+  }
+
+  boolean containsPosition(LogPosition position) {
+    return log.getTermAt(position.index()) == position.term();
+  }
+
+  /** Returns whether the unapplied or unsynced bytes exceed {@code maxBytes}. */
+  boolean hasBacklog(long maxBytes) {
+    return context.log.getUnsyncedBytes() > maxBytes || log.getUnappliedBytes() > maxBytes;
+  }
+
+  long getRecoveryId() {
+    return recoveryId;
+  }
+
+  boolean isRecovering() {
+    return recoveryId != 0;
+  }
+
+  void finishRecovery(int votedFor) {
+    recoveryId = 0;
+    log.saveState(getTerm(), votedFor, Integrity.CURRENT);
+    publishStatus();
+    markChanged();
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  void sendMessage(int nodeId, Message message) {
+    if (!stopped) {
+      context.sendMessage(nodeId, groupId, getTerm(), message);
+    }
+  }
+
+  private void publishStatus() {
+    int leaderNodeId =
+        switch (role) {
+          case Leader _ -> context.localNodeId;
+          case Follower follower -> follower.leaderNodeId;
+          case Candidate _, Role.Leaderless _ -> RaftGroup.NO_LEADER;
+        };
+    List<Integer> currentNodeIds =
+        role instanceof Leader leader ? leader.getCurrentNodeIds() : List.of();
+    statusListener.accept(
+        new RaftGroup.Status(getTerm(), leaderNodeId, membership, currentNodeIds, isRecovering()));
+  }
+
+  @Override
+  public String toString() {
+    return "Group " + groupId + " on node " + context.localNodeId;
+  }
+}

@@ -1,0 +1,94 @@
+package io.headwater.raft;
+
+import io.headwater.runtime.Scheduler;
+import io.headwater.transport.PeerNetwork;
+import io.headwater.transport.PeerNetwork.Channel;
+import io.headwater.wal.LogEnvironment;
+import io.headwater.wal.WriteAheadLog;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.random.RandomGenerator;
+
+/**
+ * What the replicas of one node share. Replicas only record their output while they handle events;
+ * one task at the end of the scheduler's turn writes and sends it for all of them.
+ */
+final class HostContext {
+  static final int MAX_SNAPSHOT_TRANSFERS = 4;
+
+  final RaftConfig config;
+  final int localNodeId;
+  final RandomGenerator random;
+  final Scheduler scheduler;
+  final Executor ioExecutor;
+  final WriteAheadLog log;
+  final RequestQueue requests;
+
+  /** Released on any thread, when a snapshot reader has been closed. */
+  final Semaphore outgoingSnapshotPermits = new Semaphore(MAX_SNAPSHOT_TRANSFERS);
+
+  final Semaphore incomingSnapshotPermits = new Semaphore(MAX_SNAPSHOT_TRANSFERS);
+
+  private final Outbox raftOutbox;
+  private final Outbox snapshotOutbox;
+  private final ArrayDeque<GroupReplica> changedReplicas = new ArrayDeque<>();
+  private boolean outputScheduled;
+  private long groupWindowBytes;
+
+  HostContext(
+      RaftConfig config, LogEnvironment environment, PeerNetwork network, RandomGenerator random) {
+    this.config = config;
+    this.localNodeId = network.getLocalNodeId();
+    this.random = random;
+    this.scheduler = environment.consensusScheduler();
+    this.ioExecutor = environment.ioExecutor();
+    this.log = new WriteAheadLog(config.log(), environment, createId());
+    this.requests = new RequestQueue(scheduler, config.batchInterval());
+    this.raftOutbox = new Outbox(network, Channel.RAFT);
+    this.snapshotOutbox = new Outbox(network, Channel.SNAPSHOT);
+  }
+
+  /** Returns a positive random number with room to count upward. */
+  long createId() {
+    return random.nextLong(1, 1L << 55);
+  }
+
+  void setGroupCount(int groupCount) {
+    groupWindowBytes = Math.max(1, config.windowBytes() / Math.max(4, groupCount));
+  }
+
+  /** Returns one group's share of {@link RaftConfig#windowBytes}. */
+  long getGroupWindowBytes() {
+    return groupWindowBytes;
+  }
+
+  void sendMessage(int nodeId, int groupId, long term, Message message) {
+    boolean snapshot =
+        message instanceof Message.SnapshotOffer || message instanceof Message.SnapshotChunk;
+    (snapshot ? snapshotOutbox : raftOutbox).addMessage(nodeId, groupId, term, message);
+    scheduleOutput();
+  }
+
+  void addChangedReplica(GroupReplica replica) {
+    changedReplicas.add(replica);
+    scheduleOutput();
+  }
+
+  void scheduleOutput() {
+    if (!outputScheduled) {
+      outputScheduled = true;
+      scheduler.execute(this::produceOutput);
+    }
+  }
+
+  private void produceOutput() {
+    while (!changedReplicas.isEmpty()) {
+      changedReplicas.removeFirst().produceOutput();
+    }
+    outputScheduled = false;
+    raftOutbox.sendBatches();
+    log.submitWrites();
+    snapshotOutbox.sendBatches();
+  }
+}

@@ -1,0 +1,357 @@
+package io.headwater.raft;
+
+import io.headwater.binary.ByteWriter;
+import io.headwater.raft.Message.AppendResponse;
+import io.headwater.raft.Message.SnapshotAck;
+import io.headwater.raft.Message.TimeoutNow;
+import io.headwater.wal.GroupLog;
+import io.headwater.wal.LogEntry;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Leads a group in one term. It sends entries while its own log syncs them.
+ *
+ * <p>A leader that is handing over accepts no proposals, and its state machine does not regard it
+ * as leader. A replica that wins an election but cannot serve starts in that state.
+ */
+final class Leader implements Role {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Leader.class);
+  private static final byte[] NO_PAYLOAD = new byte[0];
+
+  /** A replica is current if it has the entries that were committed 0.5 to 1 s ago. */
+  private static final int CURRENT_INDEX_INTERVAL_TICKS = 10;
+
+  private final GroupReplica replica;
+  private final GroupLog log;
+  private final int localNodeId;
+  private final long term;
+  private final long firstIndexOfTerm;
+  private final List<FollowerProgress> followers = new ArrayList<>();
+  private long durableIndex;
+  private long awaitedDurableIndex;
+  private long currentThroughIndex;
+  private long nextCurrentThroughIndex;
+  private long tickCount;
+  private boolean commitNoticeQueued;
+  private boolean commitNoticeDue;
+  private boolean serving;
+  private boolean handingOver;
+  private int handoverNodeId;
+  private int handoverTicks;
+  private @Nullable Membership targetMembership;
+  private @Nullable SnapshotSender snapshotSender;
+  private long nextSnapshotTick;
+
+  private Leader(GroupReplica replica, @Nullable Membership targetMembership) {
+    this.replica = replica;
+    this.log = replica.log;
+    this.localNodeId = replica.context.localNodeId;
+    this.term = replica.getTerm();
+    this.firstIndexOfTerm = log.getLastIndex() + 1;
+    this.currentThroughIndex = firstIndexOfTerm;
+    this.nextCurrentThroughIndex = firstIndexOfTerm;
+    this.targetMembership = targetMembership;
+  }
+
+  /** {@code confirmedRecoveryIds} holds the voters of a unanimous election, or else is empty. */
+  static void startLeading(
+      GroupReplica replica,
+      Map<Integer, Long> confirmedRecoveryIds,
+      @Nullable Membership targetMembership) {
+    LOGGER.info("{} leads in term {}", replica, replica.getTerm());
+    if (replica.isRecovering()) {
+      replica.finishRecovery(replica.context.localNodeId);
+    }
+    replica.voter.noteElectionWon();
+    replica.machine.reconcileWithLeaderLog();
+    var leader = new Leader(replica, targetMembership);
+    leader.updateFollowers();
+    for (FollowerProgress follower : leader.followers) {
+      follower.confirmRecovery(
+          confirmedRecoveryIds.getOrDefault(follower.nodeId, 0L), leader.firstIndexOfTerm);
+    }
+    replica.setRole(leader);
+    leader.appendEmptyEntry();
+    if (!replica.canServe()) {
+      leader.startHandover(RaftGroup.NO_LEADER);
+    }
+  }
+
+  void propose(long proposalTerm, byte[] payload) {
+    if (proposalTerm != term || !serving) {
+      return;
+    }
+    if (replica.hasBacklog(2 * replica.context.config.maxBacklogBytes())) {
+      LOGGER.warn("{} gives up leadership: its log or state machine is too far behind", replica);
+      startHandover(RaftGroup.NO_LEADER);
+    } else {
+      appendEntry(false, payload);
+    }
+  }
+
+  long appendEmptyEntry() {
+    appendEntry(false, NO_PAYLOAD);
+    return log.getLastIndex();
+  }
+
+  private void appendEntry(boolean configuration, byte[] payload) {
+    replica.appendEntry(new LogEntry(term, log.getLastIndex() + 1, configuration, payload));
+  }
+
+  void handleAppendResponse(int nodeId, AppendResponse response) {
+    FollowerProgress follower = findFollower(nodeId);
+    if (follower != null) {
+      follower.handleResponse(response);
+    }
+  }
+
+  void produceOutput() {
+    awaitLocalSync();
+    advanceCommitIndex();
+    for (FollowerProgress follower : followers) {
+      follower.sendEntries();
+      if (commitNoticeDue) {
+        follower.sendCommitIndex();
+      }
+    }
+    commitNoticeDue = false;
+    if (handingOver) {
+      tryFinishHandover();
+    }
+  }
+
+  /** Called after each hand-off of entries up to {@code dispatchedIndex} to the state machine. */
+  void noteEntriesDispatched(long dispatchedIndex) {
+    if (!serving && !handingOver && dispatchedIndex >= firstIndexOfTerm) {
+      serving = true;
+      replica.machine.runOnMachine(machine -> machine.onLeadershipGained(term));
+    }
+  }
+
+  private void awaitLocalSync() {
+    long lastIndex = log.getLastIndex();
+    if (lastIndex > awaitedDurableIndex) {
+      awaitedDurableIndex = lastIndex;
+      log.runWhenDurable(
+          () -> {
+            durableIndex = Math.max(durableIndex, lastIndex);
+            replica.markChanged();
+          });
+    }
+  }
+
+  private void advanceCommitIndex() {
+    if (replica.getCommitIndex() == log.getLastIndex()) {
+      return;
+    }
+    List<Integer> voters = replica.getMembership().voters();
+    long[] matchIndexes = new long[voters.size()];
+    for (int position = 0; position < matchIndexes.length; position++) {
+      FollowerProgress follower = findFollower(voters.get(position));
+      if (follower == null) {
+        matchIndexes[position] = durableIndex;
+      } else if (follower.countsTowardQuorum()) {
+        matchIndexes[position] = follower.getMatchIndex();
+      }
+    }
+    Arrays.sort(matchIndexes);
+    long quorumIndex = matchIndexes[voters.size() - Memberships.getQuorumSize(voters)];
+    if (quorumIndex >= firstIndexOfTerm && quorumIndex > replica.getCommitIndex()) {
+      replica.advanceCommitIndex(quorumIndex);
+      queueCommitNotice();
+    }
+  }
+
+  /** Sends the commit index with the next batch of requests, whose messages it then shares. */
+  private void queueCommitNotice() {
+    if (!commitNoticeQueued && !followers.isEmpty()) {
+      commitNoticeQueued = true;
+      replica.context.requests.submit(
+          () -> {
+            commitNoticeQueued = false;
+            commitNoticeDue = true;
+            replica.markChanged();
+          });
+    }
+  }
+
+  boolean hasCommittedInTerm() {
+    return replica.getCommitIndex() >= firstIndexOfTerm;
+  }
+
+  /** Returns the last index that no responsive follower needs to be sent. */
+  long getReplicatedIndex() {
+    long index = Long.MAX_VALUE;
+    for (FollowerProgress follower : followers) {
+      if (follower.isResponsive()) {
+        index = Math.min(index, follower.getMatchIndex());
+      }
+    }
+    return index;
+  }
+
+  void handleTick(boolean heartbeatDue) {
+    if (++tickCount % CURRENT_INDEX_INTERVAL_TICKS == 0) {
+      currentThroughIndex = nextCurrentThroughIndex;
+      nextCurrentThroughIndex = Math.max(firstIndexOfTerm, replica.getCommitIndex());
+    }
+    for (FollowerProgress follower : followers) {
+      follower.handleTick();
+      if (heartbeatDue) {
+        follower.sendHeartbeat();
+      }
+    }
+    if (!Memberships.hasQuorum(replica.getMembership().voters(), this::supportsQuorum)) {
+      stepDown("no majority responds");
+    } else if (handingOver) {
+      if (++handoverTicks > Ticks.HANDOVER_TIMEOUT) {
+        stepDown("no follower can take over");
+      }
+    } else {
+      advanceSnapshots();
+      advanceMembership();
+    }
+  }
+
+  private boolean supportsQuorum(int nodeId) {
+    FollowerProgress follower = findFollower(nodeId);
+    return follower == null || (follower.isResponsive() && follower.countsTowardQuorum());
+  }
+
+  private void stepDown(String cause) {
+    LOGGER.warn("{} stops leading in term {}: {}", replica, term, cause);
+    replica.setRole(new Role.Leaderless());
+  }
+
+  /** Stops serving, and hands over to {@code nodeId}, or with NO_LEADER to any current voter. */
+  void startHandover(int nodeId) {
+    handingOver = true;
+    handoverNodeId = nodeId;
+    close();
+  }
+
+  private void tryFinishHandover() {
+    long lastIndex = log.getLastIndex();
+    boolean anyFollower =
+        findFollower(handoverNodeId) == null || handoverTicks >= Ticks.HANDOVER_TARGET_TIMEOUT;
+    for (FollowerProgress follower : followers) {
+      if ((anyFollower || follower.nodeId == handoverNodeId)
+          && replica.getCommitIndex() == lastIndex
+          && follower.isCurrentThrough(lastIndex)
+          && replica.getMembership().voters().contains(follower.nodeId)) {
+        follower.sendCommitIndex();
+        replica.sendMessage(follower.nodeId, new TimeoutNow(targetMembership));
+        replica.setRole(new Role.Leaderless());
+        return;
+      }
+    }
+  }
+
+  /** Ends the state machine's leadership and any snapshot transfer. */
+  void close() {
+    if (serving) {
+      serving = false;
+      replica.machine.runOnMachine(StateMachine::onLeadershipLost);
+    }
+    if (snapshotSender != null) {
+      snapshotSender.close();
+    }
+  }
+
+  void setTargetMembership(Membership target) {
+    targetMembership = target;
+  }
+
+  private void advanceMembership() {
+    Membership target = targetMembership;
+    // A change before the first commit of the term could conflict with an earlier leader's change.
+    if (target == null
+        || !hasCommittedInTerm()
+        || replica.getMembershipIndex() > replica.getCommitIndex()) {
+      return;
+    }
+    Membership current = replica.getMembership();
+    Membership next = Memberships.planStep(current, target, localNodeId, this::isCurrent);
+    if (!next.equals(current)) {
+      LOGGER.info("{} changes to {}", replica, next);
+      var payload = new ByteWriter();
+      Memberships.writeTo(next, payload);
+      appendEntry(true, payload.toByteArray());
+      updateFollowers();
+    } else if (current.equals(target)) {
+      targetMembership = null;
+    } else if (!target.voters().contains(localNodeId)
+        && current.voters().containsAll(target.voters())) {
+      target.voters().stream().filter(this::isCurrent).findFirst().ifPresent(this::startHandover);
+    }
+  }
+
+  private void updateFollowers() {
+    TreeSet<Integer> members = Memberships.getMembers(replica.getMembership());
+    followers.removeIf(follower -> !members.contains(follower.nodeId));
+    for (int nodeId : members) {
+      if (nodeId != localNodeId && findFollower(nodeId) == null) {
+        followers.add(new FollowerProgress(replica, this, nodeId, log.getLastIndex() + 1));
+      }
+    }
+  }
+
+  private boolean isCurrent(int nodeId) {
+    FollowerProgress follower = findFollower(nodeId);
+    return follower == null
+        ? nodeId == localNodeId
+        : follower.isCurrentThrough(currentThroughIndex);
+  }
+
+  List<Integer> getCurrentNodeIds() {
+    return Memberships.getMembers(replica.getMembership()).stream()
+        .filter(this::isCurrent)
+        .toList();
+  }
+
+  /** A receiver discards its state, so a group sends one snapshot at a time. */
+  private void advanceSnapshots() {
+    if (snapshotSender != null) {
+      FollowerProgress receiver = findFollower(snapshotSender.followerNodeId);
+      snapshotSender.handleTick();
+      if (receiver == null || snapshotSender.isClosed()) {
+        snapshotSender.close();
+        snapshotSender = null;
+        nextSnapshotTick = tickCount + Ticks.SNAPSHOT_RETRY;
+      }
+      return;
+    }
+    // Starting at a random follower keeps one that refuses snapshots from starving the others.
+    List<FollowerProgress> receivers =
+        followers.stream().filter(FollowerProgress::needsSnapshot).toList();
+    if (!receivers.isEmpty()
+        && tickCount >= nextSnapshotTick
+        && replica.context.outgoingSnapshotPermits.tryAcquire()) {
+      FollowerProgress receiver = receivers.get(replica.context.random.nextInt(receivers.size()));
+      snapshotSender = new SnapshotSender(replica, receiver.nodeId, receiver.isBehindLog());
+      snapshotSender.start();
+    }
+  }
+
+  void handleSnapshotAck(SnapshotAck ack) {
+    if (snapshotSender != null) {
+      snapshotSender.handleAck(ack);
+    }
+  }
+
+  private @Nullable FollowerProgress findFollower(int nodeId) {
+    for (FollowerProgress follower : followers) {
+      if (follower.nodeId == nodeId) {
+        return follower;
+      }
+    }
+    return null;
+  }
+}

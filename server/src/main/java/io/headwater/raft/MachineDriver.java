@@ -1,0 +1,243 @@
+package io.headwater.raft;
+
+import io.headwater.runtime.Scheduler;
+import io.headwater.wal.GroupLog;
+import io.headwater.wal.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * Feeds a {@link StateMachine} on its own scheduler. Committed entries beyond a byte window stay in
+ * the log until the machine has room for them.
+ */
+final class MachineDriver {
+  private static final byte[] NO_PAYLOAD = new byte[0];
+
+  private enum State {
+    VALID,
+    /** The machine applied entries that the log lost; it waits for the log to catch up. */
+    AHEAD_OF_LOG,
+    /** The machine is damaged, behind the log's base, or being replaced. */
+    INVALID
+  }
+
+  private final GroupReplica replica;
+  private final GroupLog log;
+  private final StateMachine machine;
+  private final Scheduler machineScheduler;
+  private final LogPosition initialPosition;
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicBoolean awaitingWindow = new AtomicBoolean();
+  private State state = State.AHEAD_OF_LOG;
+  private long dispatchedIndex;
+  private boolean reading;
+
+  /** Counts invalidations; results of work started before the last one are ignored. */
+  private int generation;
+
+  private volatile boolean stopped;
+
+  MachineDriver(GroupReplica replica, GroupReplica.Definition definition) {
+    this.replica = replica;
+    this.log = replica.log;
+    this.machine = definition.machine();
+    this.machineScheduler = definition.machineScheduler();
+    this.initialPosition = definition.appliedPosition();
+  }
+
+  void start() {
+    log.setFlushRequester(this::flushState);
+    compareInitialPositionWithLog();
+  }
+
+  void stop() {
+    stopped = true;
+    generation++;
+  }
+
+  boolean isValid() {
+    return state != State.INVALID;
+  }
+
+  boolean isAheadOfLog() {
+    return state == State.AHEAD_OF_LOG;
+  }
+
+  long getDispatchedIndex() {
+    return dispatchedIndex;
+  }
+
+  void runOnMachine(Consumer<StateMachine> action) {
+    machineScheduler.execute(() -> action.accept(machine));
+  }
+
+  private void compareInitialPositionWithLog() {
+    long commitIndex = replica.getCommitIndex();
+    if (replica.containsPosition(initialPosition)) {
+      markValidAt(initialPosition.index());
+    } else if (commitIndex >= initialPosition.index()
+        || log.getTermAt(commitIndex) > initialPosition.term()) {
+      replica.invalidateState("the log does not contain its state machine's " + initialPosition);
+    }
+  }
+
+  /**
+   * Called before this replica starts to lead. If the winning log lacks the machine's position, all
+   * logs lost committed entries, and a newer machine is the best remaining copy.
+   */
+  void reconcileWithLeaderLog() {
+    if (state != State.AHEAD_OF_LOG) {
+      return;
+    }
+    if (!replica.containsPosition(initialPosition)) {
+      if (log.getTermAt(log.getLastIndex()) > initialPosition.term()) {
+        replica.invalidateState("the log does not contain its state machine's " + initialPosition);
+        return;
+      }
+      replica.resetLog(initialPosition, log.getConfigurationAt(initialPosition.index()));
+    }
+    markValidAt(initialPosition.index());
+  }
+
+  private void markValidAt(long index) {
+    state = State.VALID;
+    dispatchedIndex = index;
+    replica.advanceCommitIndex(index);
+    log.markApplied(index);
+    replica.markChanged();
+  }
+
+  void invalidate() {
+    state = State.INVALID;
+    generation++;
+    dispatchedIndex = log.getBaseIndex();
+    log.resetAppliedIndex();
+  }
+
+  void applyCommittedEntries() {
+    if (state == State.AHEAD_OF_LOG) {
+      compareInitialPositionWithLog();
+    }
+    long commitIndex = replica.getCommitIndex();
+    long windowBytes = replica.context.getGroupWindowBytes();
+    while (state == State.VALID
+        && !reading
+        && dispatchedIndex < commitIndex
+        && hasRoom(windowBytes)) {
+      List<LogEntry> entries = log.getCachedEntries(dispatchedIndex + 1, commitIndex, windowBytes);
+      if (entries != null) {
+        dispatchEntries(entries);
+      } else {
+        reading = true;
+        log.readEntries(
+            dispatchedIndex + 1, commitIndex, windowBytes, this::dispatchEntriesFromDisk);
+      }
+    }
+  }
+
+  private boolean hasRoom(long windowBytes) {
+    if (queuedBytes.get() < windowBytes) {
+      return true;
+    }
+    awaitingWindow.set(true);
+    return queuedBytes.get() < windowBytes;
+  }
+
+  private void dispatchEntriesFromDisk(List<LogEntry> entries) {
+    reading = false;
+    if (state == State.VALID
+        && !entries.isEmpty()
+        && entries.getFirst().index() == dispatchedIndex + 1) {
+      dispatchEntries(entries);
+    }
+    replica.markChanged();
+  }
+
+  private void dispatchEntries(List<LogEntry> entries) {
+    long lastIndex = entries.getLast().index();
+    long byteCount = log.getEntryBytes(dispatchedIndex + 1, lastIndex);
+    dispatchedIndex = lastIndex;
+    log.markApplied(lastIndex);
+    queuedBytes.addAndGet(byteCount);
+    machineScheduler.execute(() -> applyOnMachine(entries, byteCount));
+    if (replica.getRole() instanceof Leader leader) {
+      leader.noteEntriesDispatched(lastIndex);
+    }
+  }
+
+  private void applyOnMachine(List<LogEntry> entries, long byteCount) {
+    if (stopped) {
+      return;
+    }
+    List<StateMachine.Entry> committed = new ArrayList<>(entries.size());
+    for (LogEntry entry : entries) {
+      var position = new LogPosition(entry.term(), entry.index());
+      committed.add(
+          new StateMachine.Entry(position, entry.configuration() ? NO_PAYLOAD : entry.payload()));
+    }
+    machine.applyEntries(committed);
+    queuedBytes.addAndGet(-byteCount);
+    if (awaitingWindow.getAndSet(false)) {
+      replica.context.scheduler.execute(replica::markChanged);
+    }
+  }
+
+  private void flushState() {
+    int startGeneration = generation;
+    runUnlessStopped(
+        () ->
+            machine.flushState(
+                position ->
+                    runInGeneration(startGeneration, () -> log.markFlushed(position.index()))));
+  }
+
+  /** Discards the state, which a snapshot at {@code position}, contained in the log, replaces. */
+  void beginInstall(LogPosition position) {
+    invalidate();
+    dispatchedIndex = position.index();
+    log.markFlushed(position.index());
+    runUnlessStopped(machine::beginInstall);
+  }
+
+  void installChunk(byte[] chunk, Runnable callback) {
+    int startGeneration = generation;
+    runUnlessStopped(
+        () -> {
+          machine.installChunk(chunk);
+          runInGeneration(startGeneration, callback);
+        });
+  }
+
+  void finishInstall(LogPosition position, Runnable callback) {
+    int startGeneration = generation;
+    Runnable completion =
+        () -> {
+          markValidAt(position.index());
+          callback.run();
+        };
+    runUnlessStopped(
+        () -> machine.finishInstall(position, () -> runInGeneration(startGeneration, completion)));
+  }
+
+  private void runUnlessStopped(Runnable task) {
+    machineScheduler.execute(
+        () -> {
+          if (!stopped) {
+            task.run();
+          }
+        });
+  }
+
+  /** Runs {@code task} on the consensus scheduler, unless the state was invalidated meanwhile. */
+  private void runInGeneration(int expectedGeneration, Runnable task) {
+    replica.context.scheduler.execute(
+        () -> {
+          if (generation == expectedGeneration) {
+            task.run();
+          }
+        });
+  }
+}

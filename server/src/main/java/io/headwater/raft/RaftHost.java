@@ -1,0 +1,177 @@
+package io.headwater.raft;
+
+import io.headwater.runtime.Scheduler;
+import io.headwater.transport.PeerNetwork;
+import io.headwater.transport.PeerNetwork.Channel;
+import io.headwater.wal.Disk;
+import io.headwater.wal.LogEnvironment;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
+
+/** Runs all Raft groups of one node over one log. Thread-safe. It starts no threads. */
+public final class RaftHost implements Consensus {
+  private final HostContext context;
+  private final Disk disk;
+  private final Set<Integer> startedGroupIds = ConcurrentHashMap.newKeySet();
+  private final Int2ObjectLinkedOpenHashMap<GroupReplica> replicas =
+      new Int2ObjectLinkedOpenHashMap<>();
+  private final CompletableFuture<Boolean> closeResult = new CompletableFuture<>();
+  private volatile long freeBytes;
+  private long tickCount;
+  private boolean closed;
+
+  /**
+   * Recovers the log, which blocks, and takes over the channels RAFT and SNAPSHOT of {@code
+   * network}.
+   *
+   * @param random used on the consensus scheduler; its seed must differ between process starts
+   */
+  public RaftHost(
+      RaftConfig config, LogEnvironment environment, PeerNetwork network, RandomGenerator random) {
+    context = new HostContext(config, environment, network, random);
+    disk = environment.disk();
+    freeBytes = disk.getFreeBytes();
+    network.setReceiver(Channel.RAFT, this::receiveBatch);
+    network.setReceiver(Channel.SNAPSHOT, this::receiveBatch);
+    context.scheduler.execute(this::handleTick);
+  }
+
+  @Override
+  public RaftGroup startGroup(
+      int groupId,
+      Membership initialMembership,
+      LogPosition appliedPosition,
+      StateMachine machine,
+      Scheduler machineScheduler) {
+    if (groupId < 0 || !startedGroupIds.add(groupId)) {
+      throw new IllegalArgumentException("groupId=" + groupId + " is negative or already started");
+    }
+    var handle = new GroupHandle(context.requests, initialMembership);
+    context.requests.submit(
+        () -> {
+          if (!closed) {
+            var definition =
+                new GroupReplica.Definition(
+                    groupId, initialMembership, appliedPosition, machine, machineScheduler);
+            var replica = new GroupReplica(context, definition, handle::setStatus);
+            replicas.put(groupId, replica);
+            context.setGroupCount(replicas.size());
+            handle.setReplica(replica);
+            replica.start();
+          }
+        });
+    return handle;
+  }
+
+  /** Also deletes the log of a group that was not started since the last restart. */
+  @Override
+  public void removeGroup(int groupId) {
+    context.requests.submit(
+        () -> {
+          GroupReplica replica = replicas.remove(groupId);
+          if (replica != null) {
+            replica.stop();
+          }
+          context.setGroupCount(replicas.size());
+          context.log.removeGroup(groupId);
+          context.scheduleOutput();
+        });
+    startedGroupIds.remove(groupId);
+  }
+
+  /**
+   * The operator's override: declares the logs of all recovering local replicas current, so that
+   * they count toward majorities. If one is not current, acknowledged writes can be lost.
+   *
+   * @return the identifiers of the affected groups
+   */
+  public CompletableFuture<List<Integer>> overrideRecovery() {
+    var result = new CompletableFuture<List<Integer>>();
+    context.requests.submit(
+        () -> {
+          List<Integer> groupIds = new ArrayList<>();
+          for (GroupReplica replica : replicas.values()) {
+            if (replica.isRecovering()) {
+              replica.finishRecovery(replica.log.getVotedFor());
+              groupIds.add(replica.groupId);
+            }
+          }
+          result.complete(groupIds);
+        });
+    return result;
+  }
+
+  /** Returns whether new writes should be refused for lack of disk space. Does not block. */
+  public boolean isDiskFull() {
+    return freeBytes < context.config.minFreeBytes() || context.log.isBlockedByFullDisk();
+  }
+
+  /** Returns the free space of the log's disk, measured twice a second. Does not block. */
+  public long getFreeBytes() {
+    return freeBytes;
+  }
+
+  /** Returns the number of group commits since the start. */
+  public long getSyncCount() {
+    return context.log.getSyncCount();
+  }
+
+  /**
+   * Stops all groups. The result completes once the log's files and all snapshot readers are
+   * closed; the schedulers must run until then, and can be stopped afterwards.
+   */
+  public CompletableFuture<?> close() {
+    context.requests.submit(
+        () -> {
+          if (!closed) {
+            closed = true;
+            replicas.values().forEach(GroupReplica::stop);
+            replicas.clear();
+            context.log.close(this::waitForSnapshotReaders);
+          }
+        });
+    return closeResult;
+  }
+
+  private void waitForSnapshotReaders() {
+    if (context.outgoingSnapshotPermits.availablePermits() == HostContext.MAX_SNAPSHOT_TRANSFERS) {
+      closeResult.complete(true);
+    } else {
+      context.scheduler.schedule(Ticks.PERIOD, this::waitForSnapshotReaders);
+    }
+  }
+
+  private void receiveBatch(int senderNodeId, byte[] batch) {
+    MessageCodec.readBatch(
+        batch,
+        (groupId, term, message) -> {
+          GroupReplica replica = replicas.get(groupId);
+          if (replica != null) {
+            replica.handleMessage(senderNodeId, term, message);
+          }
+        });
+  }
+
+  private void handleTick() {
+    if (closed) {
+      return;
+    }
+    tickCount++;
+    // One phase for all groups puts their heartbeats into one batch per peer.
+    boolean heartbeatDue = tickCount % Ticks.HEARTBEAT_INTERVAL == 0;
+    for (GroupReplica replica : replicas.values()) {
+      replica.handleTick(heartbeatDue);
+    }
+    context.log.compactLog();
+    context.scheduleOutput();
+    if (tickCount % Ticks.FREE_SPACE_INTERVAL == 0) {
+      context.ioExecutor.execute(() -> freeBytes = disk.getFreeBytes());
+    }
+    context.scheduler.schedule(Ticks.PERIOD, this::handleTick);
+  }
+}

@@ -1,0 +1,170 @@
+package io.headwater.raft;
+
+import io.headwater.raft.Message.ReadProbe;
+import io.headwater.raft.Message.ReadReply;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * Finds read indexes in one round trip, on leaders and followers alike, without a clock or a sync.
+ *
+ * <p>The replica probes the voters itself. A round is confirmed once the leader has reported its
+ * commit index and a majority of the leader's membership has shown, after the round began, that it
+ * is still in the leader's term. Among three voters, a follower and the leader are that majority.
+ */
+final class ReadIndexTracker {
+  private static final ReadReply NO_REPLY = new ReadReply(0, false, 0, 0);
+
+  private record Round(long id, long deadlineTick, List<LongConsumer> callbacks) {}
+
+  private final GroupReplica replica;
+  private final int localNodeId;
+  private final ArrayDeque<Round> rounds = new ArrayDeque<>();
+
+  /** The last round that each node has answered in the current term. */
+  private final Int2LongOpenHashMap answeredRounds = new Int2LongOpenHashMap();
+
+  /** Random, so that replies to an earlier process do not match. */
+  private final long firstRoundId;
+
+  private List<LongConsumer> newCallbacks = new ArrayList<>();
+  private long lastRoundId;
+  private long tickCount;
+  private boolean probeDue;
+  private ReadReply leaderReply = NO_REPLY;
+
+  ReadIndexTracker(GroupReplica replica) {
+    this.replica = replica;
+    this.localNodeId = replica.context.localNodeId;
+    this.firstRoundId = replica.context.createId();
+    this.lastRoundId = firstRoundId;
+  }
+
+  void addRead(LongConsumer callback) {
+    newCallbacks.add(callback);
+    replica.markChanged();
+  }
+
+  void handleProbe(int senderNodeId, ReadProbe probe) {
+    boolean leading = replica.getRole() instanceof Leader leader && leader.hasCommittedInTerm();
+    replica.sendMessage(
+        senderNodeId,
+        new ReadReply(
+            probe.round(),
+            replica.isRecovering(),
+            leading ? replica.getCommitIndex() : 0,
+            replica.getMembershipIndex()));
+  }
+
+  /** Handles a reply of the current term. */
+  void handleReply(int senderNodeId, ReadReply reply) {
+    if (reply.recovering() || reply.round() <= firstRoundId || reply.round() > lastRoundId) {
+      return;
+    }
+    answeredRounds.put(senderNodeId, Math.max(reply.round(), answeredRounds.get(senderNodeId)));
+    if (reply.commitIndex() > 0 && replica.getRole() instanceof Follower follower) {
+      follower.learnCommitIndex(reply.commitIndex());
+      if (reply.round() >= leaderReply.round()) {
+        leaderReply = reply;
+      }
+    }
+  }
+
+  /** Called when the term or the leader changes. */
+  void forgetReplies() {
+    answeredRounds.clear();
+    leaderReply = NO_REPLY;
+    probeDue = !rounds.isEmpty();
+  }
+
+  void produceOutput() {
+    if (!newCallbacks.isEmpty()) {
+      rounds.add(new Round(++lastRoundId, tickCount + Ticks.READ_TIMEOUT, newCallbacks));
+      newCallbacks = new ArrayList<>();
+      probeDue = true;
+    }
+    if (probeDue) {
+      probeDue = false;
+      sendProbes();
+    }
+    long readIndex;
+    while (!rounds.isEmpty() && (readIndex = findReadIndex(rounds.getFirst().id())) > 0) {
+      completeFirstRound(readIndex);
+    }
+  }
+
+  private void sendProbes() {
+    List<Integer> voters = replica.getMembership().voters();
+    var probe = new ReadProbe(lastRoundId);
+    int leaderNodeId = localNodeId;
+    if (replica.getRole() instanceof Follower follower) {
+      leaderNodeId = follower.leaderNodeId;
+      replica.sendMessage(leaderNodeId, probe);
+      if (!replica.isRecovering()
+          && Memberships.hasQuorum(
+              voters, nodeId -> nodeId == localNodeId || nodeId == follower.leaderNodeId)) {
+        return;
+      }
+    } else if (!(replica.getRole() instanceof Leader)) {
+      return;
+    }
+    for (int nodeId : voters) {
+      if (nodeId != localNodeId && nodeId != leaderNodeId) {
+        replica.sendMessage(nodeId, probe);
+      }
+    }
+  }
+
+  /** Returns the read index of the round {@code roundId}, or 0 if it is not confirmed. */
+  private long findReadIndex(long roundId) {
+    long commitIndex =
+        switch (replica.getRole()) {
+          case Leader leader when leader.hasCommittedInTerm() -> replica.getCommitIndex();
+          case Follower follower when hasUsableLeaderReply(follower, roundId) ->
+              leaderReply.commitIndex();
+          default -> 0;
+        };
+    boolean confirmed =
+        commitIndex > 0
+            && Memberships.hasQuorum(
+                replica.getMembership().voters(),
+                nodeId ->
+                    nodeId == localNodeId
+                        ? !replica.isRecovering()
+                        : answeredRounds.get(nodeId) >= roundId);
+    return confirmed ? commitIndex : 0;
+  }
+
+  private boolean hasUsableLeaderReply(Follower follower, long roundId) {
+    // A machine that is ahead of the log is not yet known to share the leader's history.
+    return leaderReply.round() >= roundId
+        && leaderReply.membershipIndex() == replica.getMembershipIndex()
+        && follower.getMatchedIndex() >= replica.getMembershipIndex()
+        && !replica.machine.isAheadOfLog();
+  }
+
+  void handleTick() {
+    tickCount++;
+    while (!rounds.isEmpty() && rounds.getFirst().deadlineTick() <= tickCount) {
+      completeFirstRound(RaftGroup.READ_FAILED);
+    }
+    probeDue |= !rounds.isEmpty();
+  }
+
+  void failAllReads() {
+    rounds.add(new Round(++lastRoundId, 0, newCallbacks));
+    newCallbacks = new ArrayList<>();
+    while (!rounds.isEmpty()) {
+      completeFirstRound(RaftGroup.READ_FAILED);
+    }
+  }
+
+  private void completeFirstRound(long readIndex) {
+    for (LongConsumer callback : rounds.removeFirst().callbacks()) {
+      callback.accept(readIndex);
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package io.headwater.raft;
+
+import io.headwater.raft.Message.SnapshotAck;
+import io.headwater.raft.Message.SnapshotChunk;
+import io.headwater.raft.Message.SnapshotOffer;
+import io.headwater.raft.StateMachine.SnapshotReader;
+import io.headwater.wal.LogEntry;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Streams one snapshot to one follower, and repeats lost chunks. It holds one of the node's
+ * outgoing permits until its reader is closed.
+ */
+final class SnapshotSender {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSender.class);
+
+  /** The number of chunks that may be sent but not installed. */
+  private static final int WINDOW_CHUNKS = 4;
+
+  final int followerNodeId;
+  private final GroupReplica replica;
+  private final HostContext context;
+  private final boolean behindLog;
+  private final long transferId;
+  private final ArrayDeque<SnapshotChunk> uninstalledChunks = new ArrayDeque<>();
+  private @Nullable SnapshotReader reader;
+  private @Nullable LogPosition position;
+  private @Nullable LogEntry configuration;
+  private long sentCount;
+  private int silentTicks;
+  private boolean readerBusy = true;
+  private boolean accepted;
+  private boolean lastChunkSent;
+  private boolean closed;
+
+  SnapshotSender(GroupReplica replica, int followerNodeId, boolean behindLog) {
+    this.replica = replica;
+    this.context = replica.context;
+    this.followerNodeId = followerNodeId;
+    this.behindLog = behindLog;
+    this.transferId = context.createId();
+  }
+
+  void start() {
+    replica.machine.runOnMachine(
+        machine -> {
+          try {
+            SnapshotReader opened = machine.openSnapshot();
+            LogPosition openedPosition = opened.getPosition();
+            context.scheduler.execute(() -> handleOpened(opened, openedPosition));
+          } catch (RuntimeException exception) {
+            context.scheduler.execute(() -> handleReadFailure(exception));
+          }
+        });
+  }
+
+  private void handleOpened(SnapshotReader opened, LogPosition openedPosition) {
+    reader = opened;
+    if (closed || !replica.containsPosition(openedPosition)) {
+      closed = true;
+    } else {
+      position = openedPosition;
+      configuration = replica.log.getConfigurationAt(openedPosition.index());
+      sendOffer();
+    }
+    finishRead();
+  }
+
+  void handleTick() {
+    if (position != null && ++silentTicks > Ticks.SNAPSHOT_TIMEOUT) {
+      close();
+    } else if (silentTicks % Ticks.SNAPSHOT_POLL_INTERVAL == 0) {
+      sendOffer();
+    }
+  }
+
+  private void sendOffer() {
+    if (position != null && !closed) {
+      replica.sendMessage(
+          followerNodeId,
+          new SnapshotOffer(transferId, position, configuration, behindLog, sentCount));
+    }
+  }
+
+  void handleAck(SnapshotAck ack) {
+    if (ack.transferId() != transferId || closed) {
+      return;
+    }
+    silentTicks = 0;
+    if (ack.refused()) {
+      close();
+      return;
+    }
+    accepted = true;
+    uninstalledChunks.removeIf(chunk -> chunk.sequence() < ack.installedCount());
+    for (SnapshotChunk chunk : uninstalledChunks) {
+      if (ack.chunksLost() && chunk.sequence() >= ack.receivedCount()) {
+        replica.sendMessage(followerNodeId, chunk);
+      }
+    }
+    if (lastChunkSent && uninstalledChunks.isEmpty()) {
+      LOGGER.info("{} sent a snapshot at {} to node {}", replica, position, followerNodeId);
+      close();
+    }
+    readNextChunk();
+  }
+
+  private void readNextChunk() {
+    SnapshotReader source = reader;
+    if (source == null
+        || closed
+        || readerBusy
+        || !accepted
+        || lastChunkSent
+        || uninstalledChunks.size() >= WINDOW_CHUNKS) {
+      return;
+    }
+    readerBusy = true;
+    context.ioExecutor.execute(
+        () -> {
+          try {
+            byte[] data = source.readChunk();
+            context.scheduler.execute(() -> sendChunk(data));
+          } catch (RuntimeException exception) {
+            context.scheduler.execute(() -> handleReadFailure(exception));
+          }
+        });
+  }
+
+  private void sendChunk(byte @Nullable [] data) {
+    if (!closed) {
+      var chunk = new SnapshotChunk(transferId, sentCount++, data);
+      lastChunkSent = data == null;
+      uninstalledChunks.add(chunk);
+      replica.sendMessage(followerNodeId, chunk);
+    }
+    finishRead();
+  }
+
+  private void handleReadFailure(RuntimeException exception) {
+    LOGGER.error("{} cannot read a snapshot for node {}", replica, followerNodeId, exception);
+    closed = true;
+    finishRead();
+  }
+
+  private void finishRead() {
+    readerBusy = false;
+    if (closed) {
+      closeReader();
+    } else {
+      readNextChunk();
+    }
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void close() {
+    if (!closed) {
+      closed = true;
+      if (!readerBusy) {
+        closeReader();
+      }
+    }
+  }
+
+  private void closeReader() {
+    SnapshotReader source = reader;
+    context.ioExecutor.execute(
+        () -> {
+          if (source != null) {
+            source.close();
+          }
+          context.outgoingSnapshotPermits.release();
+        });
+  }
+}

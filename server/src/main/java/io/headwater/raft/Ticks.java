@@ -1,0 +1,44 @@
+package io.headwater.raft;
+
+import java.time.Duration;
+
+/** All timeouts, in ticks of {@link #PERIOD}. */
+final class Ticks {
+  static final Duration PERIOD = Duration.ofMillis(50);
+
+  static final int HEARTBEAT_INTERVAL = 2;
+
+  /** A follower that heard its leader this recently refuses pre-votes. */
+  static final int LEADER_STICKINESS = 14;
+
+  /** As long as failover within 1.5 s allows, because busy machines delay heartbeats. */
+  static final int MIN_ELECTION_TIMEOUT = 18;
+
+  static final int MAX_ELECTION_TIMEOUT = 23;
+
+  /** The wait after a refused pre-vote or a split vote. */
+  static final int MIN_ELECTION_RETRY = 2;
+
+  static final int MAX_ELECTION_RETRY = 5;
+
+  /** The additional election timeout of a replica that could only hand leadership over. */
+  static final int INTERIM_ELECTION_DELAY = 40;
+
+  /** A follower that is silent for this long no longer supports its leader's quorum. */
+  static final int FOLLOWER_TIMEOUT = 40;
+
+  /** After this, a handover accepts any follower instead of the requested one. */
+  static final int HANDOVER_TARGET_TIMEOUT = 10;
+
+  static final int HANDOVER_TIMEOUT = 30;
+
+  /** Long enough for a read to outlast one election. */
+  static final int READ_TIMEOUT = 40;
+
+  static final int SNAPSHOT_POLL_INTERVAL = 6;
+  static final int SNAPSHOT_RETRY = 4;
+  static final int SNAPSHOT_TIMEOUT = 100;
+  static final int FREE_SPACE_INTERVAL = 10;
+
+  private Ticks() {}
+}

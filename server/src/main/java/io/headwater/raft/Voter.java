@@ -1,0 +1,154 @@
+package io.headwater.raft;
+
+import io.headwater.raft.Message.VoteRequest;
+import io.headwater.raft.Message.VoteResponse;
+import io.headwater.wal.GroupLog;
+import io.headwater.wal.Integrity;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Answers vote requests, and decides when its replica campaigns. */
+final class Voter {
+  private static final Comparator<LogPosition> LOG_ORDER =
+      Comparator.comparingLong(LogPosition::term).thenComparingLong(LogPosition::index);
+  private static final int MAX_TIMEOUT_MULTIPLIER = 8;
+
+  private final GroupReplica replica;
+  private int ticksUntilElection;
+  private int ticksSinceLeaderContact;
+  private boolean timerResetPending;
+
+  /** Elections that timed out since the last leader; slow disks need longer ones. */
+  private int timedOutElectionCount;
+
+  Voter(GroupReplica replica) {
+    this.replica = replica;
+  }
+
+  void start() {
+    resetElectionTimer();
+    if (isPreferredLeader()) {
+      startPreVote();
+    }
+  }
+
+  void noteLeaderContact() {
+    ticksSinceLeaderContact = 0;
+    timedOutElectionCount = 0;
+    timerResetPending = true;
+  }
+
+  void resetElectionTimer() {
+    setTimer(Ticks.MIN_ELECTION_TIMEOUT, Ticks.MAX_ELECTION_TIMEOUT);
+    ticksUntilElection *= Math.min(1 + timedOutElectionCount, MAX_TIMEOUT_MULTIPLIER);
+  }
+
+  void noteElectionWon() {
+    timedOutElectionCount = 0;
+  }
+
+  void scheduleElectionRetry() {
+    setTimer(Ticks.MIN_ELECTION_RETRY, Ticks.MAX_ELECTION_RETRY);
+  }
+
+  private void setTimer(int minTicks, int maxTicks) {
+    timerResetPending = false;
+    ticksUntilElection =
+        replica.context.random.nextInt(minTicks, maxTicks + 1)
+            + (replica.canServe() ? 0 : Ticks.INTERIM_ELECTION_DELAY);
+  }
+
+  void handleTick() {
+    if (timerResetPending) {
+      resetElectionTimer();
+    }
+    ticksSinceLeaderContact = Math.min(ticksSinceLeaderContact + 1, Ticks.LEADER_STICKINESS);
+    if (--ticksUntilElection <= 0) {
+      if (replica.getRole() instanceof Candidate candidate && candidate.isAwaitingVotes()) {
+        timedOutElectionCount++;
+      }
+      startPreVote();
+    }
+  }
+
+  private void startPreVote() {
+    scheduleElectionRetry();
+    if (!mayCampaign()) {
+      replica.setRole(new Role.Leaderless());
+    } else if (replica.getRole() instanceof Candidate candidate && candidate.isPreVote()) {
+      candidate.requestVotes();
+    } else {
+      Candidate.startPreVote(replica);
+    }
+  }
+
+  void acceptHandover(@Nullable Membership targetMembership) {
+    if (replica.getRole() instanceof Follower && replica.canServe() && !replica.isRecovering()) {
+      Candidate.startHandoverElection(replica, targetMembership);
+    }
+  }
+
+  /**
+   * A replica that cannot serve still campaigns, late, because it may have the only log that can
+   * win. That includes a voter whose removal is not known to be committed.
+   */
+  private boolean mayCampaign() {
+    if (replica.isVoter()) {
+      return replica.machine.isValid() || replica.getMembership().voters().size() > 1;
+    }
+    long membershipIndex = replica.getMembershipIndex();
+    return membershipIndex > replica.getCommitIndex()
+        && replica
+            .getMembershipAt(membershipIndex - 1)
+            .voters()
+            .contains(replica.context.localNodeId);
+  }
+
+  private boolean isPreferredLeader() {
+    List<Integer> voters = replica.getMembership().voters();
+    return replica.canServe()
+        && voters.get(replica.groupId % voters.size()) == replica.context.localNodeId;
+  }
+
+  void handleVoteRequest(int candidateNodeId, long term, VoteRequest request) {
+    GroupLog log = replica.log;
+    int logOrder =
+        LOG_ORDER.compare(request.lastPosition(), replica.getPositionAt(log.getLastIndex()));
+    boolean granted = term >= replica.getTerm() && logOrder >= 0;
+    if (request.preVote()) {
+      granted &= !hasLiveLeader();
+      // A recovering replica's vote matters only in a unanimous election, which it can win too.
+      if (granted && logOrder == 0 && replica.isRecovering() && isPreferredLeader()) {
+        granted = false;
+        ticksUntilElection = Math.min(ticksUntilElection, 1);
+      }
+    } else {
+      granted &= log.getVotedFor() == GroupLog.NO_VOTE || log.getVotedFor() == candidateNodeId;
+    }
+    var response =
+        new VoteResponse(
+            request.preVote(),
+            request.electionId(),
+            granted,
+            replica.getRecoveryId(),
+            log.getIntegrity() == Integrity.DAMAGED);
+    if (request.preVote() || !granted) {
+      replica.sendMessage(candidateNodeId, response);
+      return;
+    }
+    log.saveState(term, candidateNodeId, log.getIntegrity());
+    if (replica.getRole() instanceof Candidate) {
+      replica.setRole(new Role.Leaderless());
+    }
+    resetElectionTimer();
+    replica.markChanged();
+    log.runWhenDurable(() -> replica.sendMessage(candidateNodeId, response));
+  }
+
+  private boolean hasLiveLeader() {
+    return replica.getRole() instanceof Leader
+        || (replica.getRole() instanceof Follower
+            && ticksSinceLeaderContact < Ticks.LEADER_STICKINESS);
+  }
+}

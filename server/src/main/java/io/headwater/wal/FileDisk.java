@@ -1,0 +1,177 @@
+package io.headwater.wal;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A {@link Disk} in a directory of the file system. */
+public final class FileDisk implements Disk {
+  /** The JDK copies each transfer through a cached direct buffer of the same size. */
+  private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+  private final Path directory;
+
+  /** Creates {@code directory} and its missing parents durably. */
+  public FileDisk(Path directory) {
+    this.directory = directory.toAbsolutePath();
+    createDirectory(this.directory);
+  }
+
+  private static void createDirectory(Path path) {
+    Path parent = path.getParent();
+    if (parent == null || Files.isDirectory(path)) {
+      return;
+    }
+    createDirectory(parent);
+    try {
+      Files.createDirectories(path);
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot create directory " + path, exception);
+    }
+    syncDirectory(parent);
+  }
+
+  @Override
+  public List<String> listFiles() {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.map(path -> String.valueOf(path.getFileName())).sorted().toList();
+    } catch (IOException exception) {
+      throw translateFailure("list", directory, exception);
+    }
+  }
+
+  @Override
+  public File openFile(String name) {
+    return openChannel(directory.resolve(name), READ, WRITE);
+  }
+
+  @Override
+  public File openOrCreateFile(String name) {
+    return openChannel(directory.resolve(name), READ, WRITE, CREATE);
+  }
+
+  private static File openChannel(Path path, OpenOption... options) {
+    try {
+      return new ChannelFile(path, FileChannel.open(path, options));
+    } catch (IOException exception) {
+      throw translateFailure("open", path, exception);
+    }
+  }
+
+  @Override
+  public void renameFile(String sourceName, String targetName) {
+    Path source = directory.resolve(sourceName);
+    try {
+      Files.move(source, directory.resolve(targetName), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException exception) {
+      throw translateFailure("rename", source, exception);
+    }
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    try {
+      Files.deleteIfExists(directory.resolve(name));
+    } catch (IOException exception) {
+      throw translateFailure("delete", directory.resolve(name), exception);
+    }
+  }
+
+  @Override
+  public void syncDirectory() {
+    syncDirectory(directory);
+  }
+
+  private static void syncDirectory(Path path) {
+    try (FileChannel channel = FileChannel.open(path, READ)) {
+      channel.force(true);
+    } catch (IOException exception) {
+      throw new UncheckedIOException("fsync of directory " + path + " failed", exception);
+    }
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return directory.toFile().getUsableSpace();
+  }
+
+  /** The JDK exposes ENOSPC and EDQUOT only as message text. */
+  private static RuntimeException translateFailure(String operation, Path path, IOException cause) {
+    String reason = String.valueOf(cause.getMessage());
+    String message = "cannot %s %s: %s".formatted(operation, path, reason);
+    return reason.contains("No space left") || reason.contains("quota exceeded")
+        ? new DiskFullException(message)
+        : new UncheckedIOException(message, cause);
+  }
+
+  private record ChannelFile(Path path, FileChannel channel) implements File {
+    @Override
+    public long getSize() {
+      try {
+        return channel.size();
+      } catch (IOException exception) {
+        throw translateFailure("stat", path, exception);
+      }
+    }
+
+    @Override
+    public boolean read(long position, byte[] target) {
+      try {
+        for (int offset = 0; offset < target.length; ) {
+          int count = channel.read(wrapSlice(target, offset, target.length), position + offset);
+          if (count < 0) {
+            return false;
+          }
+          offset += count;
+        }
+        return true;
+      } catch (IOException exception) {
+        throw translateFailure("read", path, exception);
+      }
+    }
+
+    @Override
+    public void write(long position, byte[] source, int length) {
+      try {
+        for (int offset = 0; offset < length; ) {
+          offset += channel.write(wrapSlice(source, offset, length), position + offset);
+        }
+      } catch (IOException exception) {
+        throw translateFailure("write", path, exception);
+      }
+    }
+
+    private static ByteBuffer wrapSlice(byte[] array, int offset, int end) {
+      return ByteBuffer.wrap(array, offset, Math.min(end - offset, MAX_TRANSFER_BYTES));
+    }
+
+    @Override
+    public void sync() {
+      try {
+        channel.force(false);
+      } catch (IOException exception) {
+        throw new UncheckedIOException("fdatasync of " + path + " failed", exception);
+      }
+    }
+
+    @Override
+    public void close() {
+      try {
+        channel.close();
+      } catch (IOException exception) {
+        throw new UncheckedIOException("cannot close " + path, exception);
+      }
+    }
+  }
+}

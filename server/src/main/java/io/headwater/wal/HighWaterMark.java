@@ -1,0 +1,21 @@
+package io.headwater.wal;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The end of the synced log, kept outside the data directory. It proves after a process restart
+ * that the directory was not replaced by an older copy. An implementation may lose the mark at any
+ * time, but never returns an older one. Used by one thread at a time.
+ */
+public interface HighWaterMark {
+  /**
+   * A position in the log.
+   *
+   * @param runId the random identifier of the process run that wrote {@code location}
+   */
+  record Mark(long runId, long location) {}
+
+  @Nullable Mark loadMark();
+
+  void storeMark(Mark mark);
+}

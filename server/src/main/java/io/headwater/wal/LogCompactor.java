@@ -1,0 +1,57 @@
+package io.headwater.wal;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Keeps the log near {@link LogConfig#maxLogBytes} by freeing its oldest segment.
+ *
+ * <p>Entries that a state machine has flushed are dropped. If entries are applied but not flushed,
+ * all groups flush together, which frees the whole log as of that moment, so this happens once per
+ * {@code maxLogBytes} written. Other entries are copied to the end of the log, so that a slow or
+ * leaderless group pins no segment.
+ */
+final class LogCompactor {
+  private final WriteAheadLog log;
+  private final long maxLogBytes;
+  private int runningCopyCount;
+
+  LogCompactor(WriteAheadLog log, LogConfig config) {
+    this.log = log;
+    this.maxLogBytes = config.maxLogBytes();
+  }
+
+  void compactLog() {
+    while (runningCopyCount == 0 && log.getLogBytes() > maxLogBytes) {
+      int segment = log.getOldestSegment();
+      List<GroupLog> blockingGroups = new ArrayList<>();
+      for (GroupLog group : log.getGroups()) {
+        if (!group.compactSegment(segment)) {
+          blockingGroups.add(group);
+        }
+      }
+      if (!blockingGroups.isEmpty()) {
+        unblockSegment(segment, blockingGroups);
+        return;
+      }
+      log.deleteOldestSegment();
+    }
+  }
+
+  private void unblockSegment(int segment, List<GroupLog> blockingGroups) {
+    if (blockingGroups.stream().anyMatch(group -> group.needsFlush(segment))) {
+      log.getGroups().forEach(GroupLog::requestFlush);
+    }
+    if (blockingGroups.stream().anyMatch(GroupLog::isFlushing)
+        && log.getLogBytes() < maxLogBytes + maxLogBytes / 4) {
+      return;
+    }
+    // Copying shrinks the log only if most of it is obsolete.
+    if (blockingGroups.stream().mapToLong(GroupLog::getUnappliedBytes).sum() <= maxLogBytes / 2) {
+      runningCopyCount = blockingGroups.size();
+      for (GroupLog group : blockingGroups) {
+        group.copyEntriesOutOf(segment, () -> runningCopyCount--);
+      }
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.headwater.wal;
+
+import io.headwater.binary.ByteReader;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replays the segments and judges their {@link Integrity}.
+ *
+ * <p>Each segment is read up to its first invalid frame. Damage before the last segment loses no
+ * metadata, because the next checkpoint restores it; the entries that it leaves missing are handled
+ * by {@link GroupLog#resolveMissingEntries}. The last segment decides the integrity of all groups.
+ */
+final class LogRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
+
+  final SortedMap<Integer, EntryIndex> groups = new TreeMap<>();
+  final TreeMap<Integer, Long> segmentSizes = new TreeMap<>();
+  private final HighWaterMark.@Nullable Mark mark;
+  private boolean markReached;
+  private boolean tailDamaged;
+
+  private LogRecovery(HighWaterMark.@Nullable Mark mark) {
+    this.mark = mark;
+  }
+
+  static LogRecovery recoverLog(Disk disk, HighWaterMark.@Nullable Mark mark) {
+    var recovery = new LogRecovery(mark);
+    // After a process crash, what is read here may so far be only in the page cache.
+    disk.syncDirectory();
+    int[] segments =
+        disk.listFiles().stream()
+            .mapToInt(SegmentFormat::parseFileName)
+            .filter(n -> n > 0)
+            .toArray();
+    for (int segment : segments) {
+      try (Disk.File file = disk.openFile(SegmentFormat.toFileName(segment))) {
+        boolean last = segment == segments[segments.length - 1];
+        if (last) {
+          file.sync();
+        }
+        byte[] data = new byte[Math.toIntExact(file.getSize())];
+        file.read(0, data);
+        recovery.segmentSizes.put(segment, (long) data.length);
+        recovery.replaySegment(segment, data, last);
+      }
+    }
+    recovery.judgeIntegrity();
+    return recovery;
+  }
+
+  private void replaySegment(int segment, byte[] data, boolean last) {
+    SegmentFormat.Header header = SegmentFormat.readHeader(data, segment);
+    if (header == null) {
+      LOGGER.error("Log segment {} has a corrupt header", SegmentFormat.toFileName(segment));
+      tailDamaged = last;
+      return;
+    }
+    int offset = SegmentFormat.SEGMENT_HEADER_BYTES;
+    while (true) {
+      long location = SegmentFormat.toLocation(segment, offset);
+      ByteReader body = SegmentFormat.readFrame(data, offset, header.runId(), location);
+      if (body == null) {
+        break;
+      }
+      offset = body.getOffset() + body.getRemaining();
+      LogRecords.replayRecord(body, location, groups);
+    }
+    if (mark != null
+        && mark.runId() == header.runId()
+        && SegmentFormat.getSegment(mark.location()) == segment) {
+      markReached = offset >= SegmentFormat.getOffset(mark.location());
+    }
+    // A segment gets its name only after its checkpoint and its initial size are synced.
+    tailDamaged =
+        last
+            && !markReached
+            && (offset == SegmentFormat.SEGMENT_HEADER_BYTES
+                || data.length < header.initialFileSize()
+                || SegmentFormat.isProvenSynced(data, segment, header.runId(), offset));
+    if (tailDamaged) {
+      LOGGER.error(
+          "Log segment {} is corrupt or truncated at offset={}",
+          SegmentFormat.toFileName(segment),
+          offset);
+    }
+  }
+
+  private void judgeIntegrity() {
+    if (markReached || segmentSizes.isEmpty()) {
+      return;
+    }
+    LOGGER.warn(
+        "The log {}; its replicas count toward no quorum until they have caught up",
+        mark == null
+            ? "has no high-water mark, as after a reboot"
+            : "ends before its high-water mark");
+    for (EntryIndex group : groups.values()) {
+      GroupMetadata metadata = group.getMetadata();
+      if (metadata.integrity != Integrity.DAMAGED) {
+        metadata.integrity = tailDamaged ? Integrity.DAMAGED : Integrity.UNPROVEN;
+      }
+    }
+  }
+
+  /** Returns the integrity of a group of which the log has no record. */
+  Integrity getIntegrityOfAbsentGroups() {
+    return tailDamaged && !markReached ? Integrity.DAMAGED : Integrity.UNPROVEN;
+  }
+}

@@ -1,0 +1,202 @@
+package io.headwater.wal;
+
+import io.headwater.binary.ByteWriter;
+import io.headwater.runtime.Clock;
+import io.headwater.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes and syncs frames on the sync scheduler. A write that finds the disk full is repeated until
+ * it succeeds. Any other failure escapes to the scheduler, which stops the node.
+ */
+final class SegmentWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentWriter.class);
+  private static final String NEXT_FILE_NAME = "next";
+  private static final Duration DISK_FULL_RETRY_DELAY = Duration.ofMillis(200);
+  private static final int WRITE_BYTES = 1 << 20;
+
+  private final LogConfig config;
+  private final Disk disk;
+  private final HighWaterMark highWaterMark;
+  private final Scheduler scheduler;
+  private final Clock clock;
+  private final long runId;
+  private final LongConsumer durabilityListener;
+  private final SpareSegment spare;
+
+  private final Queue<List<Frame>> submissions = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean scheduled = new AtomicBoolean();
+  private final ArrayDeque<Frame> unsyncedFrames = new ArrayDeque<>();
+  private ByteWriter buffer = new ByteWriter();
+  private Disk.@Nullable File file;
+  private int fileSegment;
+  private int syncedOffset;
+  private int preparedSegment;
+  private boolean closed;
+  private volatile boolean blockedByFullDisk;
+  private volatile long syncCount;
+
+  /** {@code durabilityListener} gets the end of the synced log, on the sync scheduler. */
+  SegmentWriter(
+      LogConfig config, LogEnvironment environment, long runId, LongConsumer durabilityListener) {
+    this.config = config;
+    this.disk = environment.disk();
+    this.highWaterMark = environment.highWaterMark();
+    this.scheduler = environment.syncScheduler();
+    this.clock = environment.clock();
+    this.runId = runId;
+    this.durabilityListener = durabilityListener;
+    this.spare = new SpareSegment(disk, config.segmentBytes(), scheduler, environment.ioExecutor());
+  }
+
+  /** Queues {@code frames}, which follow those submitted before. Thread-safe. */
+  void submitFrames(List<Frame> frames) {
+    submissions.add(frames);
+    if (scheduled.compareAndSet(false, true)) {
+      scheduler.execute(this::writePendingFrames);
+    }
+  }
+
+  /** Deletes or recycles {@code segment}. Thread-safe. */
+  void deleteSegment(int segment, long fileSize) {
+    scheduler.execute(
+        () -> {
+          if (!closed) {
+            spare.recycleFile(SegmentFormat.toFileName(segment), fileSize);
+          }
+        });
+  }
+
+  /** Closes the files and then runs {@code callback}. Unsynced frames are dropped. Thread-safe. */
+  void close(Runnable callback) {
+    scheduler.execute(
+        () -> {
+          closed = true;
+          closeFile();
+          spare.runWhenIdle(callback);
+        });
+  }
+
+  boolean isBlockedByFullDisk() {
+    return blockedByFullDisk;
+  }
+
+  long getSyncCount() {
+    return syncCount;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the sync scheduler writes syncCount.
+  private void writePendingFrames() {
+    if (closed) {
+      return;
+    }
+    for (List<Frame> frames = submissions.poll(); frames != null; frames = submissions.poll()) {
+      unsyncedFrames.addAll(frames);
+    }
+    if (unsyncedFrames.isEmpty()) {
+      scheduled.set(false);
+      if (!submissions.isEmpty() && scheduled.compareAndSet(false, true)) {
+        scheduler.execute(this::writePendingFrames);
+      }
+      return;
+    }
+    long startNanos = clock.getNanoTime();
+    try {
+      syncFirstSegment();
+    } catch (DiskFullException exception) {
+      if (!blockedByFullDisk) {
+        LOGGER.error("The log waits for free disk space: {}", exception.getMessage());
+      }
+      blockedByFullDisk = true;
+      scheduler.schedule(DISK_FULL_RETRY_DELAY, this::writePendingFrames);
+      return;
+    }
+    blockedByFullDisk = false;
+    syncCount++;
+    Duration delay = config.minSyncInterval().minusNanos(clock.getNanoTime() - startNanos);
+    if (delay.isPositive() && unsyncedFrames.isEmpty()) {
+      scheduler.schedule(delay, this::writePendingFrames);
+    } else {
+      scheduler.execute(this::writePendingFrames);
+    }
+  }
+
+  /** Writes and syncs the frames that belong to the segment of the first unsynced frame. */
+  private void syncFirstSegment() {
+    int segment = SegmentFormat.getSegment(unsyncedFrames.getFirst().location());
+    Disk.File target = file != null && segment == fileSegment ? file : openNextFile(segment);
+    int endOffset = writeFrames(target);
+    target.sync();
+    if (syncedOffset == 0) {
+      disk.renameFile(NEXT_FILE_NAME, SegmentFormat.toFileName(segment));
+      disk.syncDirectory();
+    }
+    syncedOffset = endOffset;
+    long endLocation = SegmentFormat.toLocation(segment, endOffset);
+    while (!unsyncedFrames.isEmpty() && unsyncedFrames.getFirst().location() < endLocation) {
+      unsyncedFrames.removeFirst();
+    }
+    highWaterMark.storeMark(new HighWaterMark.Mark(runId, endLocation));
+    durabilityListener.accept(endLocation);
+    // By the middle of a segment, a full log has recycled its oldest one.
+    if (endOffset > config.segmentBytes() / 2 && preparedSegment != segment) {
+      preparedSegment = segment;
+      spare.prepareFile();
+    }
+  }
+
+  private int writeFrames(Disk.File target) {
+    buffer.clear();
+    if (syncedOffset == 0) {
+      SegmentFormat.writeHeader(
+          buffer, fileSegment, new SegmentFormat.Header(runId, target.getSize()));
+    }
+    int offset = syncedOffset;
+    for (Frame frame : unsyncedFrames) {
+      if (SegmentFormat.getSegment(frame.location()) != fileSegment) {
+        break;
+      }
+      SegmentFormat.writeFrame(buffer, runId, syncedOffset, frame);
+      if (buffer.getLength() >= WRITE_BYTES) {
+        offset += writeBuffer(target, offset);
+      }
+    }
+    return offset + writeBuffer(target, offset);
+  }
+
+  private int writeBuffer(Disk.File target, int offset) {
+    int length = buffer.getLength();
+    target.write(offset, buffer.getBuffer(), length);
+    buffer.clear();
+    if (length > 4 * WRITE_BYTES) {
+      buffer = new ByteWriter();
+    }
+    return length;
+  }
+
+  private Disk.File openNextFile(int segment) {
+    closeFile();
+    spare.moveTo(NEXT_FILE_NAME);
+    Disk.File opened = disk.openOrCreateFile(NEXT_FILE_NAME);
+    file = opened;
+    fileSegment = segment;
+    syncedOffset = 0;
+    return opened;
+  }
+
+  private void closeFile() {
+    if (file != null) {
+      file.close();
+      file = null;
+    }
+  }
+}

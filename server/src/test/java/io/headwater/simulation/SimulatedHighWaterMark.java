@@ -1,0 +1,18 @@
+package io.headwater.simulation;
+
+import io.headwater.wal.HighWaterMark;
+
+/** A mark in memory. Keep one instance across process restarts, and replace it on a reboot. */
+public final class SimulatedHighWaterMark implements HighWaterMark {
+  private Mark mark;
+
+  @Override
+  public Mark loadMark() {
+    return mark;
+  }
+
+  @Override
+  public void storeMark(Mark newMark) {
+    mark = newMark;
+  }
+}
