@@ -34,6 +34,13 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       LocalCommand.class,
       BenchCommand.class,
+      StatusCommand.class,
+      FullsyncCommand.class,
+      VerifyCommand.class,
+      TreeCommand.class,
+      PromoteCommand.class,
+      SwitchoverCommand.class,
+      SinkCommand.class,
       HelpCommand.class,
     })
 public final class Main {

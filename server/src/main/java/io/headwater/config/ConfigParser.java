@@ -45,8 +45,8 @@ final class ConfigParser {
   /** Reading 750 GB of replicas per node in a week averages 1.2 MB/s. */
   private static final Duration DEFAULT_SCRUB_INTERVAL = Duration.ofDays(7);
 
-  /** About a quarter of a cloud SSD's bandwidth, which leaves the rest to foreground reads. */
-  private static final long DEFAULT_BACKGROUND_BYTES_PER_SECOND = 64L << 20;
+  /** Rarely binds: background scans slow themselves down when foreground reads get slow. */
+  private static final long DEFAULT_BACKGROUND_BYTES_PER_SECOND = 1L << 30;
 
   private static final Duration MIN_INTERVAL = Duration.ofMillis(100);
   private static final int MAX_REPLICATION_FACTOR = 9;
@@ -245,11 +245,12 @@ final class ConfigParser {
 
   private static NodeConfig.Storage parseStorage(ConfigTable root) {
     ConfigTable table =
-        root.getTable("storage", "min_free_bytes", "scrub_interval", "background_bytes_per_second");
+        root.getTable(
+            "storage", "min_free_bytes", "scrub_interval", "background_max_bytes_per_second");
     return new NodeConfig.Storage(
         table.getSize("min_free_bytes", DEFAULT_MIN_FREE_BYTES, 0),
         table.getDuration("scrub_interval", DEFAULT_SCRUB_INTERVAL, MIN_INTERVAL),
         table.getSize(
-            "background_bytes_per_second", DEFAULT_BACKGROUND_BYTES_PER_SECOND, 64 << 10));
+            "background_max_bytes_per_second", DEFAULT_BACKGROUND_BYTES_PER_SECOND, 64 << 10));
   }
 }

@@ -44,7 +44,8 @@ public record NodeConfig(Node node, Cluster cluster, Replication replication, St
   public record RemoteSite(String name, List<Address> linkAddresses) {}
 
   /** The {@code [storage]} table. */
-  public record Storage(long minFreeBytes, Duration scrubInterval, long backgroundBytesPerSecond) {}
+  public record Storage(
+      long minFreeBytes, Duration scrubInterval, long backgroundMaxBytesPerSecond) {}
 
   /**
    * Reads {@code file}. A relative {@code node.data_directory} is resolved against its directory.

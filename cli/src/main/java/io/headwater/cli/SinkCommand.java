@@ -1,0 +1,53 @@
+package io.headwater.cli;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "sink",
+    description = "Controls, at the source, the replication to one sink.",
+    subcommands = {SinkCommand.Pause.class, SinkCommand.Resume.class, SinkCommand.Reset.class})
+final class SinkCommand {
+  private SinkCommand() {}
+
+  abstract static class SinkChange extends AdminCommand {
+    @Parameters(paramLabel = "NAME", description = "The sink.")
+    String sink;
+
+    final int changeSink(ObjectNode options, String outcome) throws IOException {
+      return printResult(
+          runOperation("/v1/sink/" + spec.name(), options.put("sink", sink)),
+          _ -> sink + " " + outcome + ".");
+    }
+  }
+
+  @Command(name = "pause", description = "Stops sending. Writes queue up as during an outage.")
+  static final class Pause extends SinkChange {
+    @Override
+    public Integer call() throws IOException {
+      return changeSink(createOptions(), "is paused");
+    }
+  }
+
+  @Command(name = "resume", description = "Continues after a pause.")
+  static final class Resume extends SinkChange {
+    @Override
+    public Integer call() throws IOException {
+      return changeSink(createOptions(), "is resumed");
+    }
+  }
+
+  @Command(name = "reset", description = "Overwrites a sink whose history the source refuses.")
+  static final class Reset extends SinkChange {
+    @Option(names = "--yes", description = "Accept that the sink's own records are lost.")
+    boolean confirmed;
+
+    @Override
+    public Integer call() throws IOException {
+      return changeSink(createOptions().put("yes", confirmed), "will be overwritten");
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package io.headwater.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.headwater.config.Units;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** Renders the JSON of {@code status} and {@code promote} for a terminal. */
+final class StatusFormatter {
+  private StatusFormatter() {}
+
+  static String formatStatus(JsonNode status) {
+    var text = new StringBuilder();
+    text.append(
+        String.format(
+            Locale.ROOT,
+            "%s: %s, epoch %d, %,d keys in %d partitions%n",
+            status.path("site").asText(),
+            status.path("role").asText(),
+            status.path("epoch").asInt(),
+            status.path("key_count").asLong(),
+            status.path("partition_count").asInt()));
+    if (status.path("draining").asBoolean()) {
+      text.append("Writes are refused: a switchover is in progress.\n");
+    }
+    if (!status.path("unavailable_partitions").isEmpty()) {
+      text.append("Partitions without a leader: " + status.path("unavailable_partitions") + "\n");
+    }
+    if (status.has("state")) {
+      text.append('\n').append(formatUpstream(status));
+    } else if (!status.path("sinks").isEmpty()) {
+      text.append('\n').append(formatSinks(status.path("sinks")));
+    }
+    text.append('\n').append(formatNodes(status.path("nodes")));
+    if (status.has("promotion")) {
+      text.append("\nLast promotion: ").append(formatPromotion(status.path("promotion")));
+    }
+    return text.toString();
+  }
+
+  static String formatPromotion(JsonNode report) {
+    JsonNode window = report.path("loss_window");
+    String previousSource = report.path("previous_source").asText();
+    String text =
+        String.format(
+            Locale.ROOT,
+            "epoch %d, from %s%nLoss window: %s to %s (%s)%nKeys adopted from other sinks: %,d%n",
+            report.path("epoch").asInt(),
+            previousSource,
+            window.path("start").asText(),
+            window.path("end").asText(),
+            window.path("source_fenced").asBoolean()
+                ? previousSource + " is fenced"
+                : "the end is provisional until " + previousSource + " is fenced",
+            report.path("adopted_key_count").asLong());
+    JsonNode awaitedSites = report.path("awaited_sites");
+    return awaitedSites.isEmpty() ? text : text + "Not yet heard from: " + awaitedSites + "\n";
+  }
+
+  /** Aligns {@code rows}, whose cells are separated by tabs. */
+  static String formatTable(List<String> rows) {
+    List<String[]> cells = rows.stream().map(row -> row.split("\t", -1)).toList();
+    int[] widths = new int[cells.getFirst().length];
+    for (String[] row : cells) {
+      for (int column = 0; column < row.length; column++) {
+        widths[column] = Math.max(widths[column], row[column].length());
+      }
+    }
+    var table = new StringBuilder();
+    for (String[] row : cells) {
+      var line = new StringBuilder();
+      for (int column = 0; column < row.length; column++) {
+        line.append(row[column]).repeat(' ', widths[column] - row[column].length() + 2);
+      }
+      table.append(line.toString().stripTrailing()).append('\n');
+    }
+    return table.toString();
+  }
+
+  private static String formatUpstream(JsonNode status) {
+    return formatTable(
+            List.of(
+                "SOURCE\tSTATE\tLAG\tSLOWEST PARTITION\tCOMPLETE THROUGH",
+                String.join(
+                    "\t",
+                    status.path("source").asText(),
+                    formatProgress(status),
+                    isLagKnown(status) ? status.path("complete_through").asText() : "unknown")))
+        + formatCause(status.path("source").asText(), status);
+  }
+
+  private static String formatSinks(JsonNode sinks) {
+    List<String> rows = new ArrayList<>();
+    rows.add("SINK\tSTATE\tLAG\tSLOWEST PARTITION\tPENDING WRITES\tQUEUE\tOVERFLOWS\tFULLSYNCS");
+    var causes = new StringBuilder();
+    for (JsonNode sink : sinks) {
+      rows.add(
+          String.format(
+              Locale.ROOT,
+              "%s\t%s\t%,d\t%s\t%d\t%d",
+              sink.path("name").asText(),
+              formatProgress(sink),
+              sink.path("pending_writes").asLong(),
+              Units.formatSize(sink.path("queue_bytes").asLong()),
+              sink.path("queue_overflow_count").asLong(),
+              sink.path("fullsync_count").asLong()));
+      causes.append(formatCause(sink.path("name").asText(), sink));
+    }
+    return formatTable(rows) + causes;
+  }
+
+  private static String formatProgress(JsonNode progress) {
+    String state = progress.path("state").asText();
+    int percent = (int) (100 * progress.path("fullsync_progress").asDouble());
+    return String.format(
+        Locale.ROOT,
+        "%s\t%s\t%d",
+        state.equals("fullsync") ? "fullsync " + percent + "%" : state,
+        isLagKnown(progress)
+            ? String.format(Locale.ROOT, "%.2f s", progress.path("lag_seconds").asDouble())
+            : "unknown",
+        progress.path("slowest_partition").asInt());
+  }
+
+  private static boolean isLagKnown(JsonNode progress) {
+    return Instant.parse(progress.path("complete_through").asText()).isAfter(Instant.EPOCH);
+  }
+
+  private static String formatCause(String siteName, JsonNode progress) {
+    String cause = progress.path("cause").asText();
+    return cause.isEmpty() ? "" : siteName + ": " + cause.replaceAll("\\p{Cc}", "?") + "\n";
+  }
+
+  private static String formatNodes(JsonNode nodes) {
+    List<String> rows = new ArrayList<>();
+    rows.add("NODE\tADDRESS\tSTATE\tLEADERS\tREPLICAS\tLINKS (ROUND TRIP, SENT, RECEIVED)");
+    for (JsonNode node : nodes) {
+      rows.add(
+          String.join(
+              "\t",
+              node.path("name").asText(),
+              node.path("client_address").asText(),
+              formatNodeState(node),
+              node.path("leader_count").asText("-"),
+              node.path("replica_count").asText("-"),
+              node.path("links")
+                  .valueStream()
+                  .map(StatusFormatter::formatLink)
+                  .collect(Collectors.joining("; "))));
+    }
+    return formatTable(rows);
+  }
+
+  private static String formatNodeState(JsonNode node) {
+    if (!node.path("reachable").asBoolean()) {
+      return "unreachable";
+    }
+    if (node.path("disk_full").asBoolean()) {
+      return "disk full";
+    }
+    if (node.path("recovering_replica_count").asInt() > 0) {
+      return "recovering " + node.path("recovering_replica_count").asInt();
+    }
+    int scrubCount = node.path("pending_scrub_count").asInt();
+    return scrubCount > 0 ? "scrubbing " + scrubCount : "up";
+  }
+
+  private static String formatLink(JsonNode link) {
+    return String.format(
+        Locale.ROOT,
+        "%s %s, %s, %s",
+        link.path("site").asText(),
+        link.path("connected").asBoolean()
+            ? String.format(
+                Locale.ROOT, "%.0f ms", 1000 * link.path("round_trip_seconds").asDouble())
+            : "down",
+        Units.formatSize(link.path("bytes_sent").asLong()),
+        Units.formatSize(link.path("bytes_received").asLong()));
+  }
+}

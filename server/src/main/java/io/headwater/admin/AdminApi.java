@@ -1,0 +1,135 @@
+package io.headwater.admin;
+
+import io.headwater.cluster.SiteOperations;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The routes of the admin API. docs/operations.md lists their options. */
+final class AdminApi {
+  /** A streaming sink drains in about one round trip; this bounds the outage if it does not. */
+  private static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final Duration MAX_DRAIN_TIMEOUT = Duration.ofMinutes(10);
+
+  private record Route(
+      HttpMethod method, Function<byte[], CompletableFuture<AdminResponse>> handler) {}
+
+  private final Map<String, Route> routes = new LinkedHashMap<>();
+
+  AdminApi(SiteOperations operations, BooleanSupplier readiness, MetricsExporter metrics) {
+    addQuery("/healthz", () -> CompletableFuture.completedFuture(AdminResponse.createText("ok\n")));
+    addQuery("/readyz", () -> CompletableFuture.completedFuture(checkReadiness(readiness)));
+    addQuery("/metrics", () -> operations.getStatus().thenApply(metrics::exportMetrics));
+    addQuery("/v1/status", () -> operations.getStatus().thenApply(AdminResponse::createJson));
+    addOperation(
+        "/v1/fullsync",
+        List.of("sink", "wait"),
+        options ->
+            options.getFlag("wait")
+                ? operations.runFullsync(options.findString("sink"))
+                : operations.startFullsync(options.findString("sink")));
+    addOperation(
+        "/v1/verify",
+        List.of("sink"),
+        options -> operations.verifySinks(options.findString("sink")));
+    addOperation(
+        "/v1/tree/rebuild",
+        List.of("wait"),
+        options ->
+            options.getFlag("wait") ? operations.rebuildTrees() : operations.startTreeRebuild());
+    addRoleOperations(operations);
+    addSinkOperations(operations);
+  }
+
+  /** Returns a future that never fails. */
+  CompletableFuture<AdminResponse> handleRequest(HttpMethod method, String path, byte[] body) {
+    Route route = routes.get(path);
+    if (route == null) {
+      return CompletableFuture.completedFuture(
+          AdminResponse.createError(
+              HttpResponseStatus.NOT_FOUND, "unknown path; expected one of " + routes.keySet()));
+    }
+    if (!route.method().equals(method)) {
+      return CompletableFuture.completedFuture(
+          AdminResponse.createError(
+              HttpResponseStatus.METHOD_NOT_ALLOWED, path + " requires " + route.method()));
+    }
+    return CompletableFuture.completedFuture(body)
+        .thenCompose(route.handler())
+        .exceptionally(AdminResponse::describeFailure);
+  }
+
+  private void addRoleOperations(SiteOperations operations) {
+    addOperation(
+        "/v1/promote",
+        List.of("yes", "dry_run", "above_epoch"),
+        options -> {
+          if (!options.getFlag("dry_run")) {
+            options.requireConfirmation("a promotion loses the writes that this site lacks");
+          }
+          return operations.promoteSite(
+              options.getFlag("dry_run"), options.getInteger("above_epoch", 0));
+        });
+    addOperation(
+        "/v1/switchover",
+        List.of("to", "yes", "drain_timeout"),
+        options -> {
+          options.requireConfirmation("after a switchover this site refuses writes");
+          return operations.switchSource(
+              options.requireString("to"),
+              options.getDuration("drain_timeout", DEFAULT_DRAIN_TIMEOUT, MAX_DRAIN_TIMEOUT));
+        });
+  }
+
+  private void addSinkOperations(SiteOperations operations) {
+    addOperation(
+        "/v1/sink/pause",
+        List.of("sink"),
+        options -> operations.setSinkPaused(options.requireString("sink"), true));
+    addOperation(
+        "/v1/sink/resume",
+        List.of("sink"),
+        options -> operations.setSinkPaused(options.requireString("sink"), false));
+    addOperation(
+        "/v1/sink/reset",
+        List.of("sink", "yes"),
+        options -> {
+          options.requireConfirmation("a reset overwrites the sink's data with this site's");
+          return operations.resetSink(options.requireString("sink"));
+        });
+  }
+
+  private static AdminResponse checkReadiness(BooleanSupplier readiness) {
+    return readiness.getAsBoolean()
+        ? AdminResponse.createText("ready\n")
+        : AdminResponse.createError(
+            HttpResponseStatus.SERVICE_UNAVAILABLE,
+            "this node does not yet know a serving leader for every partition");
+  }
+
+  private void addQuery(String path, Supplier<CompletableFuture<AdminResponse>> query) {
+    routes.put(path, new Route(HttpMethod.GET, _ -> query.get()));
+  }
+
+  private void addOperation(
+      String path,
+      List<String> optionNames,
+      Function<RequestOptions, CompletableFuture<?>> operation) {
+    routes.put(
+        path,
+        new Route(
+            HttpMethod.POST,
+            body ->
+                operation
+                    .apply(new RequestOptions(body, optionNames))
+                    .thenApply(AdminResponse::createJson)));
+  }
+}

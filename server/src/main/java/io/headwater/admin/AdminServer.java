@@ -1,0 +1,176 @@
+package io.headwater.admin;
+
+import io.headwater.cluster.SiteOperations;
+import io.headwater.config.Address;
+import io.headwater.config.NodeConfig;
+import io.headwater.resp.ClientMetrics;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.handler.timeout.WriteTimeoutHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/** The HTTP server of the admin API. Each connection carries one request. */
+public final class AdminServer implements AutoCloseable {
+  private static final int MAX_BODY_BYTES = 64 << 10;
+  private static final int MAX_CONNECTIONS = 256;
+  private static final int MAX_RUNNING_REQUESTS = 256;
+  private static final int IO_TIMEOUT_SECONDS = 10;
+
+  private final EventLoopGroup eventLoop =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("admin", /* daemon= */ true), NioIoHandler.newFactory());
+  private final AdminApi api;
+  private final BrowserGuard guard;
+  private int connectionCount;
+  private int runningRequestCount;
+
+  /**
+   * Listens on the node's admin address.
+   *
+   * @throws UncheckedIOException if the address cannot be bound
+   */
+  public AdminServer(
+      NodeConfig config,
+      SiteOperations operations,
+      BooleanSupplier readiness,
+      ClientMetrics clientMetrics) {
+    Address address = config.node().listenAddresses().admin();
+    Address advertised = config.cluster().nodes().get(config.getNodeId()).addresses().admin();
+    api =
+        new AdminApi(
+            operations, readiness, new MetricsExporter(config.node().name(), clientMetrics));
+    guard = new BrowserGuard(List.of(advertised.host(), address.host()));
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoop)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptConnection(channel);
+                  }
+                })
+            .bind(address.host(), address.port())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      close();
+      throw new UncheckedIOException(
+          "cannot listen on %s: %s".formatted(address, binding.cause().getMessage()),
+          new IOException(binding.cause()));
+    }
+  }
+
+  @Override
+  public void close() {
+    var _ = eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private void acceptConnection(Channel channel) {
+    if (connectionCount >= MAX_CONNECTIONS) {
+      var _ = channel.close();
+      return;
+    }
+    connectionCount++;
+    var _ = channel.closeFuture().addListener(_ -> connectionCount--);
+    channel
+        .pipeline()
+        .addLast(
+            new ReadTimeoutHandler(IO_TIMEOUT_SECONDS),
+            new WriteTimeoutHandler(IO_TIMEOUT_SECONDS),
+            new HttpServerCodec(),
+            new HttpObjectAggregator(MAX_BODY_BYTES, /* closeOnExpectationFailed= */ true),
+            new RequestHandler());
+  }
+
+  private CompletableFuture<AdminResponse> handleRequest(FullHttpRequest request) {
+    if (!request.decoderResult().isSuccess()) {
+      return rejectRequest(HttpResponseStatus.BAD_REQUEST, "malformed HTTP request");
+    }
+    String violation = guard.findViolation(request.headers());
+    if (violation != null) {
+      return rejectRequest(HttpResponseStatus.FORBIDDEN, violation);
+    }
+    if (runningRequestCount > MAX_RUNNING_REQUESTS) {
+      return rejectRequest(
+          HttpResponseStatus.TOO_MANY_REQUESTS,
+          "more than " + MAX_RUNNING_REQUESTS + " requests are running on this node");
+    }
+    return api.handleRequest(
+        request.method(),
+        new QueryStringDecoder(request.uri()).rawPath(),
+        ByteBufUtil.getBytes(request.content()));
+  }
+
+  private static CompletableFuture<AdminResponse> rejectRequest(
+      HttpResponseStatus status, String message) {
+    return CompletableFuture.completedFuture(AdminResponse.createError(status, message));
+  }
+
+  private final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+    private boolean received;
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+      if (received) {
+        return;
+      }
+      received = true;
+      // An operation lasts as long as its transfer.
+      context.pipeline().remove(ReadTimeoutHandler.class);
+      runningRequestCount++;
+      var _ =
+          handleRequest(request)
+              .thenAcceptAsync(response -> sendResponse(context, response), context.executor());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      var _ = context.close();
+    }
+
+    private void sendResponse(ChannelHandlerContext context, AdminResponse response) {
+      runningRequestCount--;
+      var message =
+          new DefaultFullHttpResponse(
+              HttpVersion.HTTP_1_1, response.status(), Unpooled.wrappedBuffer(response.body()));
+      message
+          .headers()
+          .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
+          .set(HttpHeaderNames.CONTENT_LENGTH, response.body().length)
+          .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+          .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
+          .set("X-Content-Type-Options", "nosniff");
+      var _ = context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
+    }
+  }
+}

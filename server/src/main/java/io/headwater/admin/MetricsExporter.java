@@ -1,0 +1,191 @@
+package io.headwater.admin;
+
+import io.headwater.cluster.SiteStatus;
+import io.headwater.replication.ReplicationStatus.State;
+import io.headwater.resp.ClientMetrics;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * Renders a {@link SiteStatus} and the JVM's metrics in the Prometheus text format. Every node
+ * exports the figures of the whole site; those named {@code node_}, {@code client_} and {@code
+ * link_} are its own.
+ */
+final class MetricsExporter {
+  private final String nodeName;
+  private final ClientMetrics clientMetrics;
+  private final PrometheusRegistry processRegistry = new PrometheusRegistry();
+
+  MetricsExporter(String nodeName, ClientMetrics clientMetrics) {
+    this.clientMetrics = clientMetrics;
+    this.nodeName = nodeName;
+    ProcessMetrics.builder().register(processRegistry);
+    JvmMemoryMetrics.builder().register(processRegistry);
+    JvmGarbageCollectorMetrics.builder().register(processRegistry);
+  }
+
+  AdminResponse exportMetrics(SiteStatus status) {
+    var samples = new Samples();
+    Labels site = Labels.of("site", status.site());
+    addSite(samples, site, status);
+    if (status.upstream() != null) {
+      addProgress(samples, site.add("sink", status.site()), status.upstream());
+    }
+    status.sinks().forEach(sink -> addSink(samples, site.add("sink", sink.name()), sink));
+    for (SiteStatus.Node node : status.nodes()) {
+      if (node.name().equals(nodeName) && node.report() != null) {
+        addNode(samples, site.add("node", nodeName), node.report());
+      }
+    }
+    addClients(samples, site.add("node", nodeName));
+    List<MetricSnapshot> snapshots = samples.buildSnapshots();
+    processRegistry.scrape().forEach(snapshots::add);
+    var writer = PrometheusTextFormatWriter.create();
+    var output = new ByteArrayOutputStream();
+    try {
+      writer.write(output, new MetricSnapshots(snapshots));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new AdminResponse(HttpResponseStatus.OK, writer.getContentType(), output.toByteArray());
+  }
+
+  private void addClients(Samples samples, Labels labels) {
+    for (ClientMetrics.Counter counter : ClientMetrics.Counter.values()) {
+      String name = counter.name().toLowerCase(Locale.ROOT);
+      samples.addCounter(
+          "client_" + name,
+          "Client port: " + name.replace('_', ' '),
+          labels,
+          clientMetrics.getCount(counter));
+    }
+    samples.addGauge(
+        "client_connections", "Open connections", labels, clientMetrics.getConnectionCount());
+    samples.addGauge(
+        "client_read_p99_seconds",
+        "Recent 99th percentile of read latency",
+        labels,
+        clientMetrics.getReadLatencies().getRecentP99Micros() / 1e6);
+    samples.addGauge(
+        "client_write_p99_seconds",
+        "Recent 99th percentile of write latency",
+        labels,
+        clientMetrics.getWriteLatencies().getRecentP99Micros() / 1e6);
+  }
+
+  private static void addSite(Samples samples, Labels labels, SiteStatus status) {
+    long downCount = status.nodes().stream().filter(node -> !node.reachable()).count();
+    samples.addFlag("source", "The site is the source", labels, status.upstream() == null);
+    samples.addFlag(
+        "accepting_writes", "All partitions accept writes", labels, status.acceptingWrites());
+    samples.addGauge("epoch", "Number of the current epoch", labels, status.epoch());
+    samples.addGauge("keys", "Keys in the site", labels, (double) status.keyCount());
+    samples.addGauge(
+        "tombstone_bytes", "One copy of all tombstones", labels, (double) status.tombstoneBytes());
+    samples.addGauge(
+        "unavailable_partitions",
+        "Partitions whose leader did not answer",
+        labels,
+        status.unavailablePartitions().size());
+    samples.addGauge("unreachable_nodes", "Nodes that did not answer", labels, (double) downCount);
+  }
+
+  private static void addProgress(Samples samples, Labels labels, SiteStatus.Progress progress) {
+    samples.addGauge(
+        "sink_lag_seconds", "Lag of the worst partition", labels, progress.lagSeconds());
+    samples.addGauge(
+        "sink_fullsync_progress_ratio",
+        "Share of the key space without a gap",
+        labels,
+        progress.fullsyncProgress());
+    for (State state : State.values()) {
+      Labels stateLabels = labels.add("state", state.name().toLowerCase(Locale.ROOT));
+      samples.addFlag("sink_state", "State of the sink", stateLabels, state == progress.state());
+    }
+  }
+
+  /** The counts are gauges: they are not monotonic across role changes and node restarts. */
+  private static void addSink(Samples samples, Labels labels, SiteStatus.Sink sink) {
+    addProgress(samples, labels, sink.progress());
+    samples.addGauge(
+        "sink_pending_writes", "Unconfirmed writes", labels, (double) sink.pendingWrites());
+    samples.addGauge(
+        "sink_queue_bytes", "Queue that the sink needs", labels, (double) sink.queueBytes());
+    samples.addGauge(
+        "sink_queue_overflows", "Queue overflows", labels, (double) sink.queueOverflowCount());
+    samples.addGauge(
+        "sink_fullsyncs", "Completed fullsyncs", labels, (double) sink.fullsyncCount());
+  }
+
+  private static void addNode(Samples samples, Labels labels, SiteStatus.NodeReport report) {
+    samples.addGauge(
+        "node_leaders", "Partitions that the node leads", labels, report.leaderCount());
+    samples.addGauge("node_replicas", "Replicas on the node", labels, report.replicaCount());
+    samples.addGauge(
+        "node_recovering_replicas",
+        "Replicas that count toward no quorum",
+        labels,
+        report.recoveringReplicaCount());
+    samples.addFlag("node_disk_full", "The node refuses writes", labels, report.diskFull());
+    for (SiteStatus.Link link : report.links()) {
+      Labels linkLabels = labels.add("remote_site", link.site());
+      samples.addFlag("link_connected", "The other site answers", linkLabels, link.connected());
+      samples.addGauge(
+          "link_round_trip_seconds", "Round-trip time", linkLabels, link.roundTripSeconds());
+      samples.addCounter("link_sent_bytes", "Bytes sent", linkLabels, link.bytesSent());
+      samples.addCounter("link_received_bytes", "Bytes received", linkLabels, link.bytesReceived());
+    }
+  }
+
+  private static final class Samples {
+    private static final String PREFIX = "headwater_";
+
+    private final Map<String, GaugeSnapshot.Builder> gauges = new LinkedHashMap<>();
+    private final Map<String, CounterSnapshot.Builder> counters = new LinkedHashMap<>();
+
+    void addFlag(String name, String help, Labels labels, boolean value) {
+      addGauge(name, help, labels, value ? 1 : 0);
+    }
+
+    void addGauge(String name, String help, Labels labels, double value) {
+      gauges
+          .computeIfAbsent(name, _ -> GaugeSnapshot.builder().name(PREFIX + name).help(help))
+          .dataPoint(
+              GaugeSnapshot.GaugeDataPointSnapshot.builder().labels(labels).value(value).build());
+    }
+
+    void addCounter(String name, String help, Labels labels, long value) {
+      counters
+          .computeIfAbsent(name, _ -> CounterSnapshot.builder().name(PREFIX + name).help(help))
+          .dataPoint(
+              CounterSnapshot.CounterDataPointSnapshot.builder()
+                  .labels(labels)
+                  .value((double) value)
+                  .build());
+    }
+
+    List<MetricSnapshot> buildSnapshots() {
+      List<MetricSnapshot> snapshots = new ArrayList<>();
+      gauges.values().forEach(builder -> snapshots.add(builder.build()));
+      counters.values().forEach(builder -> snapshots.add(builder.build()));
+      return snapshots;
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.headwater.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.headwater.binary.MalformedDataException;
+import io.headwater.cluster.Json;
+import io.headwater.cluster.OperationException;
+import io.headwater.config.Units;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON object in a request's body. An unknown option is an error; a null one is absent. */
+final class RequestOptions {
+  private final JsonNode options;
+
+  RequestOptions(byte[] body, List<String> knownNames) {
+    try {
+      options =
+          body.length == 0
+              ? Json.MAPPER.createObjectNode()
+              : Json.decodeValue(body, JsonNode.class);
+    } catch (MalformedDataException e) {
+      throw createError("the request body is not valid JSON");
+    }
+    if (!options.isObject()) {
+      throw createError("the request body must be a JSON object");
+    }
+    for (var property : options.properties()) {
+      if (!knownNames.contains(property.getKey())) {
+        throw createError(
+            "unknown option \"%s\"; expected one of %s".formatted(property.getKey(), knownNames));
+      }
+    }
+  }
+
+  boolean getFlag(String name) {
+    return getValue(name, JsonNode::isBoolean, "true or false").asBoolean(false);
+  }
+
+  int getInteger(String name, int defaultValue) {
+    return getValue(name, JsonNode::isInt, "an integer").asInt(defaultValue);
+  }
+
+  @Nullable String findString(String name) {
+    return getValue(name, JsonNode::isTextual, "a string").textValue();
+  }
+
+  String requireString(String name) {
+    String value = findString(name);
+    if (value == null) {
+      throw createError("the option \"%s\" is required".formatted(name));
+    }
+    return value;
+  }
+
+  Duration getDuration(String name, Duration defaultValue, Duration maximum) {
+    String text = findString(name);
+    try {
+      Duration value = text == null ? defaultValue : Units.parseDuration(text);
+      if (value.isZero() || value.compareTo(maximum) > 0) {
+        throw createError(
+            "%s=%s; expected more than 0s and at most %ds"
+                .formatted(name, text, maximum.toSeconds()));
+      }
+      return value;
+    } catch (IllegalArgumentException e) {
+      throw createError(name + ": " + e.getMessage());
+    }
+  }
+
+  /** Throws unless the caller has confirmed the {@code consequence} of the operation. */
+  void requireConfirmation(String consequence) {
+    if (!getFlag("yes")) {
+      throw createError(consequence + "; confirm with --yes (in JSON, \"yes\": true)");
+    }
+  }
+
+  private JsonNode getValue(String name, Predicate<JsonNode> hasType, String expected) {
+    JsonNode value = options.path(name);
+    if (options.hasNonNull(name) && !hasType.test(value)) {
+      throw createError("%s=%s; expected %s".formatted(name, value, expected));
+    }
+    return value;
+  }
+
+  private static OperationException createError(String message) {
+    return new OperationException(OperationException.Kind.INVALID_REQUEST, message);
+  }
+}

@@ -1,0 +1,159 @@
+package io.headwater.cluster;
+
+import io.headwater.cluster.ControlMessage.Announcement;
+import io.headwater.cluster.ControlMessage.Claim;
+import io.headwater.config.Address;
+import io.headwater.config.NodeConfig;
+import io.headwater.keyspace.Topology;
+import io.headwater.raft.RaftGroup;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Which nodes are alive and which groups they lead, from their {@link Announcement}s. A group's
+ * leader is the live node that claims the highest term. This is only a routing hint: a stale entry
+ * costs a redirect, never a wrong answer.
+ */
+final class LeaderDirectory {
+  /** Four announcement periods. */
+  static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(2);
+
+  private record Peer(Announcement announcement, long expiryNanos) {}
+
+  private record Leader(int nodeId, long term, boolean serving) {}
+
+  private static final Leader NO_LEADER = new Leader(RaftGroup.NO_LEADER, 0, false);
+
+  private final ControlContext context;
+  private final MetadataGroup metadata;
+  private final SortedMap<Integer, Peer> livePeers = new TreeMap<>();
+  private volatile Map<Integer, Leader> leaders = Map.of();
+  private volatile Topology topology;
+  private long publishedRevision;
+  private boolean changed;
+
+  LeaderDirectory(ControlContext context, MetadataGroup metadata) {
+    this.context = context;
+    this.metadata = metadata;
+    topology = createTopology(context, metadata.getDocument(), livePeers, leaders);
+  }
+
+  /** Thread-safe. */
+  Topology getTopology() {
+    return topology;
+  }
+
+  /** Returns the leader of {@code groupId}, or {@link RaftGroup#NO_LEADER}. Thread-safe. */
+  int findLeader(int groupId) {
+    return leaders.getOrDefault(groupId, NO_LEADER).nodeId();
+  }
+
+  /** Thread-safe. */
+  boolean hasServingLeader(int groupId) {
+    return leaders.getOrDefault(groupId, NO_LEADER).serving();
+  }
+
+  boolean isReachable(int nodeId) {
+    return livePeers.containsKey(nodeId);
+  }
+
+  boolean acceptsLeadership(int nodeId) {
+    Peer peer = livePeers.get(nodeId);
+    return peer != null && peer.announcement().acceptsLeadership();
+  }
+
+  /** Records {@code announcement} and returns whether {@link #publishChanges} has work to do. */
+  boolean handleAnnouncement(int nodeId, Announcement announcement) {
+    Peer previous =
+        livePeers.put(nodeId, new Peer(announcement, context.computeDeadline(LIVENESS_TIMEOUT)));
+    changed |= previous == null || !previous.announcement().equals(announcement);
+    return changed;
+  }
+
+  void expirePeers() {
+    changed |=
+        livePeers
+            .entrySet()
+            .removeIf(
+                entry ->
+                    entry.getKey() != context.getLocalNodeId()
+                        && context.hasPassed(entry.getValue().expiryNanos()));
+  }
+
+  /** Makes announcements and metadata changes visible. */
+  void publishChanges() {
+    SiteMetadata document = metadata.getDocument();
+    if (!changed && document.revision() == publishedRevision) {
+      return;
+    }
+    changed = false;
+    publishedRevision = document.revision();
+    Map<Integer, Leader> newLeaders = new HashMap<>();
+    livePeers.forEach(
+        (nodeId, peer) -> {
+          for (Claim claim : peer.announcement().claims()) {
+            newLeaders.merge(
+                claim.groupId(),
+                new Leader(nodeId, claim.term(), claim.serving()),
+                (first, second) -> first.term() >= second.term() ? first : second);
+          }
+        });
+    leaders = newLeaders;
+    Topology newTopology = createTopology(context, document, livePeers, newLeaders);
+    if (!newTopology.equals(topology)) {
+      topology = newTopology;
+    }
+  }
+
+  private static Topology createTopology(
+      ControlContext context,
+      SiteMetadata document,
+      Map<Integer, Peer> livePeers,
+      Map<Integer, Leader> leaders) {
+    // The configuration overrides the metadata, so that a restart can change addresses.
+    Map<String, Address> configuredAddresses = new HashMap<>();
+    for (NodeConfig.ClusterNode node : context.config().cluster().nodes()) {
+      configuredAddresses.put(node.name(), node.addresses().client());
+    }
+    Map<Integer, Topology.Node> nodes = new LinkedHashMap<>();
+    for (SiteMetadata.Member member : document.members()) {
+      Address address =
+          configuredAddresses.computeIfAbsent(
+              member.name(), _ -> Address.parse(member.clientAddress()));
+      int nodeId = member.nodeId();
+      boolean reachable = nodeId == context.getLocalNodeId() || livePeers.containsKey(nodeId);
+      nodes.put(
+          nodeId,
+          new Topology.Node(nodeId, member.name(), address.host(), address.port(), reachable));
+    }
+    List<Topology.Partition> partitions = new ArrayList<>();
+    for (List<Integer> replicas : document.placement().replicas()) {
+      Leader leader = leaders.getOrDefault(partitions.size(), NO_LEADER);
+      partitions.add(
+          new Topology.Partition(
+              nodes.get(leader.nodeId()),
+              leader.term(),
+              replicas.stream().map(nodeId -> requireNode(nodes, nodeId)).toList()));
+    }
+    return new Topology(
+        context.getSiteName(),
+        !document.sourceSite().equals(context.getSiteName()),
+        requireNode(nodes, context.getLocalNodeId()),
+        List.copyOf(nodes.values()),
+        List.copyOf(partitions));
+  }
+
+  private static Topology.Node requireNode(Map<Integer, Topology.Node> nodes, int nodeId) {
+    Topology.Node node = nodes.get(nodeId);
+    if (node == null) {
+      throw new IllegalStateException("nodeId=" + nodeId + " is not a member of the site");
+    }
+    return node;
+  }
+}

@@ -1,0 +1,181 @@
+package io.headwater.cluster;
+
+import io.headwater.cluster.ControlMessage.Announcement;
+import io.headwater.cluster.ControlMessage.Claim;
+import io.headwater.cluster.LocalNode.HostedReplica;
+import io.headwater.raft.RaftGroup;
+import io.headwater.transport.PeerNetwork;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The groups that this node leads. It announces them to the site, returns each partition to its
+ * preferred leader, and hands all of them over while the node is stopping or its disk is full.
+ */
+final class LocalLeadership {
+  private static final Duration ANNOUNCEMENT_PERIOD = Duration.ofMillis(500);
+
+  /** A node must have been current for this long, so that a flapping node gets no partitions. */
+  private static final Duration MIN_CURRENT_TIME = Duration.ofMillis(300);
+
+  /** A failed transfer costs an election, so the delay doubles with each attempt up to a limit. */
+  private static final Duration MIN_TRANSFER_BACKOFF = Duration.ofSeconds(1);
+
+  private static final Duration MAX_TRANSFER_BACKOFF = Duration.ofSeconds(64);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
+  private static final int MAX_TRANSFERS_PER_TICK = 16;
+
+  private record Backoff(Duration delay, long endNanos) {}
+
+  private final ControlContext context;
+  private final MetadataGroup metadata;
+  private final LeaderDirectory directory;
+  private final LocalNode node;
+  private final SortedMap<Integer, Long> termsByGroup = new TreeMap<>();
+  private final Map<Integer, Long> transferTimesNanos = new HashMap<>();
+  private final Map<Integer, Backoff> backoffs = new HashMap<>();
+  private @Nullable Announcement lastAnnouncement;
+  private long nextAnnouncementNanos;
+  private boolean stopping;
+
+  LocalLeadership(
+      ControlContext context, MetadataGroup metadata, LeaderDirectory directory, LocalNode node) {
+    this.context = context;
+    this.metadata = metadata;
+    this.directory = directory;
+    this.node = node;
+  }
+
+  void handleLeadershipChange(int groupId, long term) {
+    transferTimesNanos.remove(groupId);
+    if (term == 0) {
+      termsByGroup.remove(groupId);
+    } else {
+      termsByGroup.put(groupId, term);
+    }
+  }
+
+  /** Announces this node's state if it has changed or the announcement period has passed. */
+  void announceState() {
+    List<Claim> claims = new ArrayList<>();
+    termsByGroup.forEach(
+        (groupId, term) -> {
+          HostedReplica replica = node.getReplicas().get(groupId);
+          claims.add(new Claim(groupId, term, replica == null || replica.isServing()));
+        });
+    var announcement = new Announcement(!mustHandOver(), claims);
+    if (announcement.equals(lastAnnouncement) && !context.hasPassed(nextAnnouncementNanos)) {
+      return;
+    }
+    lastAnnouncement = announcement;
+    nextAnnouncementNanos = context.computeDeadline(ANNOUNCEMENT_PERIOD);
+    directory.handleAnnouncement(context.getLocalNodeId(), announcement);
+    byte[] message = announcement.encode();
+    for (int nodeId : metadata.getDocument().getNodeIds()) {
+      if (nodeId != context.getLocalNodeId()) {
+        context.network().send(nodeId, PeerNetwork.Channel.CONTROL, message);
+      }
+    }
+  }
+
+  /** Starts the leadership transfers that are due. */
+  void balanceLeaders() {
+    int transferCount = 0;
+    for (int groupId : termsByGroup.keySet()) {
+      HostedReplica replica = node.getReplicas().get(groupId);
+      RaftGroup group = replica == null ? metadata.getRaftGroup() : replica.getRaftGroup();
+      Optional<Integer> successor = chooseSuccessor(groupId, group);
+      if (successor.isEmpty()) {
+        transferTimesNanos.remove(groupId);
+      } else if ((stopping || transferCount < MAX_TRANSFERS_PER_TICK) && isTransferDue(groupId)) {
+        transferCount++;
+        extendBackoff(groupId);
+        if (replica == null) {
+          group.transferLeadership(successor.get());
+        } else {
+          replica.transferLeadership(successor.get());
+        }
+      }
+    }
+  }
+
+  /** Completes once every group that another node can lead has a leader there, or on a timeout. */
+  CompletableFuture<Boolean> handOverLeadership() {
+    stopping = true;
+    backoffs.clear();
+    announceState();
+    List<Integer> groupIds = new ArrayList<>();
+    for (int groupId : termsByGroup.keySet()) {
+      HostedReplica replica = node.getReplicas().get(groupId);
+      RaftGroup group = replica == null ? metadata.getRaftGroup() : replica.getRaftGroup();
+      chooseSuccessor(groupId, group).ifPresent(_ -> groupIds.add(groupId));
+    }
+    balanceLeaders();
+    return context.pollUntil(
+        () -> CompletableFuture.completedFuture(groupIds.stream().allMatch(this::hasOtherLeader)),
+        done -> done,
+        context.computeDeadline(HANDOVER_TIMEOUT));
+  }
+
+  private boolean hasOtherLeader(int groupId) {
+    int leader = directory.findLeader(groupId);
+    return leader != RaftGroup.NO_LEADER && leader != context.getLocalNodeId();
+  }
+
+  private boolean mustHandOver() {
+    return stopping || node.isDiskFull();
+  }
+
+  private Optional<Integer> chooseSuccessor(int groupId, RaftGroup group) {
+    int localNodeId = context.getLocalNodeId();
+    int preferred =
+        groupId == MetadataGroup.GROUP_ID
+            ? localNodeId
+            : metadata.getDocument().placement().getPreferredLeader(groupId);
+    if (preferred == localNodeId && !mustHandOver()) {
+      return Optional.empty();
+    }
+    RaftGroup.Status status = group.getStatus();
+    List<Integer> candidates =
+        status.currentNodeIds().stream()
+            .filter(nodeId -> nodeId != localNodeId && directory.acceptsLeadership(nodeId))
+            .filter(status.membership().voters()::contains)
+            .sorted(Comparator.naturalOrder())
+            .toList();
+    if (candidates.contains(preferred)) {
+      return Optional.of(preferred);
+    }
+    return mustHandOver() && !candidates.isEmpty()
+        ? Optional.of(candidates.get(groupId % candidates.size()))
+        : Optional.empty();
+  }
+
+  private boolean isTransferDue(int groupId) {
+    long transferTimeNanos =
+        transferTimesNanos.computeIfAbsent(groupId, _ -> context.computeDeadline(MIN_CURRENT_TIME));
+    Backoff backoff = backoffs.get(groupId);
+    return (stopping || context.hasPassed(transferTimeNanos))
+        && (backoff == null || context.hasPassed(backoff.endNanos()));
+  }
+
+  /** The delay returns to its minimum after a pause as long as the delay itself, plus 10 s. */
+  private void extendBackoff(int groupId) {
+    Backoff previous = backoffs.get(groupId);
+    Duration delay = MIN_TRANSFER_BACKOFF;
+    if (previous != null
+        && !context.hasPassed(previous.endNanos() + previous.delay().plusSeconds(10).toNanos())) {
+      boolean atLimit = previous.delay().compareTo(MAX_TRANSFER_BACKOFF) >= 0;
+      delay = atLimit ? MAX_TRANSFER_BACKOFF : previous.delay().multipliedBy(2);
+    }
+    backoffs.put(groupId, new Backoff(delay, context.computeDeadline(delay)));
+  }
+}

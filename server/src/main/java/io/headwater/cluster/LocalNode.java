@@ -1,0 +1,46 @@
+package io.headwater.cluster;
+
+import io.headwater.raft.RaftGroup;
+import io.headwater.replication.ReplicationControl;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+
+/** The data plane of this node, as the control plane sees it. All methods are thread-safe. */
+public interface LocalNode {
+  /** This node's replica of one partition. */
+  interface HostedReplica {
+    ReplicationControl getControl();
+
+    RaftGroup getRaftGroup();
+
+    /** Returns whether this replica leads and answers clients. */
+    boolean isServing();
+
+    /** Hands leadership to {@code nodeId} once the writes in progress have finished. */
+    void transferLeadership(int nodeId);
+
+    /** Recomputes the hash tree from the stored values. A damaged replica starts its repair. */
+    CompletableFuture<ScrubTotals> scrubStore();
+  }
+
+  /** What the scrubs of some replicas read and found. */
+  record ScrubTotals(int replicaCount, int damagedReplicaCount, long keysRead) {
+    static final ScrubTotals ZERO = new ScrubTotals(0, 0, 0);
+
+    ScrubTotals add(ScrubTotals other) {
+      return new ScrubTotals(
+          replicaCount + other.replicaCount,
+          damagedReplicaCount + other.damagedReplicaCount,
+          keysRead + other.keysRead);
+    }
+  }
+
+  /** Returns the replicas by partition. */
+  SortedMap<Integer, HostedReplica> getReplicas();
+
+  /** Returns one element for each remote site. */
+  List<SiteStatus.Link> getLinks();
+
+  boolean isDiskFull();
+}

@@ -1,0 +1,110 @@
+package io.headwater.cluster;
+
+import io.headwater.cluster.LocalNode.HostedReplica;
+import io.headwater.cluster.LocalNode.ScrubTotals;
+import io.headwater.cluster.SiteStatus.NodeReport;
+import io.headwater.raft.RaftGroup;
+import io.headwater.replication.ReplicationControl;
+import io.headwater.replication.ReplicationControl.FullsyncResult;
+import io.headwater.replication.ReplicationControl.NotLeaderException;
+import io.headwater.replication.ReplicationStatus;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The procedures that run on partition leaders and on nodes, and their handlers. A string argument
+ * is a sink's name, or empty where the procedure needs none.
+ */
+final class Procedures {
+  static final Procedure<String, ReplicationStatus> GET_STATUS =
+      new Procedure<>("get_status", String.class, ReplicationStatus.class);
+  static final Procedure<String, ReplicationStatus> GET_CONFIRMED_STATUS =
+      new Procedure<>("get_confirmed_status", String.class, ReplicationStatus.class);
+  static final Procedure<String, FullsyncResult> RUN_FULLSYNC =
+      new Procedure<>("run_fullsync", String.class, FullsyncResult.class);
+  static final Procedure<String, Boolean> VERIFY_SINK =
+      new Procedure<>("verify_sink", String.class, Boolean.class);
+  static final Procedure<String, NodeReport> GET_NODE_REPORT =
+      new Procedure<>("get_node_report", String.class, NodeReport.class);
+  static final Procedure<String, ScrubTotals> SCRUB_REPLICAS =
+      new Procedure<>("scrub_replicas", String.class, ScrubTotals.class);
+
+  private final ControlContext context;
+  private final MetadataGroup metadata;
+  private final ScrubScheduler scrubs;
+  private final LocalNode node;
+
+  Procedures(
+      ControlContext context, MetadataGroup metadata, ScrubScheduler scrubs, LocalNode node) {
+    this.context = context;
+    this.metadata = metadata;
+    this.scrubs = scrubs;
+    this.node = node;
+  }
+
+  void registerHandlers(CallServer server) {
+    server.registerProcedure(
+        MetadataClient.PROPOSE, (_, proposal) -> metadata.proposeDocument(proposal.candidate()));
+    server.registerProcedure(GET_STATUS, (partition, _) -> getControl(partition).getStatus());
+    server.registerProcedure(GET_CONFIRMED_STATUS, (partition, _) -> getConfirmedStatus(partition));
+    server.registerProcedure(
+        RUN_FULLSYNC, (partition, sink) -> getControl(partition).runFullsync(sink));
+    server.registerProcedure(
+        VERIFY_SINK, (partition, sink) -> getControl(partition).verifySink(sink));
+    server.registerProcedure(
+        GET_NODE_REPORT, (_, _) -> CompletableFuture.completedFuture(createNodeReport()));
+    server.registerProcedure(SCRUB_REPLICAS, (_, _) -> scrubs.scrubAllReplicas());
+  }
+
+  private HostedReplica getReplica(int partition) {
+    HostedReplica replica = node.getReplicas().get(partition);
+    if (replica == null) {
+      throw new NotLeaderException(partition);
+    }
+    return replica;
+  }
+
+  private ReplicationControl getControl(int partition) {
+    return getReplica(partition).getControl();
+  }
+
+  /** A deposed leader's report would omit the writes that its successor has accepted. */
+  private CompletableFuture<ReplicationStatus> getConfirmedStatus(int partition) {
+    RaftGroup group = getReplica(partition).getRaftGroup();
+    long term = group.getStatus().term();
+    return getControl(partition)
+        .getStatus()
+        .thenCompose(
+            status -> {
+              var confirmed = new CompletableFuture<ReplicationStatus>();
+              group.requestReadIndex(
+                  index -> {
+                    if (index != RaftGroup.READ_FAILED
+                        && isLocalLeader(group)
+                        && group.getStatus().term() == term) {
+                      confirmed.complete(status);
+                    } else {
+                      confirmed.completeExceptionally(new NotLeaderException(partition));
+                    }
+                  });
+              return confirmed;
+            });
+  }
+
+  private boolean isLocalLeader(RaftGroup group) {
+    return group.getStatus().leaderNodeId() == context.getLocalNodeId();
+  }
+
+  private NodeReport createNodeReport() {
+    List<RaftGroup> groups =
+        node.getReplicas().values().stream().map(HostedReplica::getRaftGroup).toList();
+    return new NodeReport(
+        (int) groups.stream().filter(this::isLocalLeader).count(),
+        groups.size(),
+        (int) groups.stream().filter(group -> group.getStatus().recovering()).count(),
+        scrubs.getRemainingReplicaCount(),
+        node.isDiskFull(),
+        metadata.getDurableRevision(),
+        node.getLinks());
+  }
+}

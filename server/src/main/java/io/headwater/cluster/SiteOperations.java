@@ -1,0 +1,299 @@
+package io.headwater.cluster;
+
+import static io.headwater.cluster.OperationException.Kind.INVALID_REQUEST;
+import static io.headwater.cluster.OperationException.Kind.REFUSED;
+
+import io.headwater.cluster.LocalNode.ScrubTotals;
+import io.headwater.replication.ReplicationControl.FullsyncResult;
+import io.headwater.replication.ReplicationStatus.State;
+import io.headwater.replication.SiteDirective.RemoteSite;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The operator's operations on the whole site. Methods are thread-safe and work on any node. Their
+ * futures complete on the control scheduler, or fail with an {@link OperationException}. A null
+ * {@code sink} selects all sinks.
+ */
+public final class SiteOperations {
+  /** The highest {@code aboveEpoch}; epoch numbers have 23 bits. */
+  public static final int MAX_EPOCH_NUMBER = 1_000_000;
+
+  /** What a fullsync sent to {@code sinks}; {@code bytesSent} is in compressed link bytes. */
+  public record FullsyncReport(
+      List<String> sinks, long keysSent, long bytesSent, double durationSeconds) {}
+
+  /** The result of a comparison; {@code differingPartitions} is the sum over {@code sinks}. */
+  public record VerifyReport(
+      int differingPartitions, int partitionCount, List<VerifiedSink> sinks) {}
+
+  /** The partitions in which the sink {@code name} differs from the source. */
+  public record VerifiedSink(String name, int differingPartitions, List<Integer> partitions) {}
+
+  /** The result of a tree rebuild on all nodes. */
+  public record RebuildReport(
+      int replicaCount, int damagedReplicaCount, long keysRead, double durationSeconds) {}
+
+  /** The result of a switchover. */
+  public record SwitchoverReport(int epoch, String source, double durationSeconds) {}
+
+  /** The work that an operation has started without waiting for it. */
+  public record StartReport(boolean started) {}
+
+  /** The settings of a sink after a change. */
+  public record SinkReport(String sink, boolean paused) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(SiteOperations.class);
+
+  private final ControlContext context;
+  private final MetadataGroup group;
+  private final MetadataClient metadata;
+  private final StatusCollector collector;
+  private final CallClient calls;
+
+  SiteOperations(
+      ControlContext context,
+      MetadataGroup group,
+      MetadataClient metadata,
+      StatusCollector collector,
+      CallClient calls) {
+    this.context = context;
+    this.group = group;
+    this.metadata = metadata;
+    this.collector = collector;
+    this.calls = calls;
+  }
+
+  /** Answers within about a second, also when nodes are down. */
+  public CompletableFuture<SiteStatus> getStatus() {
+    return context.runOperation(collector::getSiteStatus);
+  }
+
+  /** Compares all partitions, repairs the differences, and completes then. */
+  public CompletableFuture<FullsyncReport> runFullsync(@Nullable String sink) {
+    return context.runOperation(() -> awaitFullsync(selectSinks(group.getDocument(), sink)));
+  }
+
+  /** Starts {@link #runFullsync}, unless a selected sink is disconnected or paused. */
+  public CompletableFuture<StartReport> startFullsync(@Nullable String sink) {
+    return context.runOperation(
+        () -> {
+          List<String> sinks = selectSinks(group.getDocument(), sink);
+          return collector
+              .getSiteStatus()
+              .thenApply(
+                  status -> {
+                    requireConnected(status, sinks);
+                    return continueInBackground("fullsync", awaitFullsync(sinks));
+                  });
+        });
+  }
+
+  /** Compares each partition at one stream position. Repairs nothing. */
+  public CompletableFuture<VerifyReport> verifySinks(@Nullable String sink) {
+    return context.runOperation(
+        () ->
+            runForEach(selectSinks(group.getDocument(), sink), this::verifySink)
+                .thenApply(
+                    sinks ->
+                        new VerifyReport(
+                            sinks.stream().mapToInt(VerifiedSink::differingPartitions).sum(),
+                            getPartitions().size(),
+                            sinks)));
+  }
+
+  /** Recomputes the hash trees of all replicas from their stored values, and completes then. */
+  public CompletableFuture<RebuildReport> rebuildTrees() {
+    return context.runOperation(this::awaitRebuild);
+  }
+
+  /** Starts {@link #rebuildTrees}. */
+  public CompletableFuture<StartReport> startTreeRebuild() {
+    return context.runOperation(
+        () -> CompletableFuture.completedFuture(continueInBackground("rebuild", awaitRebuild())));
+  }
+
+  /** Stops or resumes all sending to {@code sink}. */
+  public CompletableFuture<SinkReport> setSinkPaused(String sink, boolean paused) {
+    return context.runOperation(
+        () -> changeSink(sink, site -> new RemoteSite(sink, paused, site.resetId())));
+  }
+
+  /** Permits one overwrite of the data of {@code sink}, whatever its history. */
+  public CompletableFuture<SinkReport> resetSink(String sink) {
+    return context.runOperation(
+        () -> {
+          long resetId = context.random().nextLong(1, Long.MAX_VALUE);
+          return changeSink(sink, site -> new RemoteSite(sink, site.paused(), resetId));
+        });
+  }
+
+  /**
+   * Makes this site the source, and completes once all partitions accept writes. On a site that has
+   * been promoted already, it only waits and reports.
+   *
+   * @param dryRun whether to change nothing and report the loss window as of now
+   * @param aboveEpoch 0, or an epoch number seen elsewhere that the new epoch must exceed
+   */
+  public CompletableFuture<PromotionReport> promoteSite(boolean dryRun, int aboveEpoch) {
+    return context.runOperation(
+        () -> {
+          if (aboveEpoch < 0 || aboveEpoch > MAX_EPOCH_NUMBER) {
+            throw new OperationException(
+                INVALID_REQUEST,
+                "above_epoch=%d; expected 0 to %d".formatted(aboveEpoch, MAX_EPOCH_NUMBER));
+          }
+          return new PromotionCoordinator(context, metadata, collector)
+              .promoteSite(dryRun, aboveEpoch);
+        });
+  }
+
+  /**
+   * Makes {@code target} the source without losing a write, and completes once this site streams
+   * from it. If it takes more than {@code drainTimeout} to drain, this site accepts writes again.
+   */
+  public CompletableFuture<SwitchoverReport> switchSource(String target, Duration drainTimeout) {
+    return context.runOperation(
+        () ->
+            metadata
+                .readDocument()
+                .thenCompose(
+                    document ->
+                        new SwitchoverCoordinator(context, metadata, collector, calls)
+                            .switchSource(
+                                document, selectSinks(document, target).getFirst(), drainTimeout)));
+  }
+
+  private List<Integer> getPartitions() {
+    return group.getDocument().placement().getPartitions();
+  }
+
+  private List<String> selectSinks(SiteMetadata document, @Nullable String sink) {
+    if (!document.sourceSite().equals(context.getSiteName())) {
+      throw new OperationException(
+          REFUSED,
+          "%s is a sink; run this command against the source, %s"
+              .formatted(context.getSiteName(), document.sourceSite()));
+    }
+    List<String> names = group.getDirective().remoteSites().stream().map(RemoteSite::name).toList();
+    if (names.isEmpty()) {
+      throw new OperationException(REFUSED, context.getSiteName() + " has no sinks");
+    }
+    if (sink != null && !names.contains(sink)) {
+      throw new OperationException(
+          INVALID_REQUEST, "unknown sink \"%s\"; expected one of %s".formatted(sink, names));
+    }
+    return sink == null ? names : List.of(sink);
+  }
+
+  private static void requireConnected(SiteStatus status, List<String> sinks) {
+    for (SiteStatus.Sink sink : status.sinks()) {
+      if (sinks.contains(sink.name())
+          && sink.progress().state().compareTo(State.DISCONNECTED) >= 0) {
+        throw new OperationException(
+            REFUSED, "cannot fullsync %s: %s".formatted(sink.name(), sink.progress().cause()));
+      }
+    }
+  }
+
+  private CompletableFuture<FullsyncReport> awaitFullsync(List<String> sinks) {
+    long startNanos = context.clock().getNanoTime();
+    return runForEach(
+            sinks,
+            sink ->
+                calls
+                    .awaitLeaders(Procedures.RUN_FULLSYNC, sink, getPartitions())
+                    .thenApply(CallResults::requireAll))
+        .thenApply(
+            resultsBySink -> {
+              List<FullsyncResult> results = resultsBySink.stream().flatMap(List::stream).toList();
+              return new FullsyncReport(
+                  sinks,
+                  results.stream().mapToLong(FullsyncResult::keysSent).sum(),
+                  results.stream().mapToLong(FullsyncResult::bytesSent).sum(),
+                  context.getElapsedMillis(startNanos) / 1000.0);
+            });
+  }
+
+  private CompletableFuture<VerifiedSink> verifySink(String sink) {
+    return calls
+        .awaitLeaders(Procedures.VERIFY_SINK, sink, getPartitions())
+        .thenApply(
+            results -> {
+              List<Boolean> equal = results.requireAll();
+              List<Integer> differing =
+                  getPartitions().stream().filter(partition -> !equal.get(partition)).toList();
+              return new VerifiedSink(sink, differing.size(), differing);
+            });
+  }
+
+  private CompletableFuture<RebuildReport> awaitRebuild() {
+    long startNanos = context.clock().getNanoTime();
+    return calls
+        .awaitNodes(Procedures.SCRUB_REPLICAS, "", group.getDocument().getNodeIds())
+        .thenApply(
+            results -> {
+              ScrubTotals totals =
+                  results.requireAll().stream().reduce(ScrubTotals.ZERO, ScrubTotals::add);
+              return new RebuildReport(
+                  totals.replicaCount(),
+                  totals.damagedReplicaCount(),
+                  totals.keysRead(),
+                  context.getElapsedMillis(startNanos) / 1000.0);
+            });
+  }
+
+  private CompletableFuture<SinkReport> changeSink(
+      String sink, Function<RemoteSite, RemoteSite> change) {
+    return metadata
+        .updateDocument(
+            current -> {
+              List<String> selected = selectSinks(current, sink);
+              return current.withRemoteSites(
+                  current.remoteSites().stream()
+                      .map(site -> selected.contains(site.name()) ? change.apply(site) : site)
+                      .toList());
+            })
+        .thenApply(
+            document ->
+                new SinkReport(
+                    sink,
+                    document.remoteSites().stream()
+                        .anyMatch(site -> site.name().equals(sink) && site.paused())));
+  }
+
+  private static StartReport continueInBackground(String name, CompletableFuture<?> operation) {
+    var _ =
+        operation.whenComplete(
+            (report, failure) -> {
+              if (failure == null) {
+                LOGGER.info("{} finished: {}", name, report);
+              } else {
+                LOGGER.warn(
+                    "{} failed: {}", name, OperationException.unwrapFailure(failure).getMessage());
+              }
+            });
+    return new StartReport(true);
+  }
+
+  private static <T> CompletableFuture<List<T>> runForEach(
+      List<String> sinks, Function<String, CompletableFuture<T>> operation) {
+    CompletableFuture<List<T>> results = CompletableFuture.completedFuture(new ArrayList<>());
+    for (String sink : sinks) {
+      results =
+          results.thenCombine(
+              operation.apply(sink),
+              (list, result) -> {
+                list.add(result);
+                return list;
+              });
+    }
+    return results;
+  }
+}

@@ -1,0 +1,105 @@
+package io.headwater.cluster;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.headwater.replication.ReplicationStatus.State;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The output of {@code status}. docs/operations.md describes each field.
+ *
+ * @param epoch the epoch's number
+ * @param epochId the epoch's number and random identifier
+ * @param upstream at a sink, how current this site is; null at the source
+ * @param sinks empty at a sink
+ * @param unavailablePartitions partitions whose leader did not answer; their figures are aged
+ */
+public record SiteStatus(
+    String site,
+    Role role,
+    int epoch,
+    String epochId,
+    String source,
+    @JsonUnwrapped @Nullable Progress upstream,
+    List<Sink> sinks,
+    boolean acceptingWrites,
+    boolean draining,
+    long keyCount,
+    long tombstoneBytes,
+    int partitionCount,
+    List<Integer> unavailablePartitions,
+    List<Node> nodes,
+    @Nullable PromotionReport promotion) {
+
+  /** The role of a site. */
+  public enum Role {
+    SOURCE,
+    SINK
+  }
+
+  /**
+   * How current a sink is, by its worst partition.
+   *
+   * @param completeThrough the start of 1970 if it is unknown for some partition
+   * @param fullsyncProgress the share of the key space without a gap, from 0 to 1
+   */
+  public record Progress(
+      State state,
+      String cause,
+      double lagSeconds,
+      Instant completeThrough,
+      int slowestPartition,
+      double fullsyncProgress) {}
+
+  /**
+   * One sink, as the source sees it.
+   *
+   * @param queueOverflowCount the highest count of any partition, so one outage counts once
+   * @param fullsyncCount the number of fullsyncs that every partition has completed
+   */
+  public record Sink(
+      String name,
+      @JsonUnwrapped Progress progress,
+      long pendingWrites,
+      long queueBytes,
+      long queueOverflowCount,
+      long fullsyncCount,
+      long fullsyncKeysSent) {}
+
+  /**
+   * One node of the site.
+   *
+   * @param report null if the node did not answer
+   */
+  public record Node(
+      String name,
+      String zone,
+      String clientAddress,
+      boolean reachable,
+      @JsonUnwrapped @Nullable NodeReport report) {}
+
+  /**
+   * What a node says about itself.
+   *
+   * @param recoveringReplicaCount replicas that must catch up before they count toward a quorum
+   * @param pendingScrubCount replicas that the running tree rebuild has not finished
+   */
+  public record NodeReport(
+      int leaderCount,
+      int replicaCount,
+      int recoveringReplicaCount,
+      int pendingScrubCount,
+      boolean diskFull,
+      long metadataRevision,
+      List<Link> links) {}
+
+  /** One node's connection to another site. The counters start with the node's process. */
+  public record Link(
+      String site,
+      boolean connected,
+      long bytesSent,
+      long bytesReceived,
+      long queuedBytes,
+      double roundTripSeconds) {}
+}

@@ -1,0 +1,183 @@
+package io.headwater.cluster;
+
+import io.headwater.record.Epochs;
+import io.headwater.replication.ReplicationStatus;
+import io.headwater.replication.ReplicationStatus.State;
+import io.headwater.replication.SiteDirective;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Combines the reports of partitions into the status of a site. A missing report never improves a
+ * figure: the last known one is aged, and without one the partition counts as never replicated.
+ */
+final class StatusAggregator {
+  /**
+   * The last known report of a partition.
+   *
+   * @param ageMillis at or above the time since the leader produced it
+   * @param fresh whether the leader answered the current request
+   */
+  record Sample(ReplicationStatus status, long ageMillis, boolean fresh) {}
+
+  private final String siteName;
+  private final SiteDirective directive;
+  private final int partitionCount;
+  private final SortedMap<Integer, Sample> samples;
+  private final long nowMillis;
+
+  StatusAggregator(
+      String siteName,
+      SiteDirective directive,
+      int partitionCount,
+      SortedMap<Integer, Sample> samples,
+      long nowMillis) {
+    this.siteName = siteName;
+    this.directive = directive;
+    this.partitionCount = partitionCount;
+    this.samples = samples;
+    this.nowMillis = nowMillis;
+  }
+
+  /** Returns the {@code sink} element of {@code status}, or null if it has none. */
+  static ReplicationStatus.@Nullable Sink findSink(ReplicationStatus status, String sink) {
+    return status.sinks().stream()
+        .filter(element -> element.name().equals(sink))
+        .findFirst()
+        .orElse(null);
+  }
+
+  SiteStatus buildStatus(List<SiteStatus.Node> nodes, @Nullable PromotionReport storedPromotion) {
+    long epoch = directive.epoch();
+    String source = directive.sourceSite();
+    for (Sample sample : samples.values()) {
+      if (sample.status().epoch() > epoch) {
+        epoch = sample.status().epoch();
+        source = sample.status().sourceSite();
+      }
+    }
+    List<Integer> unavailable = new ArrayList<>();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      Sample sample = samples.get(partition);
+      if (sample == null || !sample.fresh()) {
+        unavailable.add(partition);
+      }
+    }
+    boolean isSource = source.equals(siteName);
+    PromotionReport promotion = isSource ? combinePromotions(epoch) : null;
+    return new SiteStatus(
+        siteName,
+        isSource ? SiteStatus.Role.SOURCE : SiteStatus.Role.SINK,
+        Epochs.getNumber(epoch),
+        Epochs.formatEpoch(epoch),
+        source,
+        isSource ? null : combineProgress(ReplicationStatus::upstream, false),
+        isSource ? directive.remoteSites().stream().map(this::combineSink).toList() : List.of(),
+        unavailable.isEmpty()
+            && samples.values().stream().allMatch(sample -> sample.status().acceptingWrites()),
+        directive.draining(),
+        sumOverPartitions(ReplicationStatus::keyCount),
+        sumOverPartitions(ReplicationStatus::tombstoneBytes),
+        partitionCount,
+        unavailable,
+        nodes,
+        promotion == null ? storedPromotion : promotion);
+  }
+
+  private long sumOverPartitions(ToLongFunction<ReplicationStatus> getter) {
+    return samples.values().stream().map(Sample::status).mapToLong(getter).sum();
+  }
+
+  private @Nullable PromotionReport combinePromotions(long epoch) {
+    SortedMap<Integer, ReplicationStatus.Promotion> promotions = new TreeMap<>();
+    samples.forEach(
+        (partition, sample) -> {
+          ReplicationStatus.Promotion promotion = sample.status().promotion();
+          if (promotion != null && sample.status().epoch() == epoch) {
+            promotions.put(partition, promotion);
+          }
+        });
+    return promotions.size() == partitionCount
+        ? PromotionReport.combinePartitions(epoch, false, promotions).withoutPartitions()
+        : null;
+  }
+
+  private SiteStatus.Sink combineSink(SiteDirective.RemoteSite site) {
+    List<ReplicationStatus.Sink> reports = new ArrayList<>();
+    for (Sample sample : samples.values()) {
+      ReplicationStatus.Sink report = findSink(sample.status(), site.name());
+      if (report != null) {
+        reports.add(report);
+      }
+    }
+    return new SiteStatus.Sink(
+        site.name(),
+        combineProgress(
+            status -> {
+              ReplicationStatus.Sink report = findSink(status, site.name());
+              return report == null ? null : report.progress();
+            },
+            site.paused()),
+        reports.stream().mapToLong(ReplicationStatus.Sink::pendingWrites).sum(),
+        reports.stream().mapToLong(ReplicationStatus.Sink::queueBytes).sum(),
+        reports.stream().mapToLong(ReplicationStatus.Sink::queueOverflowCount).max().orElse(0),
+        reports.stream().mapToLong(ReplicationStatus.Sink::fullsyncCount).min().orElse(0),
+        reports.stream().mapToLong(ReplicationStatus.Sink::fullsyncKeysSent).sum());
+  }
+
+  private SiteStatus.Progress combineProgress(
+      Function<ReplicationStatus, ReplicationStatus.@Nullable Progress> getter, boolean paused) {
+    State state = paused ? State.PAUSED : State.STREAMING;
+    String cause = paused ? "paused by an operator" : "";
+    long lagMillis = -1;
+    long completeThroughMillis = Long.MAX_VALUE;
+    int slowestPartition = 0;
+    double repairedSum = 0;
+    for (int partition = 0; partition < partitionCount; partition++) {
+      ReplicationStatus.Progress progress = ageProgress(partition, getter);
+      if (progress.state().compareTo(state) > 0) {
+        state = progress.state();
+        cause = progress.cause();
+      }
+      if (progress.lagMillis() > lagMillis) {
+        lagMillis = progress.lagMillis();
+        slowestPartition = partition;
+      }
+      completeThroughMillis = Math.min(completeThroughMillis, progress.completeThroughMillis());
+      repairedSum += progress.repairedFraction();
+    }
+    return new SiteStatus.Progress(
+        state,
+        cause,
+        lagMillis / 1000.0,
+        Instant.ofEpochMilli(completeThroughMillis),
+        slowestPartition,
+        repairedSum / partitionCount);
+  }
+
+  private ReplicationStatus.Progress ageProgress(
+      int partition, Function<ReplicationStatus, ReplicationStatus.@Nullable Progress> getter) {
+    Sample sample = samples.get(partition);
+    ReplicationStatus.Progress progress = sample == null ? null : getter.apply(sample.status());
+    boolean fresh = sample != null && sample.fresh();
+    String localCause =
+        "partition %d of %s %s"
+            .formatted(partition, siteName, fresh ? "is changing its role" : "has no leader");
+    if (sample == null || progress == null) {
+      return new ReplicationStatus.Progress(State.DISCONNECTED, localCause, 0, nowMillis, 0);
+    }
+    boolean keepState = fresh || progress.state() == State.PAUSED;
+    return new ReplicationStatus.Progress(
+        keepState ? progress.state() : State.DISCONNECTED,
+        keepState ? progress.cause() : localCause,
+        progress.completeThroughMillis(),
+        progress.lagMillis() + sample.ageMillis(),
+        progress.repairedFraction());
+  }
+}

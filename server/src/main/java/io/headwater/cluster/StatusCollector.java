@@ -1,0 +1,117 @@
+package io.headwater.cluster;
+
+import io.headwater.cluster.SiteStatus.NodeReport;
+import io.headwater.config.Address;
+import io.headwater.keyspace.Topology;
+import io.headwater.replication.ReplicationStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks all partition leaders and nodes for their state, and remembers the last answers. */
+final class StatusCollector {
+  /** Leaves time to answer within a second when a node is down. */
+  private static final Duration STATUS_TIMEOUT = Duration.ofMillis(800);
+
+  /** Covers an election. */
+  private static final Duration CONFIRMED_STATUS_TIMEOUT = Duration.ofSeconds(5);
+
+  private record Report(ReplicationStatus status, long requestNanos) {}
+
+  private final ControlContext context;
+  private final MetadataGroup metadata;
+  private final LeaderDirectory directory;
+  private final CallClient calls;
+  private final SortedMap<Integer, Report> lastReports = new TreeMap<>();
+
+  StatusCollector(
+      ControlContext context, MetadataGroup metadata, LeaderDirectory directory, CallClient calls) {
+    this.context = context;
+    this.metadata = metadata;
+    this.directory = directory;
+    this.calls = calls;
+  }
+
+  /**
+   * Keeps the last answers recent, so that an election does not show as a large lag. The period
+   * grows with the site, so each node sends and answers at most 10 such requests a second.
+   */
+  void startRefreshing() {
+    long periodMillis = Math.max(2000, 100L * metadata.getDocument().members().size());
+    context
+        .scheduler()
+        .scheduleRepeatedly(
+            Duration.ofMillis(periodMillis),
+            () -> {
+              var _ = queryPartitions(Procedures.GET_STATUS, STATUS_TIMEOUT);
+            });
+  }
+
+  CompletableFuture<SiteStatus> getSiteStatus() {
+    List<Integer> liveNodeIds =
+        metadata.getDocument().getNodeIds().stream().filter(directory::isReachable).toList();
+    return queryPartitions(Procedures.GET_STATUS, STATUS_TIMEOUT)
+        .thenCombine(
+            calls.callNodes(Procedures.GET_NODE_REPORT, "", liveNodeIds, STATUS_TIMEOUT),
+            this::buildStatus);
+  }
+
+  /** Returns reports only from nodes that a majority confirmed as leaders after this call. */
+  CompletableFuture<CallResults<ReplicationStatus>> getConfirmedStatuses() {
+    return queryPartitions(Procedures.GET_CONFIRMED_STATUS, CONFIRMED_STATUS_TIMEOUT);
+  }
+
+  private CompletableFuture<CallResults<ReplicationStatus>> queryPartitions(
+      Procedure<String, ReplicationStatus> procedure, Duration timeout) {
+    long requestNanos = context.clock().getNanoTime();
+    return calls
+        .callLeaders(procedure, "", metadata.getDocument().placement().getPartitions(), timeout)
+        .thenApply(
+            results -> {
+              results
+                  .values()
+                  .forEach(
+                      (partition, status) ->
+                          lastReports.merge(
+                              partition,
+                              new Report(status, requestNanos),
+                              (old, next) -> old.requestNanos() - requestNanos > 0 ? old : next));
+              return results;
+            });
+  }
+
+  private SiteStatus buildStatus(
+      CallResults<ReplicationStatus> partitionResults, CallResults<NodeReport> nodeResults) {
+    SortedMap<Integer, StatusAggregator.Sample> samples = new TreeMap<>();
+    lastReports.forEach(
+        (partition, report) ->
+            samples.put(
+                partition,
+                new StatusAggregator.Sample(
+                    report.status(),
+                    context.getElapsedMillis(report.requestNanos()),
+                    partitionResults.values().containsKey(partition))));
+    SiteMetadata document = metadata.getDocument();
+    List<SiteStatus.Node> nodes = new ArrayList<>();
+    for (Topology.Node node : directory.getTopology().nodes()) {
+      NodeReport report = nodeResults.values().get(node.nodeId());
+      nodes.add(
+          new SiteStatus.Node(
+              node.name(),
+              document.members().get(nodes.size()).zone(),
+              new Address(node.clientHost(), node.clientPort()).toString(),
+              report != null,
+              report));
+    }
+    return new StatusAggregator(
+            context.getSiteName(),
+            metadata.getDirective(),
+            document.placement().replicas().size(),
+            samples,
+            context.clock().getWallTimeMillis())
+        .buildStatus(nodes, document.promotion());
+  }
+}
