@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -294,7 +294,7 @@ final class Leader implements Role {
   }
 
   private void updateFollowers() {
-    TreeSet<Integer> members = Memberships.getMembers(replica.getMembership());
+    SortedSet<Integer> members = Memberships.getMembers(replica.getMembership());
     followers.removeIf(follower -> !members.contains(follower.nodeId));
     for (int nodeId : members) {
       if (nodeId != localNodeId && findFollower(nodeId) == null) {

@@ -4,6 +4,7 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import java.util.Collection;
 import java.util.List;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 
@@ -28,7 +29,7 @@ final class Memberships {
     return new Membership(List.copyOf(new TreeSet<>(voters)), List.copyOf(learners));
   }
 
-  static TreeSet<Integer> getMembers(Membership membership) {
+  static SortedSet<Integer> getMembers(Membership membership) {
     var members = new TreeSet<>(membership.voters());
     members.addAll(membership.learners());
     return members;
@@ -57,7 +58,7 @@ final class Memberships {
    */
   static Membership planStep(
       Membership current, Membership target, int leaderNodeId, IntPredicate isCurrent) {
-    TreeSet<Integer> members = getMembers(target);
+    SortedSet<Integer> members = getMembers(target);
     members.addAll(current.voters());
     Membership withLearners = create(current.voters(), members);
     if (!withLearners.equals(current)) {
