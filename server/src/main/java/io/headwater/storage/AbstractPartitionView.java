@@ -48,19 +48,6 @@ abstract class AbstractPartitionView implements PartitionView {
   }
 
   @Override
-  public byte @Nullable [] getRecord(Key key) {
-    KeyState state = getState(key);
-    return state == null ? null : state.record();
-  }
-
-  @Override
-  public @Nullable KeyMetadata getMetadata(Key key) {
-    byte[] rowKey = rowKeys.encodeKey(key);
-    byte[] value = view.getValue(Family.METADATA, rowKey);
-    return value == null ? null : MetadataRow.decodeMetadata(rowKey, value);
-  }
-
-  @Override
   public void scanMetadata(LeafRange range, BiPredicate<Key, KeyMetadata> visitor) {
     scanRows(
         Family.METADATA,
@@ -122,23 +109,6 @@ abstract class AbstractPartitionView implements PartitionView {
               Arrays.copyOfRange(rowKey, RowKeys.SUFFIX_OFFSET, rowKey.length),
               content.readBytes(content.getRemaining()));
         });
-  }
-
-  /** Reads the metadata row of {@code key} from {@code source}. */
-  final @Nullable MetadataRow readMetadataRow(EngineView source, byte[] rowKey) {
-    byte[] value = source.getValue(Family.METADATA, rowKey);
-    return value == null ? null : MetadataRow.decodeRow(rowKey, value);
-  }
-
-  /** Reads and verifies the state of {@code key}, with up to two reads of {@code source}. */
-  final @Nullable KeyState readState(EngineView source, Key key) {
-    byte[] rowKey = rowKeys.encodeKey(key);
-    MetadataRow row = readMetadataRow(source, rowKey);
-    if (row == null) {
-      return null;
-    }
-    boolean hasRecordRow = MetadataRow.hasRecordRow(row.metadata());
-    return row.assembleState(key, hasRecordRow ? source.getValue(Family.RECORDS, rowKey) : null);
   }
 
   private byte[] encodeExpiryBound(long timeMillis, long offsetMillis) {

@@ -18,6 +18,9 @@ public interface Engine extends EngineView, AutoCloseable {
 
   Snapshot openSnapshot();
 
+  /** Returns the part of the memory budget that the engine leaves to the store's record cache. */
+  long getRecordCacheBytes();
+
   /** Runs {@code callback}, on any thread, once all earlier writes are durable. Does not block. */
   void flush(Runnable callback);
 

@@ -11,15 +11,22 @@ public final class EngineNodeStore implements NodeStore {
   static final int FORMAT_VERSION = 1;
 
   private final Engine engine;
+  private final RecordCache cache;
+  private final int patchDivisor;
   private final Map<Integer, EnginePartitionStore> partitions = new ConcurrentHashMap<>();
 
   /**
-   * Opens a store without a record cache.
+   * Opens the store, or creates it if {@code engine} is empty. Closes {@code engine} if it fails.
    *
    * @throws io.headwater.binary.MalformedDataException if the stored format version is unknown
    */
   public EngineNodeStore(Engine engine) {
+    this(engine, engine.getRecordCacheBytes(), KeyRows.DEFAULT_PATCH_DIVISOR);
+  }
+
+  EngineNodeStore(Engine engine, long cacheBytes, int patchDivisor) {
     this.engine = engine;
+    this.patchDivisor = patchDivisor;
     try {
       byte[] format = engine.getValue(Family.STATE, RowKeys.FORMAT_KEY);
       if (format == null) {
@@ -33,14 +40,7 @@ public final class EngineNodeStore implements NodeStore {
       engine.close();
       throw exception;
     }
-  }
-
-  /**
-   * Opens a store in {@code engine}, with the record cache that the engine's memory budget leaves
-   * room for.
-   */
-  public static EngineNodeStore openStore(RocksEngine engine) {
-    return new EngineNodeStore(engine);
+    cache = new RecordCache(cacheBytes);
   }
 
   /**
@@ -52,7 +52,8 @@ public final class EngineNodeStore implements NodeStore {
     return partitions.computeIfAbsent(
         groupId,
         _ -> {
-          EnginePartitionStore store = new EnginePartitionStore(engine, groupId);
+          EnginePartitionStore store =
+              new EnginePartitionStore(engine, groupId, cache, patchDivisor);
           store.loadState();
           return store;
         });
@@ -61,5 +62,6 @@ public final class EngineNodeStore implements NodeStore {
   @Override
   public void close() {
     engine.close();
+    cache.close();
   }
 }

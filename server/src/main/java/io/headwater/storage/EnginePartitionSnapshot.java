@@ -1,27 +1,40 @@
 package io.headwater.storage;
 
 import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import io.headwater.storage.RowKeys.Section;
 import org.jspecify.annotations.Nullable;
 
-/** A partition as of an engine snapshot. Its reads bypass every cache above the engine. */
+/** A partition as of an engine snapshot. */
 final class EnginePartitionSnapshot extends AbstractPartitionView implements PartitionSnapshot {
   private final Engine.Snapshot snapshot;
-  private final QueueBounds.Range queueRange;
+  private final KeyRows keyRows;
 
-  EnginePartitionSnapshot(Engine.Snapshot snapshot, RowKeys rowKeys, QueueBounds.Range queueRange) {
+  EnginePartitionSnapshot(Engine.Snapshot snapshot, RowKeys rowKeys, KeyRows keyRows) {
     super(snapshot, rowKeys);
     this.snapshot = snapshot;
-    this.queueRange = queueRange;
+    this.keyRows = keyRows;
   }
 
   @Override
   public @Nullable KeyState getState(Key key) {
-    return readState(snapshot, key);
+    return keyRows.readState(snapshot, key);
   }
 
+  @Override
+  public byte @Nullable [] getRecord(Key key) {
+    KeyState state = getState(key);
+    return state == null ? null : state.record();
+  }
+
+  @Override
+  public @Nullable KeyMetadata getMetadata(Key key) {
+    return keyRows.readMetadata(snapshot, key);
+  }
+
+  /** The cursor reads the engine only, never the record cache. */
   StateCursor openStateCursor(LeafRange range) {
     return new StateCursor(
         snapshot, rowKeys.getLeafStart(range.start()), rowKeys.getLeafStart(range.end()));
@@ -29,7 +42,13 @@ final class EnginePartitionSnapshot extends AbstractPartitionView implements Par
 
   @Override
   QueueBounds.Range getQueueRange() {
-    return queueRange;
+    QueueBounds bounds = new QueueBounds(rowKeys);
+    byte[] stateKey = rowKeys.getSectionStart(Section.STATE);
+    byte[] stateRow = snapshot.getValue(Family.STATE, stateKey);
+    if (stateRow != null) {
+      bounds.readFrom(RowChecksums.verifyChecksum(stateKey, stateRow));
+    }
+    return bounds.getRange();
   }
 
   @Override

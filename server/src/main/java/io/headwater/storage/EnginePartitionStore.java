@@ -6,11 +6,11 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
-import io.headwater.record.Records;
 import io.headwater.storage.RowKeys.Section;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,9 +21,9 @@ import org.slf4j.LoggerFactory;
  * lock. Every batch overwrites the state row:
  *
  * <pre>
+ * see QueueBounds       the queue's range
  * nullable sized bytes  header; absent during an import
  * varint                tombstone bytes
- * see QueueBounds       the queue's range
  * see HashTreeLog       the number of log rows and the latest leaves
  * 4 bytes               checksum
  * </pre>
@@ -42,23 +42,23 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   private final HashTree tree = new HashTree();
   private final HashTreeLog treeLog;
   private final QueueBounds queueBounds;
-  private final IndexHead tombstoneHead;
-  private final IndexHead expiryHead;
+  private final KeyRows keyRows;
+  private final KeyIndexes indexes;
   private byte @Nullable [] header;
   private @Nullable PartitionImporter importer;
   private volatile QueueBounds.Range queueRange;
   private volatile long keyCount;
   private volatile long tombstoneBytes;
 
-  EnginePartitionStore(Engine engine, int partition) {
+  EnginePartitionStore(Engine engine, int partition, RecordCache cache, int patchDivisor) {
     super(engine, new RowKeys(partition));
     this.engine = engine;
     stateKey = rowKeys.getSectionStart(Section.STATE);
     treeLog = new HashTreeLog(tree, rowKeys);
     queueBounds = new QueueBounds(rowKeys);
     queueRange = queueBounds.getRange();
-    tombstoneHead = new IndexHead(engine, rowKeys.getSectionStart(Section.TOMBSTONES));
-    expiryHead = new IndexHead(engine, rowKeys.getSectionStart(Section.EXPIRY));
+    keyRows = new KeyRows(engine, rowKeys, cache, patchDivisor);
+    indexes = new KeyIndexes(engine, rowKeys);
   }
 
   /** Loads the stored state. Discards an unfinished import, and a state that is damaged. */
@@ -69,9 +69,9 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
         return;
       }
       ByteReader reader = RowChecksums.verifyChecksum(stateKey, value);
+      queueBounds.readFrom(reader);
       header = reader.readNullable(ByteReader::readSizedBytes);
       tombstoneBytes = reader.readVarint();
-      queueBounds.readFrom(reader);
       queueRange = queueBounds.getRange();
       treeLog.loadTree(engine, reader);
       keyCount = tree.summarizeLeaves(LeafRange.ALL).keyCount();
@@ -89,14 +89,17 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
   @Override
   public @Nullable KeyState getState(Key key) {
-    try {
-      return readState(engine, key);
-    } catch (DamagedDataException exception) {
-      // A commit between the two reads looks like damage. In a snapshot only real damage does.
-      try (Engine.Snapshot snapshot = engine.openSnapshot()) {
-        return readState(snapshot, key);
-      }
-    }
+    return keyRows.getState(key);
+  }
+
+  @Override
+  public byte @Nullable [] getRecord(Key key) {
+    return keyRows.getRecord(key);
+  }
+
+  @Override
+  public @Nullable KeyMetadata getMetadata(Key key) {
+    return keyRows.getMetadata(key);
   }
 
   @Override
@@ -125,8 +128,8 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   }
 
   @Override
-  public synchronized EnginePartitionSnapshot openSnapshot() {
-    return new EnginePartitionSnapshot(engine.openSnapshot(), rowKeys, queueRange);
+  public EnginePartitionSnapshot openSnapshot() {
+    return new EnginePartitionSnapshot(engine.openSnapshot(), rowKeys, keyRows);
   }
 
   /** Thread-safe. */
@@ -162,14 +165,13 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
       mutations.add(
           new Mutation.DeleteRange(family, rowKeys.getPartitionStart(), rowKeys.getPartitionEnd()));
     }
-    engine.writeBatch(mutations);
+    keyRows.commitUnknownUpdates(mutations);
     header = null;
     importer = null;
     treeLog.clear();
     queueBounds.clear();
     queueRange = queueBounds.getRange();
-    tombstoneHead.clear(rowKeys.getSectionEnd(Section.TOMBSTONES));
-    expiryHead.clear(rowKeys.getSectionEnd(Section.EXPIRY));
+    indexes.clear();
     keyCount = 0;
     tombstoneBytes = 0;
   }
@@ -198,7 +200,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     Batch batch = beginBatch();
     // A leaf's maximum version may be that of a key that is gone, so it is copied, not recomputed.
     batch.steps.add(
-        _ -> {
+        () -> {
           for (int leaf = 0; leaf < Key.LEAF_COUNT; leaf++) {
             TreeSummary exportedLeaf = exportedTree.summarizeLeaf(leaf);
             if (!exportedLeaf.equals(tree.summarizeLeaf(leaf))) {
@@ -219,13 +221,16 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   @Override
   synchronized IndexHead.@Nullable Row findFirstRow(
       Section section, byte[] endKey, byte[] searchEndKey) {
-    return (section == Section.EXPIRY ? expiryHead : tombstoneHead)
-        .findFirstRow(endKey, searchEndKey);
+    return indexes.getHead(section).findFirstRow(endKey, searchEndKey);
   }
 
-  /** Records changes as steps that run at commit, so an abandoned batch has no effect. */
+  /**
+   * Changes the in-memory state in steps that run at commit, so an abandoned batch has no effect.
+   */
   final class Batch implements StoreBatch {
-    private final List<Consumer<List<Mutation>>> steps = new ArrayList<>();
+    private final List<Runnable> steps = new ArrayList<>();
+    private final List<Mutation> mutations = new ArrayList<>();
+    private final Map<Key, KeyRows.Update> updates = new LinkedHashMap<>();
     private long keyCountChange;
     private long tombstoneBytesChange;
 
@@ -233,15 +238,13 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     public void changeKey(
         Key key, @Nullable KeyMetadata previous, @Nullable KeyState next, byte @Nullable [] delta) {
       KeyMetadata metadata = next == null ? null : next.metadata();
+      updates.put(
+          key, keyRows.prepareUpdate(key, previous, next, delta, updates.get(key), mutations));
+      countKey(key, previous, -1);
+      countKey(key, metadata, 1);
       steps.add(
-          mutations -> {
-            writeKey(key, previous, next, mutations);
-            if (previous != null) {
-              removeFromIndexes(key, previous, metadata, mutations);
-            }
-            if (metadata != null) {
-              addToIndexes(key, previous, metadata, mutations);
-            }
+          () -> {
+            indexes.changeKey(key, previous, metadata, mutations);
             tree.changeKey(key.getLeaf(), previous, metadata);
             treeLog.appendLeaf(key.getLeaf());
           });
@@ -253,7 +256,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
       ByteWriter content = new ByteWriter(value.length + Integer.BYTES).writeBytes(value);
       Mutation put = RowChecksums.createPut(getFamily(table), rowKey, content);
       steps.add(
-          mutations -> {
+          () -> {
             if (table == Table.QUEUE) {
               queueBounds.includeRow(rowKey, value.length, mutations);
             }
@@ -264,7 +267,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     @Override
     public void deleteRow(Table table, byte[] key) {
       byte[] rowKey = rowKeys.encodeSectionKey(Section.getSection(table), key);
-      steps.add(mutations -> mutations.add(new Mutation.Delete(getFamily(table), rowKey)));
+      steps.add(() -> mutations.add(new Mutation.Delete(getFamily(table), rowKey)));
     }
 
     @Override
@@ -272,11 +275,11 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
       Section section = Section.getSection(table);
       byte[] endRowKey = rowKeys.encodeSectionKey(section, endKey);
       if (table == Table.QUEUE) {
-        steps.add(mutations -> queueBounds.trimRowsBefore(endRowKey, mutations));
+        steps.add(() -> queueBounds.trimRowsBefore(endRowKey, mutations));
       } else if (endKey.length > 0) {
         Mutation deletion =
             new Mutation.DeleteRange(getFamily(table), rowKeys.getSectionStart(section), endRowKey);
-        steps.add(mutations -> mutations.add(deletion));
+        steps.add(() -> mutations.add(deletion));
       }
     }
 
@@ -286,20 +289,17 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     }
 
     private void commitChanges(byte @Nullable [] nextHeader) {
-      List<Mutation> mutations = new ArrayList<>(2 * steps.size() + 2);
       synchronized (EnginePartitionStore.this) {
-        for (Consumer<List<Mutation>> step : steps) {
-          step.accept(mutations);
-        }
+        steps.forEach(Runnable::run);
         long nextKeyCount = keyCount + keyCountChange;
         long nextTombstoneBytes = tombstoneBytes + tombstoneBytesChange;
         ByteWriter stateRow = new ByteWriter(512);
+        queueBounds.writeTo(stateRow);
         stateRow.writeNullable(nextHeader, (bytes, writer) -> writer.writeSizedBytes(bytes));
         stateRow.writeVarint(nextTombstoneBytes);
-        queueBounds.writeTo(stateRow);
         treeLog.writeChanges(mutations, stateRow);
         mutations.add(RowChecksums.createPut(Family.STATE, stateKey, stateRow));
-        engine.writeBatch(mutations);
+        keyRows.commitUpdates(updates.values(), mutations);
         header = nextHeader;
         queueRange = queueBounds.getRange();
         keyCount = nextKeyCount;
@@ -307,85 +307,12 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
       }
     }
 
-    private void writeKey(
-        Key key,
-        @Nullable KeyMetadata previous,
-        @Nullable KeyState next,
-        List<Mutation> mutations) {
-      byte[] rowKey = rowKeys.encodeKey(key);
-      byte[] record = next == null ? null : next.record();
-      byte[] payload = MetadataRow.NO_PAYLOAD;
-      if (record != null && record.length > MetadataRow.MAX_INLINE_BYTES) {
-        mutations.add(new Mutation.Put(Family.RECORDS, rowKey, record));
-      } else {
-        payload = record == null ? payload : record;
-        if (MetadataRow.hasRecordRow(previous)) {
-          mutations.add(new Mutation.Delete(Family.RECORDS, rowKey));
-        }
-      }
-      mutations.add(
-          next == null
-              ? new Mutation.Delete(Family.METADATA, rowKey)
-              : new Mutation.Put(
-                  Family.METADATA,
-                  rowKey,
-                  new MetadataRow(next.metadata(), payload).encodeRow(rowKey)));
-    }
-
-    private void removeFromIndexes(
-        Key key, KeyMetadata previous, @Nullable KeyMetadata next, List<Mutation> mutations) {
-      if (previous.isTombstone()) {
-        tombstoneBytesChange -= estimateTombstoneBytes(key);
-        deleteIndexRow(
-            tombstoneHead, rowKeys.encodeTombstoneKey(previous.version(), key), mutations);
-        return;
-      }
-      keyCountChange--;
-      if (hasOtherExpiry(previous, next)) {
-        deleteIndexRow(
-            expiryHead,
-            rowKeys.encodeExpiryKey(previous.expiryMillis(), key.getBytes()),
-            mutations);
+    private void countKey(Key key, @Nullable KeyMetadata metadata, int sign) {
+      if (metadata != null && metadata.isTombstone()) {
+        tombstoneBytesChange += sign * (TOMBSTONE_OVERHEAD_BYTES + 2L * key.getBytes().length);
+      } else if (metadata != null) {
+        keyCountChange += sign;
       }
     }
-
-    private void addToIndexes(
-        Key key, @Nullable KeyMetadata previous, KeyMetadata next, List<Mutation> mutations) {
-      if (next.isTombstone()) {
-        tombstoneBytesChange += estimateTombstoneBytes(key);
-        ByteWriter content = new ByteWriter();
-        MetadataRow.writeMetadata(next, content);
-        putIndexRow(
-            tombstoneHead, rowKeys.encodeTombstoneKey(next.version(), key), content, mutations);
-        return;
-      }
-      keyCountChange++;
-      if (hasOtherExpiry(next, previous)) {
-        byte[] rowKey = rowKeys.encodeExpiryKey(next.expiryMillis(), key.getBytes());
-        putIndexRow(expiryHead, rowKey, new ByteWriter(Integer.BYTES), mutations);
-      }
-    }
-  }
-
-  private static void putIndexRow(
-      IndexHead head, byte[] rowKey, ByteWriter content, List<Mutation> mutations) {
-    byte[] value = RowChecksums.appendChecksum(rowKey, content);
-    mutations.add(new Mutation.Put(Family.INDEXES, rowKey, value));
-    head.onRowPut(rowKey, value);
-  }
-
-  private static void deleteIndexRow(IndexHead head, byte[] rowKey, List<Mutation> mutations) {
-    mutations.add(new Mutation.Delete(Family.INDEXES, rowKey));
-    head.onRowDeleted(rowKey);
-  }
-
-  /** Returns whether {@code metadata} has an expiry time that {@code other} does not share. */
-  private static boolean hasOtherExpiry(KeyMetadata metadata, @Nullable KeyMetadata other) {
-    return metadata.expiryMillis() != Records.NO_EXPIRY
-        && (other == null || other.expiryMillis() != metadata.expiryMillis());
-  }
-
-  private static long estimateTombstoneBytes(Key key) {
-    return TOMBSTONE_OVERHEAD_BYTES + 2L * key.getBytes().length;
   }
 }

@@ -20,11 +20,16 @@ record MemoryBudget(long totalBytes) {
 
   /** Returns the size of RocksDB's cache, which memtables, indexes and filters are charged to. */
   long getBlockCacheBytes() {
-    return totalBytes * 9 / 10;
+    return totalBytes * 45 / 100;
+  }
+
+  /** A tenth of the total remains for compaction buffers, table readers and fragmentation. */
+  long getRecordCacheBytes() {
+    return totalBytes * 45 / 100;
   }
 
   /** Returns the limit on all memtables together, those being flushed included. */
   long getMemtableBytes() {
-    return Math.min(totalBytes / 4, MAX_MEMTABLE_BYTES);
+    return Math.min(totalBytes / 5, MAX_MEMTABLE_BYTES);
   }
 }

@@ -2,6 +2,8 @@ package io.headwater.storage;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
+import io.headwater.codec.Deltas;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * 4 bytes  checksum
  * </pre>
  *
- * @param payload the record itself, if it has at most {@link #MAX_INLINE_BYTES}; otherwise empty
+ * @param payload the record itself, if it has at most {@link #MAX_INLINE_BYTES}; otherwise the
+ *     patch (see {@link Patches}) to the base record in RECORDS, or empty if that is current
  */
 record MetadataRow(KeyMetadata metadata, byte[] payload) {
   /** Below this size a row in RECORDS would cost more than it saves a metadata scan. */
@@ -95,6 +98,14 @@ record MetadataRow(KeyMetadata metadata, byte[] payload) {
     byte[] record = hasRecordRow(metadata) ? recordRow : payload;
     if (record == null) {
       throw new DamagedDataException("key=%s has metadata but no record".formatted(key));
+    }
+    if (hasRecordRow(metadata) && payload.length > 0) {
+      try {
+        record = Deltas.applyDelta(record, payload);
+      } catch (MalformedDataException exception) {
+        throw new DamagedDataException(
+            "patch of key=%s does not fit its base: %s".formatted(key, exception.getMessage()));
+      }
     }
     if (record.length != metadata.recordBytes()
         || !RecordHash.computeHash(key, metadata.version(), record).equals(metadata.hash())) {

@@ -8,10 +8,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.StampedLock;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -64,7 +62,7 @@ public final class RocksEngine implements Engine {
       Path directory,
       MemoryBudget budget,
       FailureListener listener,
-      BiConsumer<Family, ColumnFamilyOptions> optionsAdjuster) {
+      RocksOptions.Adjuster optionsAdjuster) {
     RocksDirectory.prepareDirectory(directory);
     this.budget = budget;
     health = new RocksHealth(directory, listener);
@@ -94,7 +92,8 @@ public final class RocksEngine implements Engine {
    * @throws java.io.UncheckedIOException for other failures, such as a directory in use
    */
   public static RocksEngine openEngine(Path directory, long memoryBytes, FailureListener listener) {
-    return new RocksEngine(directory, new MemoryBudget(memoryBytes), listener, (_, _) -> {});
+    return new RocksEngine(
+        directory, new MemoryBudget(memoryBytes), listener, RocksOptions.Adjuster.NONE);
   }
 
   /**
@@ -117,8 +116,9 @@ public final class RocksEngine implements Engine {
     return callDatabase(() -> database.getAggregatedLongProperty(name));
   }
 
-  MemoryBudget getBudget() {
-    return budget;
+  @Override
+  public long getRecordCacheBytes() {
+    return budget.getRecordCacheBytes();
   }
 
   RocksDB getDatabase() {

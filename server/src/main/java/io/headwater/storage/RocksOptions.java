@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -27,6 +26,16 @@ import org.rocksdb.WriteBufferManager;
  * journal/storage-layout.md.
  */
 final class RocksOptions implements AutoCloseable {
+  /** Lets a benchmark or a test depart from the settings. */
+  interface Adjuster {
+    Adjuster NONE = new Adjuster() {};
+
+    default void adjustDatabase(DBOptions options) {}
+
+    default void adjustFamily(
+        Family family, ColumnFamilyOptions options, BlockBasedTableConfig table) {}
+  }
+
   /** RocksDB adjusts the rate to the demand, between a twentieth of this and all of it. */
   private static final long MAX_BACKGROUND_BYTES_PER_SECOND = 512L << 20;
 
@@ -39,11 +48,7 @@ final class RocksOptions implements AutoCloseable {
   private final DBOptions databaseOptions;
   private final List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
 
-  /** {@code adjuster} lets a benchmark change the options of each family. */
-  RocksOptions(
-      MemoryBudget budget,
-      AbstractEventListener listener,
-      BiConsumer<Family, ColumnFamilyOptions> adjuster) {
+  RocksOptions(MemoryBudget budget, AbstractEventListener listener, Adjuster adjuster) {
     this.budget = budget;
     cache = addResource(new LRUCache(budget.getBlockCacheBytes(), -1, false, 0.5));
     databaseOptions =
@@ -70,9 +75,9 @@ final class RocksOptions implements AutoCloseable {
             .setMaxLogFileSize(16 << 20)
             .setKeepLogFileNum(4)
             .setListeners(List.of(addResource(listener)));
+    adjuster.adjustDatabase(databaseOptions);
     for (Family family : Family.values()) {
-      ColumnFamilyOptions options = createFamilyOptions(family);
-      adjuster.accept(family, options);
+      ColumnFamilyOptions options = createFamilyOptions(family, adjuster);
       byte[] name =
           family == Family.STATE
               ? RocksDB.DEFAULT_COLUMN_FAMILY
@@ -97,7 +102,7 @@ final class RocksOptions implements AutoCloseable {
     }
   }
 
-  private ColumnFamilyOptions createFamilyOptions(Family family) {
+  private ColumnFamilyOptions createFamilyOptions(Family family, Adjuster adjuster) {
     long memtableBytes = budget.getMemtableBytes() / 2;
     BlockBasedTableConfig table =
         new BlockBasedTableConfig()
@@ -120,6 +125,7 @@ final class RocksOptions implements AutoCloseable {
       // A record row is read only if its metadata says that it exists.
       options.setOptimizeFiltersForHits(family == Family.RECORDS);
     }
+    adjuster.adjustFamily(family, options, table);
     return options.setTableFormatConfig(table);
   }
 

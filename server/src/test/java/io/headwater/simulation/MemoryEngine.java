@@ -174,6 +174,12 @@ public final class MemoryEngine implements Engine {
     };
   }
 
+  /** Returns 0, so that every read sees injected damage at once. */
+  @Override
+  public long getRecordCacheBytes() {
+    return 0;
+  }
+
   @Override
   public void flush(Runnable callback) {
     flushExecutor.execute(

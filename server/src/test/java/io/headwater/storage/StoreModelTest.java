@@ -29,7 +29,7 @@ import org.rocksdb.RocksDBException;
 
 /** Compares both engines with {@link PartitionModel} under random operations and crashes. */
 class StoreModelTest {
-  /** Returns an engine that holds what a crash of {@code engine} would leave, and closes that. */
+  /** Returns an engine that holds what a crash of {@code engine} would leave. */
   private interface CrashInjector {
     Engine crashEngine(Engine engine) throws Exception;
   }
@@ -50,6 +50,7 @@ class StoreModelTest {
 
   private SplittableRandom random;
   private Engine engine;
+  private NodeStore nodeStore;
   private long sequence;
 
   @ParameterizedTest
@@ -84,6 +85,7 @@ class StoreModelTest {
         if (choice < 8) {
           snapshot.close();
           engine = crashInjector.crashEngine(engine);
+          nodeStore.close();
           openStores();
           restoreModels();
           snapshot = stores[index].openSnapshot();
@@ -108,12 +110,14 @@ class StoreModelTest {
         }
       }
     } finally {
-      engine.close();
+      nodeStore.close();
     }
   }
 
   private void openStores() {
-    NodeStore nodeStore = new EngineNodeStore(engine);
+    // No cache, one that evicts constantly, and one that holds everything.
+    long cacheBytes = List.of(0, 32 << 10, 4 << 20).get(random.nextInt(3));
+    nodeStore = new EngineNodeStore(engine, cacheBytes, KeyRows.DEFAULT_PATCH_DIVISOR);
     Arrays.setAll(stores, index -> nodeStore.openPartition(PARTITIONS[index]));
   }
 
@@ -251,7 +255,6 @@ class StoreModelTest {
       }
     }
     rocksEngine.getDatabase().continueBackgroundWork();
-    rocksEngine.close();
     return openRocksEngine(copy);
   }
 

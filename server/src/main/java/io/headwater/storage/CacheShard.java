@@ -1,0 +1,188 @@
+package io.headwater.storage;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import io.headwater.record.Key;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lock's share of the {@link RecordCache}: a ring of variable-size entries with second-chance
+ * eviction. A record that still fits its entry is overwritten in place, so steady writes to a
+ * working set evict nothing. Entries lie in [0, head) and [tail, limit); the rest is free.
+ *
+ * <pre>
+ * 8 bytes  index key: the key's hash combined with the owner
+ * 4 each   entry size, flags, key length, row length, record length
+ * rest     key, metadata row, record, slack
+ * </pre>
+ */
+final class CacheShard {
+  /** An encoded {@link MetadataRow} and the record that it describes. */
+  record Entry(byte[] row, byte[] record) {}
+
+  private static final int SIZE_OFFSET = 8;
+  private static final int FLAGS_OFFSET = 12;
+  private static final int KEY_LENGTH_OFFSET = 16;
+  private static final int ROW_LENGTH_OFFSET = 20;
+  private static final int RECORD_LENGTH_OFFSET = 24;
+  private static final int HEADER_BYTES = 28;
+
+  private static final int INDEXED_FLAG = 1;
+  private static final int VALID_FLAG = 2;
+  private static final int REFERENCED_FLAG = 4;
+
+  /** Keeps the index, which is on the heap, below an eighth of the ring's size. */
+  private static final int MIN_ENTRY_BYTES = 256;
+
+  /** Bounds the time of one insertion when every entry is in use. */
+  private static final int MAX_SECOND_CHANCES = 16;
+
+  private static final int ABSENT = -1;
+
+  private final MemorySegment ring;
+  private final int capacity;
+  private final Long2IntOpenHashMap offsets = new Long2IntOpenHashMap();
+  private int head;
+  private int tail;
+  private int limit;
+
+  CacheShard(MemorySegment ring) {
+    this.ring = ring;
+    capacity = Math.toIntExact(ring.byteSize());
+    offsets.defaultReturnValue(ABSENT);
+  }
+
+  synchronized @Nullable Entry getEntry(int owner, Key key) {
+    int offset = findValidEntry(owner, key);
+    return offset == ABSENT ? null : new Entry(copyRow(offset), copyRecord(offset));
+  }
+
+  synchronized byte @Nullable [] getRow(int owner, Key key) {
+    int offset = findValidEntry(owner, key);
+    return offset == ABSENT ? null : copyRow(offset);
+  }
+
+  synchronized byte @Nullable [] getRecord(int owner, Key key) {
+    int offset = findValidEntry(owner, key);
+    return offset == ABSENT ? null : copyRecord(offset);
+  }
+
+  /** Hides the entry of {@code key} but keeps its space; returns whether there was one. */
+  synchronized boolean invalidateEntry(int owner, Key key) {
+    int offset = offsets.get(computeIndexKey(owner, key));
+    if (offset != ABSENT) {
+      ring.set(JAVA_INT, offset + FLAGS_OFFSET, INDEXED_FLAG);
+    }
+    return offset != ABSENT;
+  }
+
+  /** Stores {@code entry} if {@code condition} holds under this shard's lock. */
+  synchronized void putEntry(int owner, Key key, Entry entry, BooleanSupplier condition) {
+    byte[] keyBytes = key.getBytes();
+    int usedBytes = HEADER_BYTES + keyBytes.length + entry.row.length + entry.record.length;
+    if (!condition.getAsBoolean()) {
+      return;
+    }
+    long indexKey = computeIndexKey(owner, key);
+    int offset = offsets.get(indexKey);
+    int flags = INDEXED_FLAG | VALID_FLAG | (offset == ABSENT ? 0 : REFERENCED_FLAG);
+    if (offset == ABSENT || getField(offset, SIZE_OFFSET) < usedBytes) {
+      // An entry that has outgrown its space probably grows again, as its patch does.
+      int slackBytes = offset == ABSENT ? 0 : usedBytes / 8;
+      if (offset != ABSENT) {
+        ring.set(JAVA_INT, offset + FLAGS_OFFSET, 0);
+        offsets.remove(indexKey);
+      }
+      int size = Math.max(MIN_ENTRY_BYTES, (usedBytes + slackBytes + Long.BYTES - 1) & -Long.BYTES);
+      if (size > capacity / 4) {
+        return;
+      }
+      offset = allocateEntry(size);
+      offsets.put(indexKey, offset);
+      ring.set(JAVA_LONG, offset, indexKey);
+      ring.set(JAVA_INT, offset + SIZE_OFFSET, size);
+    }
+    ring.set(JAVA_INT, offset + FLAGS_OFFSET, flags);
+    ring.set(JAVA_INT, offset + KEY_LENGTH_OFFSET, keyBytes.length);
+    ring.set(JAVA_INT, offset + ROW_LENGTH_OFFSET, entry.row.length);
+    ring.set(JAVA_INT, offset + RECORD_LENGTH_OFFSET, entry.record.length);
+    writeBytes(entry.record, writeBytes(entry.row, writeBytes(keyBytes, offset + HEADER_BYTES)));
+  }
+
+  /** Equal keys of different owners differ in this value, so the owner need not be stored. */
+  private static long computeIndexKey(int owner, Key key) {
+    return key.getHash() + owner;
+  }
+
+  private int findValidEntry(int owner, Key key) {
+    int offset = offsets.get(computeIndexKey(owner, key));
+    if (offset == ABSENT
+        || (getField(offset, FLAGS_OFFSET) & VALID_FLAG) == 0
+        || !Arrays.equals(
+            key.getBytes(),
+            copyBytes(offset + HEADER_BYTES, getField(offset, KEY_LENGTH_OFFSET)))) {
+      return ABSENT;
+    }
+    ring.set(JAVA_INT, offset + FLAGS_OFFSET, INDEXED_FLAG | VALID_FLAG | REFERENCED_FLAG);
+    return offset;
+  }
+
+  private int allocateEntry(int size) {
+    int secondChanceCount = 0;
+    while ((tail == limit ? capacity : tail) - head < size) {
+      if (tail == limit) {
+        limit = head;
+        head = 0;
+        tail = 0;
+        continue;
+      }
+      int tailSize = getField(tail, SIZE_OFFSET);
+      int flags = getField(tail, FLAGS_OFFSET);
+      long indexKey = ring.get(JAVA_LONG, tail);
+      if ((flags & REFERENCED_FLAG) != 0 && secondChanceCount++ < MAX_SECOND_CHANCES) {
+        MemorySegment.copy(ring, tail, ring, head, tailSize);
+        ring.set(JAVA_INT, head + FLAGS_OFFSET, flags & ~REFERENCED_FLAG);
+        offsets.put(indexKey, head);
+        head += tailSize;
+      } else if ((flags & INDEXED_FLAG) != 0) {
+        offsets.remove(indexKey);
+      }
+      tail += tailSize;
+    }
+    head += size;
+    return head - size;
+  }
+
+  private byte[] copyRow(int offset) {
+    int rowOffset = offset + HEADER_BYTES + getField(offset, KEY_LENGTH_OFFSET);
+    return copyBytes(rowOffset, getField(offset, ROW_LENGTH_OFFSET));
+  }
+
+  private byte[] copyRecord(int offset) {
+    int rowOffset = offset + HEADER_BYTES + getField(offset, KEY_LENGTH_OFFSET);
+    return copyBytes(
+        rowOffset + getField(offset, ROW_LENGTH_OFFSET), getField(offset, RECORD_LENGTH_OFFSET));
+  }
+
+  private int getField(int offset, int fieldOffset) {
+    return ring.get(JAVA_INT, offset + fieldOffset);
+  }
+
+  private byte[] copyBytes(int offset, int length) {
+    byte[] bytes = new byte[length];
+    MemorySegment.copy(ring, JAVA_BYTE, offset, bytes, 0, length);
+    return bytes;
+  }
+
+  /** Returns the offset after the copy. */
+  private int writeBytes(byte[] bytes, int offset) {
+    MemorySegment.copy(bytes, 0, ring, JAVA_BYTE, offset, bytes.length);
+    return offset + bytes.length;
+  }
+}

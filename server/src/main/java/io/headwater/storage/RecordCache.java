@@ -1,0 +1,89 @@
+package io.headwater.storage;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's cache of current records with their metadata rows. It lives outside the Java heap: there
+ * every write would replace an array that has survived several collections. Thread-safe.
+ */
+final class RecordCache implements AutoCloseable {
+  private static final int MIN_SHARD_COUNT = 64;
+  private static final long MAX_SHARD_BYTES = 64 << 20;
+
+  private final @Nullable Arena arena;
+  private final CacheShard[] shards;
+  private final AtomicInteger lastOwner = new AtomicInteger();
+
+  /** A {@code capacityBytes} of 0 caches nothing. */
+  @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.
+  RecordCache(long capacityBytes) {
+    int shardCount =
+        capacityBytes < (1 << 20)
+            ? 1
+            : (int) Math.max(MIN_SHARD_COUNT, Math.ceilDiv(capacityBytes, MAX_SHARD_BYTES));
+    long shardBytes = (capacityBytes / shardCount) & -Long.BYTES;
+    arena = shardBytes == 0 ? null : Arena.ofShared();
+    MemorySegment memory =
+        arena == null ? MemorySegment.NULL : allocateMemory(shardBytes * shardCount, arena);
+    shards = new CacheShard[shardCount];
+    for (int index = 0; index < shardCount; index++) {
+      shards[index] = new CacheShard(memory.asSlice(index * shardBytes, shardBytes));
+    }
+  }
+
+  /** Returns a new namespace of keys. The entries of an abandoned one are evicted over time. */
+  int createOwner() {
+    return lastOwner.incrementAndGet();
+  }
+
+  CacheShard getShard(long keyHash) {
+    return shards[(int) (((keyHash & 0xFFFF_FFFFL) * shards.length) >>> Integer.SIZE)];
+  }
+
+  /** Frees the memory. Later accesses throw {@link IllegalStateException}. */
+  @Override
+  public synchronized void close() {
+    if (arena != null && arena.scope().isAlive()) {
+      arena.close();
+    }
+  }
+
+  /** Unlike {@link Arena#allocate}, {@code malloc} leaves pages unmapped until their first use. */
+  @SuppressWarnings("restricted")
+  private static MemorySegment allocateMemory(long byteCount, Arena arena) {
+    MemorySegment memory =
+        (MemorySegment)
+            callFunction(
+                "malloc",
+                FunctionDescriptor.of(ValueLayout.ADDRESS, ValueLayout.JAVA_LONG),
+                byteCount);
+    if (memory == null || memory.address() == 0) {
+      throw new IllegalStateException(
+          "cannot allocate a record cache of %d bytes; lower node.memory".formatted(byteCount));
+    }
+    return memory.reinterpret(
+        byteCount,
+        arena,
+        address -> callFunction("free", FunctionDescriptor.ofVoid(ValueLayout.ADDRESS), address));
+  }
+
+  @SuppressWarnings("restricted")
+  private static @Nullable Object callFunction(
+      String name, FunctionDescriptor descriptor, Object argument) {
+    Linker linker = Linker.nativeLinker();
+    MethodHandle function =
+        linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+    try {
+      return function.invoke(argument);
+    } catch (Throwable throwable) {
+      throw new IllegalStateException("native function " + name + " failed", throwable);
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package io.headwater.storage;
+
+import static io.headwater.storage.TestStores.createKey;
+import static io.headwater.storage.TestStores.createRecord;
+import static io.headwater.storage.TestStores.writeRecord;
+import static io.headwater.storage.TestStores.writeRecords;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
+import io.headwater.record.Key;
+import io.headwater.record.LeafRange;
+import io.headwater.record.Records;
+import io.headwater.simulation.MemoryEngine;
+import io.headwater.storage.RowKeys.Section;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class EngineNodeStoreTest {
+  private final MemoryEngine engine = new MemoryEngine(1, Runnable::run);
+  private final PartitionStore store = new EngineNodeStore(engine).openPartition(0);
+
+  @Test
+  void refusesUnknownFormatVersion() {
+    engine.writeBatch(List.of(new Mutation.Put(Family.STATE, RowKeys.FORMAT_KEY, new byte[] {99})));
+    assertThatThrownBy(() -> new EngineNodeStore(engine))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("format version 99");
+  }
+
+  @Test
+  void loadsTreeAfterSeveralCheckpoints() {
+    for (int sequence = 1; sequence <= 40_000; sequence++) {
+      writeRecord(store, createKey(sequence % 5000), sequence, createRecord(sequence, 10));
+      if (sequence % 7001 == 0) {
+        PartitionStore reopened = reopenPartition(0);
+        for (int part = 0; part < 64; part++) {
+          LeafRange range = LeafRange.ALL.getPart(part, 64);
+          assertThat(reopened.summarizeLeaves(range)).isEqualTo(store.summarizeLeaves(range));
+        }
+      }
+    }
+    byte[] checkpointKey = new RowKeys(0).getSectionStart(Section.TREE_CHECKPOINT);
+    assertThat(engine.getValue(Family.STATE, checkpointKey)).isNotNull();
+  }
+
+  @Test
+  void opensEmptyIfTheTreeIsDamaged() {
+    writeRecords(store, 100, 300);
+    assertThat(engine.damageRow(Family.STATE, new RowKeys(0).encodeTreeLogKey(3))).isTrue();
+    PartitionStore reopened = reopenPartition(0);
+    assertThat(reopened.getHeader()).isNull();
+    assertThat(reopened.getState(createKey(1))).isNull();
+    assertThat(reopened.summarizeLeaves(LeafRange.ALL).keyCount()).isZero();
+  }
+
+  @Test
+  void damagedRecordIsNeitherReadNorExported() {
+    writeRecords(store, 10, 300);
+    engine.damageRecord(0, createKey(3));
+    assertThatThrownBy(() -> store.getRecord(createKey(3)))
+        .isInstanceOf(DamagedDataException.class);
+    assertThatThrownBy(this::exportChunks).isInstanceOf(DamagedDataException.class);
+    assertThat(engine.getOpenSnapshotCount()).isZero();
+  }
+
+  @Test
+  void smallChangesLeaveTheBaseRecordUntilThePatchIsLarge() {
+    Key key = createKey(1);
+    byte[] rowKey = new RowKeys(0).encodeKey(key);
+    byte[] base = createRecord(1, 3000);
+    writeRecord(store, key, 1, base);
+    byte[] record = base;
+    int writeCount = 0;
+    while (Arrays.equals(engine.getValue(Family.RECORDS, rowKey), base)) {
+      record = record.clone();
+      record[++writeCount * 14]++;
+      writeRecord(store, key, 1 + writeCount, record);
+      assertThat(store.getRecord(key)).isEqualTo(record);
+    }
+    assertThat(writeCount).isGreaterThan(100);
+    assertThat(engine.getValue(Family.RECORDS, rowKey)).isEqualTo(record);
+  }
+
+  @Test
+  void copiesPartitionInSeveralChunks() {
+    writeRecords(store, 1000, 3000);
+    writeRecord(store, new Key(new byte[Key.MAX_BYTES]), 1001, createRecord(1, 16 << 20));
+    StoreBatch batch = store.beginBatch();
+    for (int index = 0; index < 1000; index++) {
+      batch.putRow(Table.QUEUE, encodeIndex(index), createRecord(index, 3000));
+    }
+    batch.commit(TestStores.HEADER);
+    List<byte[]> chunks = exportChunks();
+    assertThat(chunks).hasSizeGreaterThan(5);
+
+    PartitionStore copy = reopenPartition(1);
+    chunks.forEach(copy::importChunk);
+    copy.finishImport();
+    assertThat(copy.summarizeLeaves(LeafRange.ALL)).isEqualTo(store.summarizeLeaves(LeafRange.ALL));
+    List<byte[]> rowKeys = new ArrayList<>();
+    copy.scanTable(Table.QUEUE, new byte[0], (rowKey, _) -> rowKeys.add(rowKey));
+    assertThat(rowKeys).hasSize(1000).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void refusesImportThatLacksAChunk() {
+    writeRecords(store, 1000, 3000);
+    PartitionStore copy = reopenPartition(1);
+    exportChunks().stream().skip(1).forEach(copy::importChunk);
+    assertThatThrownBy(copy::finishImport).isInstanceOf(DamagedDataException.class);
+    assertThat(copy.getHeader()).isNull();
+  }
+
+  @Test
+  void discardsUnfinishedImportAtRestart() {
+    writeRecords(store, 1000, 3000);
+    reopenPartition(1).importChunk(exportChunks().getFirst());
+    PartitionStore reopened = reopenPartition(1);
+    assertThat(reopened.getKeyCount()).isZero();
+    List<Key> keys = new ArrayList<>();
+    reopened.scanMetadata(LeafRange.ALL, (key, _) -> keys.add(key));
+    assertThat(keys).isEmpty();
+  }
+
+  @Test
+  void idlePollsDoNotCallTheEngine() {
+    List<String> calls = new ArrayList<>();
+    Engine recordingEngine =
+        (Engine)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Engine.class},
+                (_, method, arguments) -> {
+                  calls.add(method.getName());
+                  return method.invoke(engine, arguments);
+                });
+    PartitionStore polled = new EngineNodeStore(recordingEngine).openPartition(1);
+    writeRecord(polled, createKey(1), 1, null);
+    writeRecord(polled, createKey(2), 2, Records.createRecord(0, 60_000, new byte[0], 0, 0));
+    StoreBatch batch = polled.beginBatch();
+    batch.putRow(Table.QUEUE, encodeIndex(1), new byte[1]);
+    batch.commit(TestStores.HEADER);
+
+    for (long timeMillis = 0; timeMillis < 10_000; timeMillis += 100) {
+      polled.scanTombstones((_, _) -> false);
+      assertThat(polled.findExpiredKeys(timeMillis, 10)).isEmpty();
+      polled.scanTable(Table.QUEUE, encodeIndex(2), (_, _) -> calls.add("queue row"));
+      if (timeMillis == 0) {
+        calls.clear();
+      }
+    }
+    assertThat(calls).isEmpty();
+    assertThat(polled.findExpiredKeys(60_000, 10)).containsExactly(createKey(2));
+  }
+
+  private PartitionStore reopenPartition(int partition) {
+    return new EngineNodeStore(engine).openPartition(partition);
+  }
+
+  private List<byte[]> exportChunks() {
+    List<byte[]> chunks = new ArrayList<>();
+    try (PartitionStore.Exporter exporter = store.openExporter()) {
+      for (byte[] chunk = exporter.readChunk(); chunk != null; chunk = exporter.readChunk()) {
+        chunks.add(chunk);
+      }
+    }
+    return chunks;
+  }
+
+  private static byte[] encodeIndex(int index) {
+    return new ByteWriter().writeInt(index).toByteArray();
+  }
+}
