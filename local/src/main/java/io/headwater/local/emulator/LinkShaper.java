@@ -21,7 +21,7 @@ final class LinkShaper {
   /** A segment is 2 ms of the cap within these bounds: larger ones cost less CPU per byte. */
   private static final int MIN_SEGMENT_BYTES = 1460;
 
-  private static final int MAX_SEGMENT_BYTES = 64 << 10;
+  private static final int MAX_SEGMENT_BYTES = 256 << 10;
   private static final int SEGMENT_BYTES_PER_MBPS = 250;
 
   private final EventLoop eventLoop;
