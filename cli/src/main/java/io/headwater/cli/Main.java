@@ -41,6 +41,7 @@ import picocli.CommandLine.ScopeType;
       PromoteCommand.class,
       SwitchoverCommand.class,
       SinkCommand.class,
+      LostWritesCommand.class,
       HelpCommand.class,
     })
 public final class Main {

@@ -47,6 +47,7 @@ final class AdminApi {
             options.getFlag("wait") ? operations.rebuildTrees() : operations.startTreeRebuild());
     addRoleOperations(operations);
     addSinkOperations(operations);
+    addLostWriteOperations(operations);
   }
 
   /** Returns a future that never fails. */
@@ -104,6 +105,23 @@ final class AdminApi {
         options -> {
           options.requireConfirmation("a reset overwrites the sink's data with this site's");
           return operations.resetSink(options.requireString("sink"));
+        });
+  }
+
+  private void addLostWriteOperations(SiteOperations operations) {
+    addOperation(
+        "/v1/lost-writes/list",
+        List.of("cursor"),
+        options ->
+            operations
+                .listLostWrites(options.findString("cursor"))
+                .thenApply(LostWriteExport::convertPage));
+    addOperation(
+        "/v1/lost-writes/apply",
+        List.of("yes", "overwrite"),
+        options -> {
+          options.requireConfirmation("applying lost writes changes keys at the current source");
+          return operations.applyLostWrites(options.getFlag("overwrite"));
         });
   }
 

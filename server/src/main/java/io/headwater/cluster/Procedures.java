@@ -53,6 +53,21 @@ final class Procedures {
         VERIFY_SINK, (partition, sink) -> getControl(partition).verifySink(sink));
     server.registerProcedure(
         GET_NODE_REPORT, (_, _) -> CompletableFuture.completedFuture(createNodeReport()));
+    server.registerProcedure(
+        TakeoverRecords.LIST_LOST_WRITES,
+        (partition, after) ->
+            getControl(partition)
+                .listLostWrites(after, TakeoverRecords.PAGE_LIMIT)
+                .thenApply(TakeoverRecords.LostWrites::new));
+    server.registerProcedure(
+        TakeoverRecords.APPLY_LOST_WRITES,
+        (partition, overwrite) -> getControl(partition).applyLostWrites(overwrite));
+    server.registerProcedure(
+        TakeoverRecords.LIST_ADOPTED_KEYS,
+        (partition, limit) ->
+            getControl(partition)
+                .listAdoptedKeys(limit)
+                .thenApply(TakeoverRecords.AdoptedKeys::new));
     server.registerProcedure(SCRUB_REPLICAS, (_, _) -> scrubs.scrubAllReplicas());
   }
 

@@ -137,9 +137,7 @@ final class PromotionCoordinator {
     return metadata
         .updateDocument(
             current ->
-                current.epoch() == epoch
-                    ? current.withPromotion(report.withoutPartitions())
-                    : current)
+                current.epoch() == epoch ? current.withPromotion(report.withoutDetail()) : current)
         .thenApply(_ -> report);
   }
 

@@ -12,6 +12,7 @@ import java.util.SortedMap;
  * The result of a promotion or, in a dry run, its forecast.
  *
  * @param lossWindow spans the windows of all partitions
+ * @param adoptedKeys up to about 1,000 of the keys taken from other sinks, in printable ASCII
  * @param awaitedSites sites whose newer records have not been adopted yet
  */
 public record PromotionReport(
@@ -20,6 +21,7 @@ public record PromotionReport(
     boolean dryRun,
     LossWindow lossWindow,
     long adoptedKeyCount,
+    List<String> adoptedKeys,
     List<String> awaitedSites,
     List<Partition> partitions) {
 
@@ -55,6 +57,7 @@ public record PromotionReport(
             partitions.stream().map(Partition::end).max(Comparator.naturalOrder()).orElseThrow(),
             partitions.stream().allMatch(Partition::sourceFenced)),
         partitions.stream().mapToLong(Partition::adoptedKeyCount).sum(),
+        List.of(),
         promotions.values().stream()
             .flatMap(promotion -> promotion.awaitedSites().stream())
             .distinct()
@@ -63,8 +66,19 @@ public record PromotionReport(
         List.copyOf(partitions));
   }
 
-  PromotionReport withoutPartitions() {
+  PromotionReport withoutDetail() {
+    return withDetail(List.of(), List.of());
+  }
+
+  PromotionReport withDetail(List<String> keys, List<Partition> partitionWindows) {
     return new PromotionReport(
-        epoch, previousSource, dryRun, lossWindow, adoptedKeyCount, awaitedSites, List.of());
+        epoch,
+        previousSource,
+        dryRun,
+        lossWindow,
+        adoptedKeyCount,
+        keys,
+        awaitedSites,
+        partitionWindows);
   }
 }

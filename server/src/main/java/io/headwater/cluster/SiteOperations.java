@@ -4,6 +4,7 @@ import static io.headwater.cluster.OperationException.Kind.INVALID_REQUEST;
 import static io.headwater.cluster.OperationException.Kind.REFUSED;
 
 import io.headwater.cluster.LocalNode.ScrubTotals;
+import io.headwater.replication.ReplicationControl.ApplyResult;
 import io.headwater.replication.ReplicationControl.FullsyncResult;
 import io.headwater.replication.ReplicationStatus.State;
 import io.headwater.replication.SiteDirective.RemoteSite;
@@ -56,6 +57,7 @@ public final class SiteOperations {
   private final MetadataClient metadata;
   private final StatusCollector collector;
   private final CallClient calls;
+  private final TakeoverRecords takeoverRecords;
 
   SiteOperations(
       ControlContext context,
@@ -68,6 +70,7 @@ public final class SiteOperations {
     this.metadata = metadata;
     this.collector = collector;
     this.calls = calls;
+    takeoverRecords = new TakeoverRecords(group, calls);
   }
 
   /** Answers within about a second, also when nodes are down. */
@@ -150,7 +153,8 @@ public final class SiteOperations {
                 "above_epoch=%d; expected 0 to %d".formatted(aboveEpoch, MAX_EPOCH_NUMBER));
           }
           return new PromotionCoordinator(context, metadata, collector)
-              .promoteSite(dryRun, aboveEpoch);
+              .promoteSite(dryRun, aboveEpoch)
+              .thenCompose(this::addAdoptedKeys);
         });
   }
 
@@ -168,6 +172,27 @@ public final class SiteOperations {
                         new SwitchoverCoordinator(context, metadata, collector, calls)
                             .switchSource(
                                 document, selectSinks(document, target).getFirst(), drainTimeout)));
+  }
+
+  /** At a former source, returns the page of lost writes at {@code cursor}; null is the first. */
+  public CompletableFuture<TakeoverRecords.LostWritePage> listLostWrites(@Nullable String cursor) {
+    return context.runOperation(() -> takeoverRecords.listLostWrites(cursor));
+  }
+
+  /**
+   * At a former source, repeats its lost writes at the current source. A key that has changed since
+   * is replaced only if {@code overwrite} is set.
+   */
+  public CompletableFuture<ApplyResult> applyLostWrites(boolean overwrite) {
+    return context.runOperation(() -> takeoverRecords.applyLostWrites(overwrite));
+  }
+
+  private CompletableFuture<PromotionReport> addAdoptedKeys(PromotionReport report) {
+    return report.adoptedKeyCount() == 0
+        ? CompletableFuture.completedFuture(report)
+        : takeoverRecords
+            .listAdoptedKeys()
+            .thenApply(keys -> report.withDetail(keys, report.partitions()));
   }
 
   private List<Integer> getPartitions() {

@@ -104,7 +104,7 @@ final class StatusAggregator {
           }
         });
     return promotions.size() == partitionCount
-        ? PromotionReport.combinePartitions(epoch, false, promotions).withoutPartitions()
+        ? PromotionReport.combinePartitions(epoch, false, promotions).withoutDetail()
         : null;
   }
 
