@@ -1,0 +1,198 @@
+package io.headwater.link;
+
+import io.headwater.binary.MalformedDataException;
+import java.util.ArrayDeque;
+
+/**
+ * The congestion window of one connection. It keeps the link's queue at a target delay, so that the
+ * link is full at any capacity. journal/link-pacing.md has the measurements behind each rule.
+ *
+ * <ul>
+ *   <li>Queueing delay is the one-way delay minus its recent minimum, so reverse traffic that
+ *       delays acknowledgements is not mistaken for congestion. The clocks' offset cancels out.
+ *   <li>The target is higher for a slower connection. Connections see the same queue, so they
+ *       converge to the same rate whatever their round trips.
+ *   <li>The minimum is valid only if the queue is sometimes empty; see {@link #pauseForDrain}.
+ * </ul>
+ */
+final class DelayWindow {
+  private static final double INITIAL_BYTES = 16 << 10;
+  private static final double MIN_BYTES = 2 << 10;
+  private static final double MAX_BYTES = 64 << 20;
+
+  /** An unused window shrinks to this size, because the capacity may have changed. */
+  private static final double IDLE_BYTES = 32 << 10;
+
+  private static final double IDLE_DECAY_NANOS = 2e9;
+  private static final double MIN_TARGET_NANOS = 40e6;
+  private static final double MAX_TARGET_NANOS = 250e6;
+  private static final double MIN_TARGET_BYTES_PER_SECOND = 128e6;
+
+  /** What the target gains when the rate falls by a factor of e. */
+  private static final double TARGET_SLOPE_NANOS = 20e6;
+
+  private static final double MAX_GROWTH_FACTOR = 2.5;
+  private static final double PACING_GAIN = 1.5;
+  private static final long MAX_BURST_NANOS = 10_000_000;
+  private static final long DRAIN_MARGIN_NANOS = 15_000_000;
+  private static final long MAX_DRAIN_NANOS = 500_000_000;
+
+  /** The minimum covers one to two of these periods, and so at least one drain. */
+  private static final long BASE_PERIOD_NANOS = 6_000_000_000L;
+
+  private record SentChunk(long sendNanos, int byteCount, long inFlightBytes) {}
+
+  private final ArrayDeque<SentChunk> sentChunks = new ArrayDeque<>();
+  private double windowBytes = INITIAL_BYTES;
+  private long inFlightBytes;
+  private long acknowledgedBytes;
+  private double roundTripNanos;
+  private long queueDelayNanos;
+  private double targetNanos = MAX_TARGET_NANOS;
+  private long nextSendNanos;
+
+  /** Chunks sent before this time saw a drained queue, which does not mean spare capacity. */
+  private long drainEndNanos;
+
+  private long basePeriodStartNanos;
+  private long currentBaseNanos = Long.MAX_VALUE;
+  private long previousBaseNanos = Long.MAX_VALUE;
+
+  private long intervalStartNanos;
+  private long intervalMinDelayNanos = Long.MAX_VALUE;
+  private long intervalRoundTripNanos;
+  private long intervalMaxInFlightBytes;
+
+  DelayWindow(long nowNanos, long estimatedRoundTripNanos) {
+    roundTripNanos = (double) Math.max(1, estimatedRoundTripNanos);
+    nextSendNanos = nowNanos;
+    drainEndNanos = nowNanos;
+    basePeriodStartNanos = nowNanos;
+    intervalStartNanos = nowNanos;
+  }
+
+  boolean isOpen() {
+    return inFlightBytes < windowBytes;
+  }
+
+  /** Returns the time before which pacing allows no chunk. */
+  long getNextSendNanos() {
+    return nextSendNanos;
+  }
+
+  long getWindowBytes() {
+    return (long) windowBytes;
+  }
+
+  long getAcknowledgedBytes() {
+    return acknowledgedBytes;
+  }
+
+  /** Returns the rate that the window allows. */
+  double getBytesPerSecond() {
+    return windowBytes * 1e9 / roundTripNanos;
+  }
+
+  double getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  long getQueueDelayNanos() {
+    return queueDelayNanos;
+  }
+
+  /** Returns whether the link has a standing queue. */
+  boolean isCongested() {
+    return queueDelayNanos > targetNanos / 2;
+  }
+
+  void recordChunk(int byteCount, long nowNanos) {
+    inFlightBytes += byteCount;
+    sentChunks.add(new SentChunk(nowNanos, byteCount, inFlightBytes));
+    nextSendNanos =
+        Math.max(nextSendNanos, nowNanos - MAX_BURST_NANOS)
+            + (long) (byteCount * 1e9 / (PACING_GAIN * getBytesPerSecond()));
+  }
+
+  /**
+   * Acknowledges the oldest chunk, which arrived at {@code arrivalNanos} on the gateway's clock.
+   */
+  void recordAcknowledgement(long arrivalNanos, long nowNanos) {
+    SentChunk chunk = sentChunks.poll();
+    if (chunk == null) {
+      throw new MalformedDataException("acknowledgement without a chunk in flight");
+    }
+    inFlightBytes -= chunk.byteCount;
+    acknowledgedBytes += chunk.byteCount;
+    long delayNanos = arrivalNanos - chunk.sendNanos;
+    updateBaseDelay(delayNanos, nowNanos);
+    if (chunk.sendNanos < drainEndNanos) {
+      intervalStartNanos = nowNanos;
+      return;
+    }
+    long sampleNanos = Math.max(1, nowNanos - chunk.sendNanos);
+    // The lowest delay of an interval ignores chunks that a descheduled thread held up.
+    if (delayNanos < intervalMinDelayNanos) {
+      intervalMinDelayNanos = delayNanos;
+      intervalRoundTripNanos = sampleNanos;
+    }
+    intervalMaxInFlightBytes = Math.max(intervalMaxInFlightBytes, chunk.inFlightBytes);
+    if (nowNanos - intervalStartNanos >= roundTripNanos / 4) {
+      adjustWindow(nowNanos - intervalStartNanos);
+      intervalStartNanos = nowNanos;
+      intervalMinDelayNanos = Long.MAX_VALUE;
+      intervalMaxInFlightBytes = 0;
+    }
+  }
+
+  /**
+   * Stops sending for as long as the queue needs to empty. All connections of the site do this at
+   * the same time, so the link is idle only for the margin, and each then measures its true base
+   * delay. That corrects a connection that started behind a standing queue.
+   */
+  void pauseForDrain(long nowNanos) {
+    long pauseNanos = Math.min(queueDelayNanos + DRAIN_MARGIN_NANOS, MAX_DRAIN_NANOS);
+    if (queueDelayNanos > DRAIN_MARGIN_NANOS) {
+      nextSendNanos = Math.max(nextSendNanos, nowNanos + pauseNanos);
+      drainEndNanos = nowNanos + pauseNanos + (long) (2 * roundTripNanos);
+    }
+  }
+
+  private void updateBaseDelay(long delayNanos, long nowNanos) {
+    if (nowNanos - basePeriodStartNanos >= BASE_PERIOD_NANOS) {
+      basePeriodStartNanos = nowNanos;
+      previousBaseNanos = currentBaseNanos;
+      currentBaseNanos = delayNanos;
+    }
+    currentBaseNanos = Math.min(currentBaseNanos, delayNanos);
+  }
+
+  /**
+   * Scales the bytes that were in flight so that the measured queueing delay becomes the target.
+   */
+  private void adjustWindow(long elapsedNanos) {
+    queueDelayNanos =
+        Math.max(0, intervalMinDelayNanos - Math.min(currentBaseNanos, previousBaseNanos));
+    roundTripNanos += (intervalRoundTripNanos - roundTripNanos) / 2;
+    double bytesPerSecond = intervalMaxInFlightBytes * 1e9 / intervalRoundTripNanos;
+    targetNanos =
+        Math.clamp(
+            MIN_TARGET_NANOS
+                + TARGET_SLOPE_NANOS * StrictMath.log(MIN_TARGET_BYTES_PER_SECOND / bytesPerSecond),
+            MIN_TARGET_NANOS,
+            MAX_TARGET_NANOS);
+    double factor =
+        queueDelayNanos < targetNanos / 4
+            ? MAX_GROWTH_FACTOR
+            : Math.min(
+                MAX_GROWTH_FACTOR, 1 + (targetNanos - queueDelayNanos) / intervalRoundTripNanos);
+    double desiredBytes = intervalMaxInFlightBytes * factor;
+    if (factor > 1 && desiredBytes < windowBytes) {
+      // The sender did not fill the window.
+      double decayedBytes = windowBytes / (1 + elapsedNanos / IDLE_DECAY_NANOS);
+      desiredBytes =
+          Math.max(desiredBytes, Math.max(decayedBytes, Math.min(windowBytes, IDLE_BYTES)));
+    }
+    windowBytes = Math.clamp(desiredBytes, MIN_BYTES, MAX_BYTES);
+  }
+}

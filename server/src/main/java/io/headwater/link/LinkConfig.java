@@ -1,0 +1,30 @@
+package io.headwater.link;
+
+import java.util.List;
+
+/**
+ * The cross-site settings of one node.
+ *
+ * @param partitionCount must be equal at all sites
+ * @param maxBytesPerSecond the cap on what this node sends to all sites together, or 0 for none
+ */
+public record LinkConfig(
+    String siteName, int partitionCount, List<RemoteSite> remoteSites, long maxBytesPerSecond) {
+  /** Another site, and the link addresses of its nodes. */
+  public record RemoteSite(String name, List<String> linkAddresses) {
+    public RemoteSite {
+      if (linkAddresses.isEmpty()) {
+        throw new IllegalArgumentException("site " + name + " has no link address");
+      }
+      linkAddresses = List.copyOf(linkAddresses);
+    }
+  }
+
+  public LinkConfig {
+    if (maxBytesPerSecond < 0) {
+      throw new IllegalArgumentException(
+          "maxBytesPerSecond=" + maxBytesPerSecond + " must not be negative");
+    }
+    remoteSites = List.copyOf(remoteSites);
+  }
+}

@@ -1,0 +1,29 @@
+package io.headwater.link;
+
+/**
+ * This node's traffic with one other site. Counters start at zero with the process. Received
+ * traffic is what this node handled as a gateway.
+ *
+ * @param gatewayAddress the node that this node sends to; empty while disconnected
+ * @param bytesSent bytes above TCP, acknowledgements and heartbeats included
+ * @param uncompressedBytesSent the sum of {@link io.headwater.codec.Packet#estimateBytes}
+ * @param queuedBytes uncompressed bytes that wait to be encoded
+ * @param roundTripMillis queueing delay included; 0 while disconnected
+ * @param queueDelayMillis the queueing delay between this node and the gateway
+ * @param deliveryBytesPerSecond the rate at which the gateway acknowledged bytes in the last second
+ * @param linkLimited whether the link's capacity or the configured cap holds data back
+ */
+public record LinkStatistics(
+    boolean connected,
+    String gatewayAddress,
+    long bytesSent,
+    long bytesReceived,
+    long uncompressedBytesSent,
+    long uncompressedBytesReceived,
+    long statementsSent,
+    long statementsReceived,
+    long queuedBytes,
+    double roundTripMillis,
+    double queueDelayMillis,
+    long deliveryBytesPerSecond,
+    boolean linkLimited) {}

@@ -1,0 +1,14 @@
+package io.headwater.link;
+
+import io.headwater.runtime.Clock;
+import io.headwater.runtime.Scheduler;
+import io.headwater.transport.Network;
+
+/** What all link connections of a node share. */
+record NodeContext(
+    LinkConfig config,
+    int nodeId,
+    Network network,
+    Clock clock,
+    Scheduler ioScheduler,
+    BandwidthCap cap) {}
