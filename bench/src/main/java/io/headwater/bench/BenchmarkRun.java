@@ -1,11 +1,13 @@
 package io.headwater.bench;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import io.headwater.bench.load.LoadGenerator;
 import io.headwater.bench.load.RunClock;
 import io.headwater.bench.load.SiteAddresses;
 import io.headwater.bench.recording.BenchmarkPlan;
 import io.headwater.bench.recording.RunRecording;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -22,6 +24,9 @@ final class BenchmarkRun {
 
   /** Without status, the wait for the sinks is the promised lag plus a margin. */
   private static final Duration FIXED_SYNC_WAIT = Duration.ofSeconds(15);
+
+  private static final long BASE_HEAP_BYTES = 3L << 30;
+  private static final long HEAP_BYTES_PER_KEY = 400;
 
   private final BenchmarkPlan plan;
   private final int processIndex;
@@ -46,6 +51,7 @@ final class BenchmarkRun {
 
   /** {@code startTime} is that of the warm-up; null starts it after the preload. */
   RunRecording executeRun(@Nullable Instant startTime) throws IOException, InterruptedException {
+    limitHeapGrowth();
     // Other processes may have begun their preload, so with several the sites must start empty.
     long existingKeyCount =
         plan.load().processCount() == 1
@@ -77,6 +83,16 @@ final class BenchmarkRun {
           monitor.copyResources(),
           monitor.copyStatuses());
     }
+  }
+
+  /** Otherwise the collector lets garbage displace a quarter of the machine's page cache. */
+  private void limitHeapGrowth() {
+    long softMaxBytes =
+        BASE_HEAP_BYTES + HEAP_BYTES_PER_KEY * plan.countInitialKeys() / plan.load().processCount();
+    ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+        .setVMOption(
+            "SoftMaxHeapSize",
+            Long.toString(Math.min(softMaxBytes, Runtime.getRuntime().maxMemory())));
   }
 
   private double preloadSites(LoadGenerator generator) throws IOException, InterruptedException {
