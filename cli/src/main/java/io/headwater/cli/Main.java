@@ -34,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       LocalCommand.class,
       BenchCommand.class,
+      ServerCommand.class,
       StatusCommand.class,
       FullsyncCommand.class,
       VerifyCommand.class,

@@ -94,12 +94,18 @@ public record SiteStatus(
       long metadataRevision,
       List<Link> links) {}
 
-  /** One node's connection to another site. The counters start with the node's process. */
+  /**
+   * One node's connection to another site. The counters start with the node's process.
+   *
+   * @param saturated whether the link's capacity or the configured cap holds data back
+   */
   public record Link(
       String site,
       boolean connected,
       long bytesSent,
       long bytesReceived,
       long queuedBytes,
-      double roundTripSeconds) {}
+      double roundTripSeconds,
+      long deliveryBytesPerSecond,
+      boolean saturated) {}
 }

@@ -1,0 +1,35 @@
+package io.headwater.node;
+
+import io.headwater.raft.RaftConfig;
+import io.headwater.runtime.BackgroundExecutor;
+import io.headwater.runtime.Scheduler;
+import io.headwater.storage.NodeStore;
+import io.headwater.transport.Network;
+import io.headwater.wal.LogEnvironment;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/**
+ * The time, threads, disks and network of a {@link NodeCore}, real or simulated. The caller owns
+ * and closes them.
+ *
+ * @param logEnvironment also provides the clock and the consensus scheduler
+ * @param storeBlocked whether {@code store} is waiting for disk space
+ * @param random thread-safe, and seeded differently at every start
+ * @param linkSchedulers creates a scheduler of {@code network} for a thread name
+ */
+public record NodeResources(
+    RaftConfig raftConfig,
+    LogEnvironment logEnvironment,
+    NodeStore store,
+    BooleanSupplier storeBlocked,
+    Network network,
+    RandomGenerator random,
+    Scheduler controlScheduler,
+    List<Scheduler> partitionSchedulers,
+    Function<String, Scheduler> linkSchedulers,
+    Executor readExecutor,
+    BackgroundExecutor backgroundExecutor) {}

@@ -1,0 +1,113 @@
+package io.headwater.node;
+
+import io.headwater.config.NodeConfig;
+import io.headwater.resp.ClientMetrics;
+import io.headwater.runtime.BackgroundExecutor;
+import io.headwater.runtime.Scheduler;
+import io.headwater.runtime.ThreadScheduler;
+import io.headwater.runtime.ThrottledBackgroundExecutor;
+import io.headwater.runtime.ThrottledBackgroundExecutor.Limits;
+import io.headwater.transport.NettyNetwork;
+import io.headwater.transport.Network;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Creates and stops a node's threads. {@code node.cores} sizes the pools. */
+final class NodeThreads implements AutoCloseable {
+  /** One thread reads old entries or snapshots while the other prepares a log segment. */
+  private static final int LOG_IO_THREAD_COUNT = 2;
+
+  private final int cores;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final NettyNetwork network;
+  private final ThrottledBackgroundExecutor backgroundExecutor;
+  private final List<Runnable> stopSteps = new CopyOnWriteArrayList<>();
+
+  NodeThreads(NodeConfig config, ClientMetrics metrics, Consumer<Throwable> fatalErrorHandler) {
+    this.cores = config.node().cores();
+    this.fatalErrorHandler = fatalErrorHandler;
+    network = new NettyNetwork(fatalErrorHandler);
+    long maxRate = config.storage().backgroundMaxBytesPerSecond();
+    backgroundExecutor =
+        new ThrottledBackgroundExecutor(
+            Math.clamp(cores / 2, 1, 4),
+            new Limits(
+                Math.min(Limits.DEFAULT.minBytesPerSecond(), maxRate),
+                maxRate,
+                Limits.DEFAULT.targetReadLatency()),
+            () -> TimeUnit.MICROSECONDS.toNanos(metrics.getReadLatencies().getRecentP99Micros()),
+            fatalErrorHandler);
+  }
+
+  Network getNetwork() {
+    return network;
+  }
+
+  BackgroundExecutor getBackgroundExecutor() {
+    return backgroundExecutor;
+  }
+
+  int getClientThreadCount() {
+    return Math.clamp(cores / 2, 1, 16);
+  }
+
+  /** Returns a scheduler that can own connections of {@link #getNetwork}. */
+  Scheduler createEventLoop(String threadName) {
+    return network.createScheduler(threadName);
+  }
+
+  /** Returns a scheduler whose tasks may block. */
+  Scheduler createScheduler(String threadName) {
+    var scheduler = new ThreadScheduler(threadName, fatalErrorHandler);
+    stopSteps.add(scheduler::close);
+    return scheduler;
+  }
+
+  List<Scheduler> createPartitionSchedulers() {
+    return IntStream.range(0, Math.clamp(cores / 2, 2, 16))
+        .mapToObj(index -> createScheduler("partition-" + index))
+        .toList();
+  }
+
+  /** Reads wait for the disk, so the pool has more threads than the node has cores. */
+  Executor createReadPool() {
+    return createPool("read-", Math.clamp(2L * cores, 4, 32));
+  }
+
+  Executor createLogIoPool() {
+    return createPool("log-io-", LOG_IO_THREAD_COUNT);
+  }
+
+  /** Returns once no task is running, so that the store can be closed. */
+  @Override
+  public void close() {
+    network.close();
+    backgroundExecutor.close();
+    stopSteps.forEach(Runnable::run);
+  }
+
+  /** The pool's users bound what they queue. */
+  private Executor createPool(String threadNamePrefix, int threadCount) {
+    var pool =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform()
+                .name(threadNamePrefix, 0)
+                .daemon()
+                .uncaughtExceptionHandler((_, failure) -> fatalErrorHandler.accept(failure))
+                .factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    stopSteps.add(pool::close);
+    return pool;
+  }
+}
