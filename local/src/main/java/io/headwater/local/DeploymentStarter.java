@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * undoes its own work, so that the command can be repeated with corrected options.
  */
 final class DeploymentStarter {
-  private static final String NODE_MAIN_CLASS = "io.headwater.local.NodeProcess";
   private static final Duration NODE_START_TIMEOUT = Duration.ofMinutes(5);
 
   private final Path directory;
@@ -176,7 +175,7 @@ final class DeploymentStarter {
     node.getProcess()
         .start(
             jvmOptions,
-            NODE_MAIN_CLASS,
+            NodeProcess.class.getName(),
             node.getConfigFile().toString(),
             node.getIsolationFlag().file().toString());
   }

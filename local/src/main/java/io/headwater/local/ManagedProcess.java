@@ -40,8 +40,13 @@ record ManagedProcess(String name, Path directory) {
   void start(List<String> jvmOptions, String mainClass, String... arguments) throws IOException {
     // Native libraries are extracted here, so that a killed process leaves nothing elsewhere.
     Path temporaryDirectory = directory.resolve("tmp");
-    StateFiles.deleteRecursively(temporaryDirectory);
     Files.createDirectories(temporaryDirectory);
+    try (Stream<Path> paths = Files.list(temporaryDirectory)) {
+      // Subdirectories stay: without /dev/shm, one holds the log's high-water mark.
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        Files.delete(file);
+      }
+    }
     Files.writeString(
         getLogFile(),
         START_PREFIX + name + " at " + Instant.now() + "\n",
