@@ -49,15 +49,7 @@ final class CollectionBuilder {
 
   /** Returns {@code source} without the entries at {@code removedIndexes}. */
   static CollectionBuilder removeEntries(PackedCollection source, BitSet removedIndexes) {
-    CollectionBuilder builder = new CollectionBuilder(source);
-    int start = removedIndexes.nextClearBit(0);
-    while (start < source.getCount()) {
-      int nextRemoved = removedIndexes.nextSetBit(start);
-      int end = nextRemoved < 0 ? source.getCount() : nextRemoved;
-      builder.copyRange(start, end);
-      start = removedIndexes.nextClearBit(end);
-    }
-    return builder;
+    return new CollectionBuilder(source).copyRange(0, source.getCount(), removedIndexes);
   }
 
   /** Returns an empty map in the order of members in a hash or set. */
@@ -74,6 +66,18 @@ final class CollectionBuilder {
     source.copyEntries(start, end, payload);
     count += end - start;
     return this;
+  }
+
+  /** Adds the source's entries from {@code start} to {@code end}, except {@code skippedIndexes}. */
+  CollectionBuilder copyRange(int start, int end, BitSet skippedIndexes) {
+    int runStart = start;
+    for (int index = start; index < end; index++) {
+      if (skippedIndexes.get(index)) {
+        copyRange(runStart, index);
+        runStart = index + 1;
+      }
+    }
+    return copyRange(runStart, end);
   }
 
   /** Adds an entry to a list or set. */

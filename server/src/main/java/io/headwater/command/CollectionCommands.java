@@ -10,7 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The commands that hashes, sets and sorted sets have in common. */
+/** What the commands on hashes, lists, sets and sorted sets have in common. */
 final class CollectionCommands {
   /** Each page of a scan reads the whole record, so their number is kept near this. */
   private static final int MAX_SCAN_PAGE_COUNT = 16;
@@ -54,7 +54,8 @@ final class CollectionCommands {
     long start = ScanOptions.parseCursor(call, 2);
     PackedCollection collection = call.getCollection(call.getKey(), type);
     int count = collection.getCount();
-    ScanOptions options = new ScanOptions(call, 3, type);
+    // Valkey ignores the options if the key is absent.
+    ScanOptions options = new ScanOptions(call, count == 0 ? call.getCount() : 3, type);
     long pageSize =
         Math.max(options.count, Math.max(MIN_SCAN_PAGE_SIZE, count / MAX_SCAN_PAGE_COUNT));
     long width = pageSize >= count ? CURSOR_LIMIT : CURSOR_LIMIT * pageSize / count;
@@ -107,11 +108,7 @@ final class CollectionCommands {
     if (replyCount > ReplyWriter.MAX_REPLY_BYTES) {
       throw new CommandException("ERR value is out of range");
     }
-    if (withValues) {
-      call.reply.writePairListHeader(replyCount);
-    } else {
-      call.reply.writeArrayHeader(replyCount);
-    }
+    writeEntryListHeader(call.reply, replyCount, withValues);
     for (int ordinal = 0; ordinal < replyCount; ordinal++) {
       int index =
           requestedCount < 0
@@ -121,11 +118,27 @@ final class CollectionCommands {
     }
   }
 
-  /** Writes the member at {@code index}, or with {@code withValue} one element of a pair list. */
-  static void writeEntry(
+  static void writeRange(
+      ReplyWriter reply,
+      PackedCollection collection,
+      IndexRange range,
+      boolean reversed,
+      boolean withValues) {
+    writeEntryListHeader(reply, range.getLength(), withValues);
+    for (int offset = 0; offset < range.getLength(); offset++) {
+      writeEntry(reply, collection, range.getIndex(offset, reversed), withValues);
+    }
+  }
+
+  private static void writeEntryListHeader(ReplyWriter reply, long count, boolean withValues) {
+    reply.writeArrayHeader(withValues && !reply.isResp3() ? 2 * count : count);
+  }
+
+  /** Writes a member, or a member and its value: a nested pair in RESP3, flat in RESP2. */
+  private static void writeEntry(
       ReplyWriter reply, PackedCollection collection, int index, boolean withValue) {
-    if (withValue) {
-      reply.writePairHeader();
+    if (withValue && reply.isResp3()) {
+      reply.writeArrayHeader(2);
     }
     collection.writeMember(index, reply);
     if (withValue) {

@@ -27,6 +27,9 @@ public final class CommandTable {
     StringCommands.addCommands(new CommandGroup("string", commands));
     KeyCommands.addCommands(new CommandGroup("keyspace", commands));
     HashCommands.addCommands(new CommandGroup("hash", commands));
+    ListCommands.addCommands(new CommandGroup("list", commands));
+    SetCommands.addCommands(new CommandGroup("set", commands));
+    SortedSetCommands.addCommands(new CommandGroup("sortedset", commands));
     commands.forEach(command -> commandsByName.put(command.name(), command));
     for (Command command : commands) {
       int separator = command.name().indexOf('|');

@@ -159,17 +159,6 @@ public final class ReplyWriter {
     writeHeader(resp3 ? '%' : '*', resp3 ? entryCount : 2L * entryCount);
   }
 
-  /** Starts a list of pairs: nested in RESP3, flat in RESP2. See {@link #writePairHeader}. */
-  void writePairListHeader(long pairCount) {
-    writeArrayHeader(resp3 ? pairCount : 2 * pairCount);
-  }
-
-  void writePairHeader() {
-    if (resp3) {
-      writeArrayHeader(2);
-    }
-  }
-
   /** Writes a map entry with a string value. */
   public void writeEntry(String name, String value) {
     writeBulk(name);

@@ -12,6 +12,11 @@ public interface Task {
   /** Returns whether the task may change data. */
   boolean isWrite();
 
+  /** Returns whether the task compares change tokens, which ignore changes by its own operation. */
+  default boolean comparesChangeTokens() {
+    return false;
+  }
+
   /** Writes the reply, or throws {@link CommandException}. Callers use {@link #evaluateTask}. */
   void runTask(Keyspace keyspace, ReplyWriter reply);
 

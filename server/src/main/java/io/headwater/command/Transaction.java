@@ -61,6 +61,11 @@ public final class Transaction implements Task {
   }
 
   @Override
+  public boolean comparesChangeTokens() {
+    return !watchedKeys.isEmpty();
+  }
+
+  @Override
   public void runTask(Keyspace keyspace, ReplyWriter reply) {
     for (WatchedKey watched : watchedKeys) {
       if (!watched.equals(WatchedKey.readFrom(keyspace, watched.key()))) {

@@ -79,6 +79,9 @@ final class RequestBatch implements Operation {
     long writtenBytes = 0;
     while (executedCount < tasks.size()) {
       RoutedTask routed = tasks.get(executedCount);
+      if (writtenBytes > 0 && routed.task.comparesChangeTokens()) {
+        return;
+      }
       Request request = routed.request;
       StagedKeyspace changes = routed.task.evaluateTask(keyspace, request.reply);
       writtenBytes += changes.getChangedBytes();

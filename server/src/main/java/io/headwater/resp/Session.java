@@ -34,7 +34,8 @@ final class Session {
     try {
       command = server.commands.resolveCommand(arguments);
     } catch (CommandException error) {
-      rejectRequest(request, error);
+      boolean endsTransaction = arguments.isKeyword(0, "exec");
+      rejectRequest(request, endsTransaction ? transaction.abortExec(error) : error);
       return;
     }
     try {

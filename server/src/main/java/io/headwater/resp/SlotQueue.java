@@ -182,7 +182,7 @@ final class SlotQueue {
       if (failure == null && index < batch.executedCount) {
         connection.dispatcher.recordLatency(routed);
         routed.completionHandler.run();
-      } else if (failure != null && isFinalFailure(routed, failure)) {
+      } else if (failure != null && isFinalForWrites(failure) && routed.task.isWrite()) {
         connection.server.metrics.addCount(
             Counter.UNKNOWN_OUTCOMES, failure == Failure.UNKNOWN_OUTCOME ? 1 : 0);
         failTask(routed, Routing.formatFailure(failure, slot));
@@ -194,18 +194,17 @@ final class SlotQueue {
     }
   }
 
-  private static boolean isFinalFailure(RoutedTask routed, Failure failure) {
+  private static boolean isFinalForWrites(Failure failure) {
     return switch (failure) {
-      case NOT_LEADER, UNAVAILABLE, OVERLOADED -> false;
-      case LOADING -> !routed.followerAllowed;
-      case READ_ONLY, DISK_FULL, TOO_LARGE, UNKNOWN_OUTCOME -> routed.task.isWrite();
+      case NOT_LEADER, UNAVAILABLE, OVERLOADED, LOADING -> false;
+      case READ_ONLY, DISK_FULL, TOO_LARGE, UNKNOWN_OUTCOME -> true;
     };
   }
 
   private void scheduleRetry(RoutedTask routed, @Nullable Failure failure) {
     routed.request.dropReply();
-    routed.failure =
-        failure == null || failure == Failure.OVERLOADED ? failure : Failure.UNAVAILABLE;
+    // A read that merely shared a batch with a refused write must not report the write's error.
+    routed.failure = failure != null && isFinalForWrites(failure) ? Failure.UNAVAILABLE : failure;
     routed.followerAllowed &= failure == null;
     if (retryTasks == null) {
       retryTasks = new ArrayList<>();

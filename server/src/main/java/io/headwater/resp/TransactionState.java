@@ -104,6 +104,14 @@ final class TransactionState {
     aborted = queued != null;
   }
 
+  /** Ends the transaction because of a malformed {@code EXEC}, and returns the error for that. */
+  CommandException abortExec(CommandException cause) {
+    resetState();
+    return new CommandException(
+        String.valueOf(cause.getMessage())
+            .replaceFirst("ERR", "EXECABORT Transaction discarded because of:"));
+  }
+
   void resetState() {
     session.connection.memory.chargeBytes(-chargedBytes);
     chargedBytes = 0;

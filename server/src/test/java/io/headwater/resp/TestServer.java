@@ -1,0 +1,66 @@
+package io.headwater.resp;
+
+import io.headwater.keyspace.Topology;
+import io.headwater.keyspace.Topology.Node;
+import io.headwater.keyspace.Topology.Partition;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+
+/** A {@link RespServer} over a {@link MemoryService}, as node 0 of a site of three nodes. */
+final class TestServer implements AutoCloseable {
+  static final int PARTITION_COUNT = 6;
+  static final int NO_LEADER = -1;
+
+  final MemoryService service = new MemoryService();
+  final ClientMetrics metrics = new ClientMetrics();
+  final RespServer server;
+  volatile Topology topology;
+
+  private final List<WireClient> clients = new ArrayList<>();
+
+  TestServer() {
+    this(ClientLimits.createDefault());
+  }
+
+  TestServer(ClientLimits limits) {
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    server = RespServer.start(address, 2, limits, metrics, service, () -> topology);
+    setLeaders(false, _ -> 0);
+  }
+
+  /** Sets the leader of each partition. Nodes 1 and 2 exist only as addresses in replies. */
+  void setLeaders(boolean sink, IntUnaryOperator leaderOfPartition, int... unreachableNodeIds) {
+    List<Node> nodes = new ArrayList<>();
+    for (int nodeId : new int[] {0, 1, 2}) {
+      int port = nodeId == 0 ? server.getAddress().getPort() : nodeId;
+      boolean reachable = Arrays.stream(unreachableNodeIds).noneMatch(other -> other == nodeId);
+      nodes.add(new Node(nodeId, "node-" + nodeId, "127.0.0.1", port, reachable));
+    }
+    List<Partition> partitions =
+        IntStream.range(0, PARTITION_COUNT)
+            .map(leaderOfPartition)
+            .mapToObj(
+                leader -> new Partition(leader == NO_LEADER ? null : nodes.get(leader), 1, nodes))
+            .toList();
+    topology = new Topology("site-a", sink, nodes.getFirst(), nodes, partitions);
+  }
+
+  WireClient connectClient() throws IOException {
+    clients.add(new WireClient(server.getAddress().getPort()));
+    return clients.getLast();
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (WireClient client : clients) {
+      client.close();
+    }
+    server.close();
+  }
+}

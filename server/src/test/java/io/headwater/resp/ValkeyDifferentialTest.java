@@ -1,0 +1,167 @@
+package io.headwater.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.resp.WireClient.Reply;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sends the same commands to Headwater and to a real Valkey, and compares all replies. */
+class ValkeyDifferentialTest {
+  private static final int STEP_COUNT = Integer.getInteger("differential.steps", 15_000);
+  private static final Pattern UNORDERED =
+      Pattern.compile("hgetall|hkeys|hvals|smembers|spop|sunion|sinter|sdiff|.rand.*|[hsz]scan");
+  private static final Pattern TIME_DEPENDENT = Pattern.compile("p?ttl|p?expiretime");
+
+  /** Expiry times set with TIME are above this in seconds; those from the two clocks are below. */
+  private static final long MIN_FIXED_TIME_SECONDS = 3_900_000_000L;
+
+  private static ValkeyServer valkey;
+
+  @BeforeAll
+  static void startValkey(@TempDir Path directory) throws IOException {
+    valkey = new ValkeyServer(directory);
+    valkey.waitUntilReady();
+  }
+
+  @AfterAll
+  static void stopValkey() {
+    if (valkey != null) {
+      valkey.close();
+    }
+  }
+
+  @ParameterizedTest(name = "RESP{0}, seed={1}")
+  @CsvSource({"2, 1", "2, 2", "3, 3", "3, 4"})
+  void repliesToRandomCommandsAsValkeyDoes(int protocol, long seed) throws IOException {
+    RandomCommands generator = new RandomCommands(seed);
+    try (TestServer server = new TestServer();
+        WireClient reference = new WireClient(valkey.port)) {
+      WireClient client = server.connectClient();
+      reference.callCommands("FLUSHALL", "HELLO " + protocol);
+      client.callCommand("HELLO " + protocol);
+      for (int step = 0; step < STEP_COUNT; step++) {
+        List<List<String>> commands = generator.createCommands();
+        if (commands.stream().anyMatch(ValkeyDifferentialTest::comparesRelativeExpiry)) {
+          continue;
+        }
+        assertThat(runCommands(client, commands))
+            .as("seed=%d step=%d commands=%s", seed, step, commands)
+            .isEqualTo(runCommands(reference, commands));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "AUTH secret; AUTH default secret; AUTH other secret; AUTH a b c; AUTH",
+        "HELLO 4; HELLO x; HELLO 3 AUTH other secret; HELLO 3 SETNAME; HELLO 2 x; GET a",
+        "CLIENT GETNAME; CLIENT SETNAME game; CLIENT GETNAME; CLIENT SETNAME a\tb; CLIENT",
+        "CLIENT SETINFO lib-name a; CLIENT SETINFO lib-ver a\tb; CLIENT SETINFO x y; CLIENT ID 1",
+        "SELECT 1; SELECT x; ASKING; READONLY; READWRITE; MULTI; RESET; EXEC",
+        "WATCH a; MULTI; SET a 1; EXEC; WATCH a; SET a 2; MULTI; GET a; EXEC; MULTI; GET a; EXEC",
+        "WATCH a; SET a 1; DEL a; MULTI; EXEC; WATCH a; SET a 1; UNWATCH; MULTI; INCR a; EXEC",
+        "WATCH a; MULTI; DISCARD; SET a 1; MULTI; GET a; EXEC; WATCH a b",
+        "MULTI; SET a 1; SET b 1; EXEC; GET a; MULTI; SET a 1; EXEC x; EXEC; GET a",
+        "SCAN x; SCAN 0 COUNT 0; SCAN 0 TYPE x; SCAN 0 MATCH; SET a 1; SCAN 0 TYPE string; DBSIZE",
+        "COMMAND GETKEYS MSET a 1 b 2; COMMAND GETKEYS ZUNIONSTORE a 2 b c; COMMAND GETKEYS PING",
+        "SADD s a; SPOP s; SPOP s; HSET h a b; HRANDFIELD h; HRANDFIELD h -3 WITHVALUES",
+        "SET a 1 EX 100; TTL a; SET a 2 KEEPTTL; TTL a; GETEX a PX 200000; TTL a; INCR a; TTL a",
+      })
+  void repliesToScriptAsValkeyDoes(String script) throws IOException {
+    try (TestServer server = new TestServer();
+        WireClient reference = new WireClient(valkey.port)) {
+      reference.callCommand("FLUSHALL");
+      String[] commands = script.split("; ");
+      assertThat(server.connectClient().callCommands(commands))
+          .isEqualTo(reference.callCommands(commands));
+    }
+  }
+
+  @Test
+  void reportsArityAndKeyPositionsAsValkeyDoes() throws IOException {
+    try (TestServer server = new TestServer();
+        WireClient reference = new WireClient(valkey.port)) {
+      List<Reply> commands = server.connectClient().callCommand("COMMAND").elements();
+      assertThat(commands).hasSizeGreaterThan(100);
+      for (Reply actual : commands) {
+        String name = actual.getElement(0).text();
+        assertThat(summarizeCommand(actual))
+            .isEqualTo(
+                summarizeCommand(reference.callCommand("COMMAND INFO " + name).getElement(0)));
+      }
+    }
+  }
+
+  private static List<Object> summarizeCommand(Reply command) {
+    List<String> flags = new ArrayList<>(command.getElement(2).getTexts());
+    flags.retainAll(List.of("write", "readonly", "movablekeys"));
+    return List.of(command.elements().size(), command.getTexts(), flags);
+  }
+
+  /**
+   * Whether the result depends on the time between two commands, which only Valkey's clock sees.
+   */
+  private static boolean comparesRelativeExpiry(List<String> command) {
+    return command.getFirst().equals("expire")
+        && (command.contains("gt") || command.contains("lt"));
+  }
+
+  private static List<String> runCommands(WireClient client, List<List<String>> commands)
+      throws IOException {
+    client.sendBytes(
+        commands.stream().map(WireClient::encodeRequest).collect(Collectors.joining()));
+    List<String> replies = new ArrayList<>();
+    List<String> queuedNames = new ArrayList<>();
+    for (List<String> command : commands) {
+      Reply reply = client.readReply();
+      String name = command.getFirst();
+      if (reply.toString().equals("+QUEUED")) {
+        queuedNames.add(name);
+      }
+      if (name.equals("exec") && !reply.elements().isEmpty()) {
+        for (int index = 0; index < reply.elements().size(); index++) {
+          replies.add(normalizeReply(queuedNames.get(index), reply.getElement(index)));
+        }
+      } else {
+        replies.add(normalizeReply(name, reply));
+      }
+    }
+    return replies;
+  }
+
+  /** Removes what may differ: the order of unordered results, and times that depend on a clock. */
+  private static String normalizeReply(String name, Reply reply) {
+    if (TIME_DEPENDENT.matcher(name).matches() && reply.type() == ':') {
+      long value = Long.parseLong(reply.text());
+      boolean fixed =
+          name.endsWith("expiretime")
+              && value / (name.startsWith("p") ? 1000 : 1) >= MIN_FIXED_TIME_SECONDS;
+      return value < 0 || fixed ? reply.toString() : ":positive";
+    } else if (!UNORDERED.matcher(name).matches() || reply.elements().isEmpty()) {
+      return reply.toString();
+    } else if (name.endsWith("scan")) {
+      return reply.getElement(0) + normalizeReply("hkeys", reply.getElement(1));
+    }
+    int width = name.equals("hgetall") ? 2 : 1;
+    return reply.type()
+        + IntStream.range(0, reply.elements().size() / width)
+            .mapToObj(
+                index -> reply.elements().subList(index * width, (index + 1) * width).toString())
+            .sorted()
+            .collect(Collectors.joining());
+  }
+}
