@@ -127,7 +127,9 @@ public final class CommandTable {
     for (int index = 1;
         index < arguments.getCount() && quoted.length() < MAX_QUOTED_LENGTH;
         index++) {
-      quoted.append('\'').append(arguments.getExcerpt(index)).append("' ");
+      String excerpt = arguments.getExcerpt(index);
+      int length = Math.min(excerpt.length(), MAX_QUOTED_LENGTH - quoted.length());
+      quoted.append('\'').append(excerpt, 0, length).append("' ");
     }
     return new CommandException(
         "ERR unknown command '%s', with args beginning with: %s"

@@ -223,7 +223,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else {
       paused = false;
     }
-    if (channel.config().isAutoRead() == paused) {
+    // Netty's epoll transport fails if reading is enabled after the end of the input.
+    if (!inputEnded && channel.config().isAutoRead() == paused) {
       channel.config().setAutoRead(!paused);
     }
   }

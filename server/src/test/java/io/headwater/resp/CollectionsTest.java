@@ -2,10 +2,10 @@ package io.headwater.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.codec.Deltas;
 import io.headwater.resp.WireClient.Reply;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -47,12 +47,18 @@ class CollectionsTest {
 
   @ParameterizedTest
   @CsvSource({"HSET, %2$s %1$d", "SADD, %2$s", "ZADD, %d %s", "LPUSH, %2$s"})
-  void addingAnEntryGivesASmallDelta(String command, String entryFormat) throws IOException {
+  void addingAnEntryChangesOnlyTheCountAndOneRange(String command, String entryFormat)
+      throws IOException {
     client.callCommand(command + " a " + String.join(" ", createEntries(entryFormat, 1000)));
     byte[] before = server.service.getStoredRecord("a");
     client.callCommand(command + " a " + entryFormat.formatted(3, "member5x"));
-    assertThat(Deltas.encodeDelta(before, server.service.getStoredRecord("a")).length)
-        .isLessThan(64);
+    byte[] after = server.service.getStoredRecord("a");
+    int headerBytes = 3; // The type and a count of two bytes.
+    int mismatch =
+        Arrays.mismatch(before, headerBytes, before.length, after, headerBytes, after.length);
+    assertThat(after)
+        .hasSizeGreaterThan(before.length)
+        .endsWith(Arrays.copyOfRange(before, headerBytes + mismatch, before.length));
   }
 
   /** Copying the record once per element would take minutes, beyond the client's timeout. */

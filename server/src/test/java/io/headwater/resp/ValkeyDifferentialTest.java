@@ -152,16 +152,35 @@ class ValkeyDifferentialTest {
               && value / (name.startsWith("p") ? 1000 : 1) >= MIN_FIXED_TIME_SECONDS;
       return value < 0 || fixed ? reply.toString() : ":positive";
     } else if (!UNORDERED.matcher(name).matches() || reply.elements().isEmpty()) {
-      return reply.toString();
+      return replaceNegativeZero(reply);
     } else if (name.endsWith("scan")) {
-      return reply.getElement(0) + normalizeReply("hkeys", reply.getElement(1));
+      // ZSCAN in Valkey prints the scores of large sets with 17 digits.
+      return reply.getElement(0)
+          + " "
+          + reply.getElement(1).getTexts().stream()
+              .map(
+                  text ->
+                      text.matches("-?[\\d.]+(e[+-]\\d+)?") && name.equals("zscan")
+                          ? Double.toString(Double.parseDouble(text) + 0.0)
+                          : text)
+              .sorted()
+              .toList();
     }
     int width = name.equals("hgetall") ? 2 : 1;
     return reply.type()
         + IntStream.range(0, reply.elements().size() / width)
             .mapToObj(
-                index -> reply.elements().subList(index * width, (index + 1) * width).toString())
+                index ->
+                    reply.elements().subList(index * width, (index + 1) * width).stream()
+                        .map(ValkeyDifferentialTest::replaceNegativeZero)
+                        .toList()
+                        .toString())
             .sorted()
             .collect(Collectors.joining());
+  }
+
+  /** Valkey keeps a score of -0 in large sorted sets only; Headwater never does. */
+  private static String replaceNegativeZero(Reply reply) {
+    return reply.toString().replaceAll("(?<=[$,])-0(?=[],]|$)", "0");
   }
 }
