@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the procedures that {@link CallClient}s request. A repeated request does not start a running
@@ -73,7 +72,8 @@ final class CallServer {
       execution.outcomes.put(target, new Outcome(target, Code.RUNNING, EMPTY_BODY));
       var _ =
           startProcedure(request, target)
-              .handle((result, failure) -> createOutcome(target, result, failure))
+              .thenApply(result -> new Outcome(target, Code.DONE, Json.encodeValue(result)))
+              .exceptionally(failure -> describeFailure(target, failure))
               .thenAccept(
                   outcome ->
                       context.scheduler().execute(() -> finishTarget(key, execution, outcome)));
@@ -112,11 +112,7 @@ final class CallServer {
     }
   }
 
-  private static Outcome createOutcome(
-      int target, @Nullable Object result, @Nullable Throwable failure) {
-    if (failure == null) {
-      return new Outcome(target, Code.DONE, Json.encodeValue(Objects.requireNonNull(result)));
-    }
+  private static Outcome describeFailure(int target, Throwable failure) {
     Throwable cause = OperationException.unwrapFailure(failure);
     String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
     return cause instanceof NotLeaderException

@@ -7,6 +7,9 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.EnumNamingStrategies;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import io.headwater.binary.MalformedDataException;
@@ -14,6 +17,7 @@ import io.headwater.record.Version;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.TimeZone;
 
 /**
@@ -24,6 +28,7 @@ public final class Json {
   public static final ObjectMapper MAPPER =
       JsonMapper.builder()
           .addModule(new JavaTimeModule())
+          .annotationIntrospector(new ComponentsOnlyIntrospector())
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enumNamingStrategy(EnumNamingStrategies.SnakeCaseStrategy.INSTANCE)
           .defaultPropertyInclusion(
@@ -41,6 +46,18 @@ public final class Json {
                       JsonFormat.Value.forPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX")
                           .withTimeZone(TimeZone.getTimeZone("UTC"))))
           .build();
+
+  /** Keeps a record's other methods, such as {@code Version.getNext}, from becoming properties. */
+  private static final class ComponentsOnlyIntrospector extends JacksonAnnotationIntrospector {
+    @Override
+    public boolean hasIgnoreMarker(AnnotatedMember member) {
+      return (member instanceof AnnotatedMethod
+              && member.getDeclaringClass().isRecord()
+              && Arrays.stream(member.getDeclaringClass().getRecordComponents())
+                  .noneMatch(component -> component.getName().equals(member.getName())))
+          || super.hasIgnoreMarker(member);
+    }
+  }
 
   private Json() {}
 
