@@ -82,10 +82,12 @@ final class Follower implements Role {
 
   private boolean isPaused() {
     long maxBytes = replica.context.config.maxBacklogBytes();
-    // Refusing entries cannot shrink a backlog that waits for a commit.
-    return replica.hasBacklog(maxBytes)
-        && (replica.getCommitIndex() > replica.machine.getDispatchedIndex()
-            || replica.context.log.getUnsyncedBytes() > maxBytes);
+    // Refusing entries cannot shrink a backlog that itself waits for later entries.
+    boolean applying =
+        !replica.machine.isAheadOfLog()
+            && replica.getCommitIndex() > replica.machine.getDispatchedIndex();
+    return replica.context.log.getUnsyncedBytes() > maxBytes
+        || (applying && log.getUnappliedBytes() > maxBytes);
   }
 
   private void advanceMatchedIndex(long index) {

@@ -18,7 +18,7 @@ import java.util.function.LongConsumer;
 final class ReadIndexTracker {
   private static final ReadReply NO_REPLY = new ReadReply(0, false, 0, 0);
 
-  private record Round(long id, long deadlineTick, List<LongConsumer> callbacks) {}
+  private record Round(long id, long startTick, List<LongConsumer> callbacks) {}
 
   private final GroupReplica replica;
   private final int localNodeId;
@@ -82,7 +82,7 @@ final class ReadIndexTracker {
 
   void produceOutput() {
     if (!newCallbacks.isEmpty()) {
-      rounds.add(new Round(++lastRoundId, tickCount + Ticks.READ_TIMEOUT, newCallbacks));
+      rounds.add(new Round(++lastRoundId, tickCount, newCallbacks));
       newCallbacks = new ArrayList<>();
       probeDue = true;
     }
@@ -148,10 +148,11 @@ final class ReadIndexTracker {
 
   void handleTick() {
     tickCount++;
-    while (!rounds.isEmpty() && rounds.getFirst().deadlineTick() <= tickCount) {
+    while (!rounds.isEmpty() && tickCount - rounds.getFirst().startTick() >= Ticks.READ_TIMEOUT) {
       completeFirstRound(RaftGroup.READ_FAILED);
     }
-    probeDue |= !rounds.isEmpty();
+    // A round that has been open for a whole tick has lost a message, or came too early.
+    probeDue |= !rounds.isEmpty() && tickCount - rounds.getFirst().startTick() > 1;
   }
 
   void failAllReads() {

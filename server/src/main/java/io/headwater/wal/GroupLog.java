@@ -213,6 +213,10 @@ public final class GroupLog {
     return entryIndex;
   }
 
+  long computeUnflushedBytes() {
+    return entryIndex.sumFrameSizes(flushedIndex, getLastIndex());
+  }
+
   boolean isFlushing() {
     return flushing;
   }
@@ -285,6 +289,7 @@ public final class GroupLog {
   void discardEntries() {
     cache.removeThrough(Long.MAX_VALUE);
     entryIndex.resetTo(0, 0, null);
+    resetAppliedIndex();
   }
 
   private void readAddresses(List<Address> addresses, Consumer<List<LogEntry>> callback) {

@@ -47,7 +47,8 @@ final class LogCompactor {
       return;
     }
     // Copying shrinks the log only if most of it is obsolete.
-    if (blockingGroups.stream().mapToLong(GroupLog::getUnappliedBytes).sum() <= maxLogBytes / 2) {
+    if (blockingGroups.stream().mapToLong(GroupLog::computeUnflushedBytes).sum()
+        <= maxLogBytes / 2) {
       runningCopyCount = blockingGroups.size();
       for (GroupLog group : blockingGroups) {
         group.copyEntriesOutOf(segment, () -> runningCopyCount--);

@@ -16,6 +16,12 @@ class RaftSimulationTest {
   }
 
   @Test
+  void passesSeedsThatOnceFailed() {
+    // A follower whose state machine was ahead of its log refused the entries that it waited for.
+    runSeeds(LongStream.of(151, 365, 1247, 2156, 2703));
+  }
+
+  @Test
   void replaysSeedExactly() {
     assertEquals(new RandomFaultRun(7).run(), new RandomFaultRun(7).run());
   }

@@ -1,6 +1,6 @@
 package io.headwater.raft;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.headwater.raft.SimulatedNode.DataDirectory;
 import io.headwater.simulation.SimulatedDisk;
@@ -106,7 +106,7 @@ final class RandomFaultRun {
           leader.groups.get(groupId).getStatus().membership().voters().stream()
               .allMatch(nodeId -> site.read(site.getNode(nodeId), groupId) > lastIndex);
     }
-    assertEquals(true, served, "group " + groupId + " serves no writes or reads; " + simulator);
+    assertTrue(served, "group " + groupId + " serves no writes or reads; " + simulator);
   }
 
   private void sendRequest() {
@@ -130,14 +130,13 @@ final class RandomFaultRun {
       return;
     }
     if (site.nodes.stream().allMatch(SimulatedNode::isRunning) && site.isConverged()) {
-      nodesWithLostData.removeIf(nodeId -> isDurablyRepaired(site.getNode(nodeId)));
+      nodesWithLostData.removeIf(nodeId -> isRepaired(site.getNode(nodeId)));
     }
     faults.get(random.nextInt(faults.size())).run();
     simulator.schedule(drawDuration(2 * meanFaultGapMillis), this::injectFault);
   }
 
-  /** A corrupt segment can stay on disk after the repair, and cause harm at a later restart. */
-  private boolean isDurablyRepaired(SimulatedNode node) {
+  private static boolean isRepaired(SimulatedNode node) {
     return node.groups.stream().noneMatch(group -> group.getStatus().recovering())
         && node.machines.stream().allMatch(HashingMachine::isUsable);
   }

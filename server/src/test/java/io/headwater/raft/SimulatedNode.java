@@ -34,6 +34,7 @@ final class SimulatedNode {
 
   private final SimulatedSite site;
   private final RandomGenerator random;
+  private PeerNetwork.Receiver batchReceiver;
 
   SimulatedNode(SimulatedSite site, int nodeId) {
     this.site = site;
@@ -85,6 +86,11 @@ final class SimulatedNode {
     site.network.powerOff(process);
     data.disk().losePower(random);
     mark = new SimulatedHighWaterMark();
+  }
+
+  /** Delivers {@code batch} now, as if {@code senderNodeId} had sent it. */
+  void deliverBatch(int senderNodeId, byte[] batch) {
+    batchReceiver.onMessage(senderNodeId, batch);
   }
 
   void wipeData() {
@@ -149,6 +155,7 @@ final class SimulatedNode {
 
       @Override
       public void setReceiver(Channel channel, Receiver receiver) {
+        batchReceiver = receiver;
         mesh.setReceiver(channel, receiver);
       }
     };

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Nodes that run the production Raft, log and transport classes in one {@link Simulator}. */
@@ -53,6 +54,12 @@ final class SimulatedSite {
     site.nodes.forEach(SimulatedNode::start);
     site.waitUntilConverged();
     return site;
+  }
+
+  static boolean containsMessage(byte[] batch, Predicate<Message> predicate) {
+    List<Message> messages = new ArrayList<>();
+    MessageCodec.readBatch(batch, (_, _, message) -> messages.add(message));
+    return messages.stream().anyMatch(predicate);
   }
 
   SimulatedNode getNode(int nodeId) {

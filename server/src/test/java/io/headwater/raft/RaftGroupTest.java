@@ -1,0 +1,215 @@
+package io.headwater.raft;
+
+import static io.headwater.raft.SimulatedSite.TIMEOUT;
+import static io.headwater.raft.SimulatedSite.TINY_CONFIG;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+/** Elections, reads, snapshots and membership, in virtual time. */
+class RaftGroupTest {
+  @Test
+  void firstLeadersAreBalancedEvenIfNodesStartApart() {
+    var site = new SimulatedSite(1, RaftConfig.DEFAULT, 3, 3, 12);
+    for (SimulatedNode node : site.nodes) {
+      site.simulator.runFor(Duration.ofSeconds(3));
+      node.start();
+    }
+    site.simulator.runFor(Duration.ofSeconds(1));
+
+    for (int groupId = 0; groupId < 12; groupId++) {
+      assertEquals(groupId % 3, site.findLeader(groupId).nodeId);
+    }
+  }
+
+  @Test
+  void singleVoterCommitsReadsAndSurvivesPowerLoss() {
+    var site = SimulatedSite.startSite(1, TINY_CONFIG, 1, 1);
+    site.commitEntries(0, 300);
+    site.getNode(0).losePower();
+    site.getNode(0).start();
+    site.commitEntries(0, 1);
+
+    assertEquals(303, site.read(site.getNode(0), 0));
+  }
+
+  @Test
+  void electsLeaderWithinOneAndAHalfSecondsOfKillInMostRuns() {
+    int lateCount = 0;
+    for (long seed = 0; seed < 200; seed++) {
+      var site = SimulatedSite.startSite(seed, RaftConfig.DEFAULT, 3, 1);
+      site.getNode(0).kill();
+      if (!site.simulator.tryRunUntil(() -> site.findLeader(0) != null, Duration.ofMillis(1500))) {
+        lateCount++;
+      }
+    }
+    assertTrue(lateCount <= 2, "lateCount=" + lateCount);
+  }
+
+  @Test
+  void pausedOrIsolatedFollowerDoesNotChangeTheTerm() {
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 1);
+    site.getNode(1).process.pause();
+    site.network.block("node0", "node2");
+    site.simulator.runFor(Duration.ofMillis(1500));
+    site.getNode(1).process.resume();
+    site.simulator.runFor(Duration.ofSeconds(10));
+    site.network.healAll();
+    site.waitUntilConverged();
+
+    assertEquals(1, site.getNode(0).machines.getFirst().getLeaderTerm());
+  }
+
+  @Test
+  void pauseOfAllNodesCausesNoElection() {
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 1);
+    site.nodes.forEach(node -> node.process.pause());
+    site.simulator.runFor(Duration.ofSeconds(10));
+    site.nodes.forEach(node -> node.process.resume());
+    site.simulator.runFor(Duration.ofSeconds(5));
+
+    assertEquals(1, site.getNode(0).machines.getFirst().getLeaderTerm());
+  }
+
+  @Test
+  void deposedLeaderAndItsFollowerConfirmNoRead() {
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 5, 1);
+    site.network.partition(List.of("node0", "node1"), List.of("node2", "node3", "node4"));
+    site.simulator.runUntil(() -> site.findLeader(0).nodeId > 1, TIMEOUT);
+    assertEquals(1, site.getNode(0).machines.getFirst().getLeaderTerm());
+
+    AtomicLong leaderRead = site.startRead(site.getNode(0), 0);
+
+    assertEquals(RaftGroup.READ_FAILED, site.read(site.getNode(1), 0));
+    site.simulator.runUntil(() -> leaderRead.get() == RaftGroup.READ_FAILED, TIMEOUT);
+    assertEquals(0, site.getNode(0).machines.getFirst().getLeaderTerm());
+  }
+
+  @Test
+  void readsOfAllGroupsShareOneRoundAndWaitForNoSync() {
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 24);
+    site.nodes.forEach(node -> node.data.disk().setSyncFailing(true));
+    var probeBatchCount = new AtomicInteger();
+    site.messageFilter =
+        (_, _, batch) -> {
+          probeBatchCount.addAndGet(
+              SimulatedSite.containsMessage(batch, Message.ReadProbe.class::isInstance) ? 1 : 0);
+          return true;
+        };
+    AtomicLong[] reads = new AtomicLong[240];
+    for (int index = 0; index < reads.length; index++) {
+      reads[index] = site.startRead(site.getNode(0), index % 24);
+    }
+    site.simulator.runUntil(
+        () -> List.of(reads).stream().allMatch(read -> read.get() > 0), TIMEOUT);
+
+    assertEquals(2, probeBatchCount.get());
+  }
+
+  @Test
+  void transfersLeadership() {
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 1);
+    site.getNode(0).groups.getFirst().transferLeadership(2);
+    site.simulator.runFor(Duration.ofMillis(100));
+
+    assertEquals(2, site.findLeader(0).nodeId);
+  }
+
+  @Test
+  void movesGroupOffItsLeader() {
+    var site = new SimulatedSite(1, TINY_CONFIG, 6, 3, 1);
+    site.nodes.forEach(SimulatedNode::start);
+    site.commitEntries(0, 300);
+    var target = new Membership(List.of(3, 4, 5), List.of());
+
+    site.findLeader(0).groups.getFirst().changeMembership(target);
+    site.simulator.runUntil(
+        () -> site.getNode(3).groups.getFirst().getStatus().membership().equals(target), TIMEOUT);
+    site.nodes.subList(0, 3).forEach(node -> node.host.removeGroup(0));
+    site.commitEntries(0, 10);
+    site.waitUntilConverged();
+
+    assertEquals(RaftGroup.READ_FAILED, site.read(site.getNode(0), 0));
+    assertTrue(site.findLeader(0).nodeId >= 3);
+  }
+
+  @Test
+  void laggingFollowerGetsEntriesFromDiskOrElseSnapshotDespiteLoss() {
+    var site = SimulatedSite.startSite(1, TINY_CONFIG, 3, 1);
+    SimulatedNode follower = site.getNode(2);
+    follower.kill();
+    site.commitEntries(0, 30);
+    follower.start();
+    site.waitUntilConverged();
+    assertEquals(0, follower.machines.getFirst().getInstallCount());
+
+    follower.kill();
+    site.commitEntries(0, 500);
+    site.lossProbability = 0.1;
+    follower.start();
+    site.waitUntilConverged();
+    assertEquals(1, follower.machines.getFirst().getInstallCount());
+    assertTrue(site.getNode(0).data.disk().getUsedBytes() < 2 * TINY_CONFIG.log().maxLogBytes());
+    assertTrue(site.getNode(0).machines.getFirst().getFlushCount() < 20);
+  }
+
+  @Test
+  void damagedLeaderHandsOverAndGetsSnapshot() {
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 1);
+    site.commitEntries(0, 5);
+    site.getNode(0).machines.getFirst().markDamaged();
+    site.getNode(0).groups.getFirst().requestSnapshot();
+    site.waitUntilConverged();
+
+    assertNotEquals(0, site.findLeader(0).nodeId);
+    assertEquals(1, site.getNode(0).machines.getFirst().getInstallCount());
+  }
+
+  @Test
+  void replicaWithoutStatePassesOnTheOnlyCompleteLog() {
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 1);
+    site.getNode(2).kill();
+    site.commitEntries(0, 5);
+    site.getNode(0).kill();
+    site.getNode(1).machines.getFirst().markDamaged();
+    site.getNode(1).groups.getFirst().requestSnapshot();
+    assertNull(site.findLeader(0));
+    site.getNode(2).start();
+
+    assertEquals(2, site.waitForLeader(0).nodeId);
+  }
+
+  @Test
+  void reportsFullDiskUntilSpaceReturns() {
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 1);
+    SimulatedNode node = site.getNode(1);
+    assertFalse(node.host.isDiskFull());
+    node.data.disk().setFull(true);
+    site.simulator.runUntil(node.host::isDiskFull, TIMEOUT);
+    site.commitEntries(0, 5);
+    node.data.disk().setFull(false);
+
+    site.simulator.runUntil(() -> !node.host.isDiskFull(), TIMEOUT);
+    site.waitUntilConverged();
+  }
+
+  @Test
+  void refusesEmptyPayloadAndMembershipWithoutVoters() {
+    RaftGroup group =
+        SimulatedSite.startSite(1, RaftConfig.DEFAULT, 1, 1).getNode(0).groups.getFirst();
+
+    assertThrows(IllegalArgumentException.class, () -> group.propose(1, new byte[0]));
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> group.changeMembership(new Membership(List.of(), List.of(0))));
+  }
+}

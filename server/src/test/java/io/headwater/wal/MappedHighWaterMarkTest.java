@@ -1,0 +1,55 @@
+package io.headwater.wal;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import io.headwater.wal.HighWaterMark.Mark;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MappedHighWaterMarkTest {
+  @TempDir Path markRoot;
+  private Path markFile;
+
+  @BeforeEach
+  void storeMark() throws IOException {
+    openMark("first").storeMark(new Mark(5, 77));
+    try (Stream<Path> paths = Files.walk(markRoot)) {
+      markFile = paths.filter(Files::isRegularFile).findFirst().orElseThrow();
+    }
+  }
+
+  @Test
+  void keepsOnePrivateMarkPerDirectory() throws IOException {
+    assertEquals(new Mark(5, 77), openMark("first").loadMark());
+    assertNull(openMark("second").loadMark());
+    assertEquals(
+        PosixFilePermissions.fromString("rw-------"), Files.getPosixFilePermissions(markFile));
+  }
+
+  @Test
+  void ignoresMarkOfAnotherBoot() throws IOException {
+    Files.write(markFile, new byte[] {1, 2, 3, 4, 5, 6, 7, 8}, StandardOpenOption.WRITE);
+
+    assertNull(openMark("first").loadMark());
+  }
+
+  @Test
+  void ignoresDirectoryThatOtherUsersCanWrite() throws IOException {
+    Files.setPosixFilePermissions(
+        markFile.getParent(), PosixFilePermissions.fromString("rwxrwxrwx"));
+
+    assertNull(openMark("first").loadMark());
+  }
+
+  private HighWaterMark openMark(String directoryName) {
+    return MappedHighWaterMark.openForDirectory(markRoot.resolve(directoryName), markRoot);
+  }
+}

@@ -1,0 +1,298 @@
+package io.headwater.wal;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.headwater.simulation.SimulatedDisk;
+import io.headwater.simulation.SimulatedHighWaterMark;
+import io.headwater.simulation.SimulatedProcess;
+import io.headwater.simulation.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class WriteAheadLogTest {
+  private static final LogConfig CONFIG = new LogConfig(4096, 32768, 1024, Duration.ZERO);
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final int PAYLOAD_BYTES = 100;
+
+  private final Simulator simulator = new Simulator(1);
+  private SimulatedDisk disk = new SimulatedDisk();
+  private HighWaterMark mark = new SimulatedHighWaterMark();
+  private SimulatedProcess process;
+  private WriteAheadLog log;
+  private GroupLog group;
+
+  @BeforeEach
+  void createCurrentLog() {
+    restartProcess();
+    assertEquals(Integrity.UNPROVEN, group.getIntegrity());
+    group.saveState(3, 2, Integrity.CURRENT);
+    waitUntilDurable();
+  }
+
+  @Test
+  void recoversVoteEntriesAndTruncationAfterProcessCrash() {
+    appendEntries(group, 100);
+    group.appendEntry(new LogEntry(3, 90, true, new byte[] {7}));
+    waitUntilDurable();
+
+    restartProcess();
+
+    assertEquals(Integrity.CURRENT, group.getIntegrity());
+    assertEquals(3, group.getTerm());
+    assertEquals(2, group.getVotedFor());
+    assertEquals(90, group.getLastIndex());
+    assertEquals(3, group.getTermAt(90));
+    assertArrayEquals(new byte[] {7}, group.getConfigurationAt(90).payload());
+    assertPayloads(group, 1, 89);
+  }
+
+  @Test
+  void keepsSyncedEntriesAndReportsNoDamageAfterTornWrite() {
+    for (int round = 0; round < 200; round++) {
+      appendEntries(group, 1);
+      long syncedIndex = group.getLastIndex();
+      process.setFatalErrorHandler(_ -> {});
+      disk.setSyncFailing(true);
+      for (long index = syncedIndex + 1; index <= syncedIndex + 5; index++) {
+        group.appendEntry(createEntry(index));
+      }
+      log.submitWrites();
+      simulator.runUntil(process::isCrashed, TIMEOUT);
+      disk.setSyncFailing(false);
+
+      reboot();
+
+      assertEquals(Integrity.UNPROVEN, group.getIntegrity());
+      assertTrue(group.getLastIndex() >= syncedIndex);
+    }
+    assertPayloads(group, 1, group.getLastIndex());
+  }
+
+  @Test
+  void failedSyncStopsTheProcessAndAcknowledgesNothing() {
+    disk.setSyncFailing(true);
+    var durable = new AtomicBoolean();
+    group.appendEntry(createEntry(1));
+    group.runWhenDurable(() -> durable.set(true));
+    log.submitWrites();
+
+    var failure = assertThrows(AssertionError.class, () -> simulator.runFor(TIMEOUT));
+
+    assertTrue(failure.getMessage().contains("fsync failure"), failure.getMessage());
+    assertFalse(durable.get());
+  }
+
+  @Test
+  void detectsOlderCopyAndRemembersThatAcrossRestarts() {
+    appendEntries(group, 3);
+    SimulatedDisk olderCopy = disk.copy();
+    appendEntries(group, 1);
+    disk = olderCopy;
+
+    restartProcess();
+    assertEquals(Integrity.UNPROVEN, group.getIntegrity());
+    waitUntilDurable();
+    restartProcess();
+    assertEquals(Integrity.UNPROVEN, group.getIntegrity());
+  }
+
+  @Test
+  void detectsLongerCopyFromAbandonedRun() {
+    SimulatedDisk earlyCopy = disk.copy();
+    restartProcess();
+    appendEntries(group, 20);
+    SimulatedDisk abandonedCopy = disk.copy();
+    disk = earlyCopy;
+    restartProcess();
+    appendEntries(group, 1);
+    disk = abandonedCopy;
+
+    restartProcess();
+
+    assertEquals(Integrity.UNPROVEN, group.getIntegrity());
+  }
+
+  @Test
+  void detectsCorruptionOfSyncedDataWithoutMark() {
+    appendEntries(group, 20);
+    disk.corruptByte(SegmentFormat.toFileName(1), 1000);
+
+    reboot();
+
+    assertEquals(Integrity.DAMAGED, group.getIntegrity());
+    assertPayloads(group, 1, group.getLastIndex());
+  }
+
+  @Test
+  void detectsTruncationOfLastSegmentWithoutMark() {
+    appendEntries(group, 50);
+    disk.truncateFile(SegmentFormat.toFileName(2), 1000);
+
+    reboot();
+
+    assertEquals(Integrity.DAMAGED, group.getIntegrity());
+  }
+
+  @Test
+  void corruptionInOldSegmentLosesNothingThatTheStateMachineCovers() {
+    appendEntries(group, 100);
+    disk.corruptByte(SegmentFormat.toFileName(1), 1000);
+
+    restartProcess(60);
+
+    assertEquals(Integrity.CURRENT, group.getIntegrity());
+    assertPayloads(group, 61, 100);
+  }
+
+  @Test
+  void corruptionInOldSegmentEndsTheLogIfTheStateMachineNeedsIt() {
+    appendEntries(group, 100);
+    disk.corruptByte(SegmentFormat.toFileName(1), 1000);
+
+    restartProcess();
+
+    assertEquals(Integrity.DAMAGED, group.getIntegrity());
+    assertTrue(group.getLastIndex() < 10);
+  }
+
+  @Test
+  void corruptionFoundByReadStopsTheProcess() {
+    appendEntries(group, 20);
+    group.releaseEntries(20);
+    disk.corruptByte(SegmentFormat.toFileName(1), 1000);
+
+    var failure = assertThrows(AssertionError.class, () -> assertPayloads(group, 1, 20));
+
+    assertTrue(failure.getMessage().contains("is corrupt in log segment"), failure.getMessage());
+  }
+
+  @Test
+  void staysBoundedWithFewFlushesWhileAnotherGroupCannotCommit() {
+    GroupLog stalledGroup = log.openGroup(1);
+    appendEntries(stalledGroup, 5);
+    var flushCount = new AtomicInteger();
+    group.setFlushRequester(
+        () -> {
+          flushCount.incrementAndGet();
+          group.markFlushed(group.getLastIndex());
+        });
+
+    for (int count = 0; count < 3000; count++) {
+      appendEntries(group, 1);
+      group.markApplied(group.getLastIndex());
+      log.compactLog();
+      assertTrue(disk.getUsedBytes() < 1.5 * CONFIG.maxLogBytes(), "used " + disk.getUsedBytes());
+    }
+
+    // About 360 KB were written, 11 times the limit.
+    assertTrue(flushCount.get() > 5 && flushCount.get() < 20, "flushCount=" + flushCount);
+    restartProcess();
+    assertEquals(Integrity.CURRENT, group.getIntegrity());
+    assertPayloads(group, group.getBaseIndex() + 1, 3000);
+    assertPayloads(log.openGroup(1), 1, 5);
+  }
+
+  @Test
+  void resumesWhenDiskSpaceReturns() {
+    disk.setFull(true);
+    var durable = new AtomicBoolean();
+    group.appendEntry(createEntry(1));
+    group.runWhenDurable(() -> durable.set(true));
+    log.submitWrites();
+    simulator.runFor(TIMEOUT);
+    assertTrue(log.isBlockedByFullDisk());
+    assertFalse(durable.get());
+
+    disk.setFull(false);
+    simulator.runUntil(durable::get, TIMEOUT);
+
+    assertFalse(log.isBlockedByFullDisk());
+    restartProcess();
+    assertPayloads(group, 1, 1);
+  }
+
+  @Test
+  void forgetsRemovedGroup() {
+    appendEntries(group, 3);
+    log.removeGroup(0);
+    log.submitWrites();
+    simulator.runFor(TIMEOUT);
+
+    restartProcess();
+
+    assertEquals(0, group.getLastIndex());
+    assertEquals(Integrity.UNPROVEN, group.getIntegrity());
+  }
+
+  private void reboot() {
+    disk.losePower(simulator.getRandom());
+    mark = new SimulatedHighWaterMark();
+    restartProcess();
+  }
+
+  private void restartProcess() {
+    restartProcess(0);
+  }
+
+  private void restartProcess(long stateIndex) {
+    if (process != null) {
+      process.crash();
+    }
+    process = new SimulatedProcess(simulator, "node");
+    var environment =
+        new LogEnvironment(
+            disk,
+            mark,
+            process.getClock(),
+            process.createScheduler(),
+            process.createScheduler(),
+            process.createExecutor());
+    log = new WriteAheadLog(CONFIG, environment, simulator.getRandom().nextLong());
+    group = log.openGroup(0);
+    group.resolveMissingEntries(stateIndex == 0 ? 0 : 1, stateIndex);
+  }
+
+  private static LogEntry createEntry(long index) {
+    byte[] payload = new byte[PAYLOAD_BYTES];
+    Arrays.fill(payload, (byte) index);
+    return new LogEntry(1, index, false, payload);
+  }
+
+  private void appendEntries(GroupLog target, int count) {
+    for (int appendedCount = 0; appendedCount < count; appendedCount++) {
+      target.appendEntry(createEntry(target.getLastIndex() + 1));
+      waitUntilDurable();
+    }
+  }
+
+  private void waitUntilDurable() {
+    var durable = new AtomicBoolean();
+    log.runWhenDurable(() -> durable.set(true));
+    log.submitWrites();
+    simulator.runUntil(durable::get, TIMEOUT);
+  }
+
+  /** Reads the range from disk and compares it with what {@link #createEntry} wrote. */
+  private void assertPayloads(GroupLog source, long firstIndex, long lastIndex) {
+    assertNull(source.getCachedEntries(firstIndex, lastIndex, Long.MAX_VALUE));
+    List<LogEntry> entries = new ArrayList<>();
+    source.readEntries(firstIndex, lastIndex, Long.MAX_VALUE, entries::addAll);
+    simulator.runUntil(() -> !entries.isEmpty(), TIMEOUT);
+    assertEquals(lastIndex - firstIndex + 1, entries.size());
+    for (int position = 0; position < entries.size(); position++) {
+      assertArrayEquals(
+          createEntry(firstIndex + position).payload(), entries.get(position).payload());
+    }
+  }
+}
