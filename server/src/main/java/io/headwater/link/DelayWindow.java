@@ -16,7 +16,7 @@ import java.util.ArrayDeque;
  * </ul>
  */
 final class DelayWindow {
-  private static final double INITIAL_BYTES = 16 << 10;
+  private static final double INITIAL_BYTES = 8 << 10;
   private static final double MIN_BYTES = 2 << 10;
   private static final double MAX_BYTES = 64 << 20;
 
@@ -24,17 +24,23 @@ final class DelayWindow {
   private static final double IDLE_BYTES = 32 << 10;
 
   private static final double IDLE_DECAY_NANOS = 2e9;
-  private static final double MIN_TARGET_NANOS = 40e6;
-  private static final double MAX_TARGET_NANOS = 250e6;
+  private static final double MIN_TARGET_NANOS = 30e6;
+  private static final double MAX_TARGET_NANOS = 300e6;
   private static final double MIN_TARGET_BYTES_PER_SECOND = 128e6;
 
   /** What the target gains when the rate falls by a factor of e. */
-  private static final double TARGET_SLOPE_NANOS = 20e6;
+  private static final double TARGET_SLOPE_NANOS = 25e6;
 
-  private static final double MAX_GROWTH_FACTOR = 2.5;
+  /** Without a queue the window grows by a factor of e in this time, whatever the round trip. */
+  private static final double GROWTH_NANOS = 150e6;
+
+  /** The limits of the growth per round trip. */
+  private static final double MIN_GROWTH_FACTOR = 1.5;
+
+  private static final double MAX_GROWTH_FACTOR = 2.7;
   private static final double PACING_GAIN = 1.5;
   private static final long MAX_BURST_NANOS = 10_000_000;
-  private static final long DRAIN_MARGIN_NANOS = 15_000_000;
+  private static final long DRAIN_MARGIN_NANOS = 30_000_000;
   private static final long MAX_DRAIN_NANOS = 500_000_000;
 
   /** The minimum covers one to two of these periods, and so at least one drain. */
@@ -50,6 +56,7 @@ final class DelayWindow {
   private long queueDelayNanos;
   private double targetNanos = MAX_TARGET_NANOS;
   private long nextSendNanos;
+  private long pauseEndNanos;
 
   /** Chunks sent before this time saw a drained queue, which does not mean spare capacity. */
   private long drainEndNanos;
@@ -66,6 +73,7 @@ final class DelayWindow {
   DelayWindow(long nowNanos, long estimatedRoundTripNanos) {
     roundTripNanos = (double) Math.max(1, estimatedRoundTripNanos);
     nextSendNanos = nowNanos;
+    pauseEndNanos = nowNanos;
     drainEndNanos = nowNanos;
     basePeriodStartNanos = nowNanos;
     intervalStartNanos = nowNanos;
@@ -78,6 +86,11 @@ final class DelayWindow {
   /** Returns the time before which pacing allows no chunk. */
   long getNextSendNanos() {
     return nextSendNanos;
+  }
+
+  /** Returns whether {@link #pauseForDrain} is in effect. */
+  boolean isPaused(long nowNanos) {
+    return nowNanos < pauseEndNanos;
   }
 
   long getWindowBytes() {
@@ -108,7 +121,8 @@ final class DelayWindow {
 
   void recordChunk(int byteCount, long nowNanos) {
     inFlightBytes += byteCount;
-    sentChunks.add(new SentChunk(nowNanos, byteCount, inFlightBytes));
+    // The last chunk may overshoot the window. Scaling that excess would favor large chunks.
+    sentChunks.add(new SentChunk(nowNanos, byteCount, Math.min(inFlightBytes, getWindowBytes())));
     nextSendNanos =
         Math.max(nextSendNanos, nowNanos - MAX_BURST_NANOS)
             + (long) (byteCount * 1e9 / (PACING_GAIN * getBytesPerSecond()));
@@ -153,7 +167,8 @@ final class DelayWindow {
   void pauseForDrain(long nowNanos) {
     long pauseNanos = Math.min(queueDelayNanos + DRAIN_MARGIN_NANOS, MAX_DRAIN_NANOS);
     if (queueDelayNanos > DRAIN_MARGIN_NANOS) {
-      nextSendNanos = Math.max(nextSendNanos, nowNanos + pauseNanos);
+      pauseEndNanos = nowNanos + pauseNanos;
+      nextSendNanos = Math.max(nextSendNanos, pauseEndNanos);
       drainEndNanos = nowNanos + pauseNanos + (long) (2 * roundTripNanos);
     }
   }
@@ -181,11 +196,15 @@ final class DelayWindow {
                 + TARGET_SLOPE_NANOS * StrictMath.log(MIN_TARGET_BYTES_PER_SECOND / bytesPerSecond),
             MIN_TARGET_NANOS,
             MAX_TARGET_NANOS);
+    double growthFactor =
+        Math.clamp(
+            StrictMath.exp(intervalRoundTripNanos / GROWTH_NANOS),
+            MIN_GROWTH_FACTOR,
+            MAX_GROWTH_FACTOR);
     double factor =
         queueDelayNanos < targetNanos / 4
-            ? MAX_GROWTH_FACTOR
-            : Math.min(
-                MAX_GROWTH_FACTOR, 1 + (targetNanos - queueDelayNanos) / intervalRoundTripNanos);
+            ? growthFactor
+            : Math.min(growthFactor, 1 + (targetNanos - queueDelayNanos) / intervalRoundTripNanos);
     double desiredBytes = intervalMaxInFlightBytes * factor;
     if (factor > 1 && desiredBytes < windowBytes) {
       // The sender did not fill the window.

@@ -14,7 +14,7 @@ final class FramePlanner {
   /** The time that a frame should take on the link, and at most in the encoder. */
   static final double FRAME_SECONDS = 0.03;
 
-  private static final long MIN_FRAME_BYTES = 2 << 10;
+  private static final long MIN_FRAME_BYTES = 1 << 10;
   private static final long MAX_FRAME_BYTES = 8 << 20;
 
   /** The time of a smaller frame is mostly fixed cost. */

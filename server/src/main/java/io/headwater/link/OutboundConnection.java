@@ -23,10 +23,11 @@ final class OutboundConnection implements Network.Listener {
 
   private static final int HANDSHAKE_TIMEOUT_TICKS = 12;
   private static final int SILENCE_TIMEOUT_TICKS = 8;
-  private static final int MIN_CHUNK_BYTES = 512;
+  private static final int MIN_CHUNK_BYTES = 256;
   private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final int CHUNKS_PER_WINDOW = 16;
   private static final double MAX_CAPPED_CHUNK_SECONDS = 0.002;
+  private static final Duration PROBE_PERIOD = Duration.ofMillis(10);
   private static final long MIN_TIMER_NANOS = 2_000_000;
 
   /** How long the link counts as the bottleneck after it last held a chunk back. */
@@ -116,6 +117,12 @@ final class OutboundConnection implements Network.Listener {
     unsentFrames.add(frame);
     unsentBytes += frame.length;
     sendChunks();
+  }
+
+  /** Lets the link's queue drain, and meanwhile samples the delay with heartbeats. */
+  void pauseForDrain() {
+    window.pauseForDrain(node.clock().getNanoTime());
+    probeWhilePaused();
   }
 
   void handleTick() {
@@ -225,6 +232,14 @@ final class OutboundConnection implements Network.Listener {
     window.recordChunk(linkBytes, nowNanos);
     capReleaseNanos = node.cap().chargeBytes(linkBytes, nowNanos);
     connection.send(chunk);
+  }
+
+  private void probeWhilePaused() {
+    long nowNanos = node.clock().getNanoTime();
+    if (!closed && window.isPaused(nowNanos)) {
+      sendChunk(LinkProtocol.encodeHeartbeatChunk(), nowNanos);
+      node.ioScheduler().schedule(PROBE_PERIOD, this::probeWhilePaused);
+    }
   }
 
   private void scheduleTimer(long delayNanos) {

@@ -123,7 +123,7 @@ final class OutboundLink implements SiteLink, OutboundConnection.Owner {
 
   void pauseForDrain() {
     if (pump != null) {
-      pump.getConnection().getWindow().pauseForDrain(node.clock().getNanoTime());
+      pump.getConnection().pauseForDrain();
     }
   }
 

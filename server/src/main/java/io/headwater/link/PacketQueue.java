@@ -15,7 +15,7 @@ final class PacketQueue {
   /** Packets are dropped above this size, which only senders that ignore capacity can reach. */
   static final long MAX_BYTES = 256 << 20;
 
-  private static final long MIN_THRESHOLD_BYTES = 4 << 10;
+  private static final long MIN_THRESHOLD_BYTES = 2 << 10;
   private static final long MAX_THRESHOLD_BYTES = 32 << 20;
 
   /** The stream counts as backlogged for two poll periods after it was refused. */

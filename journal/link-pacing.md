@@ -1,0 +1,95 @@
+# Pacing the link
+
+## Problem
+
+All source nodes and both sinks share one cap of unknown, changing capacity (1 to 1000 Mbit/s), with
+round trips of 80 and 150 ms. Catch-up time is proportional to 1 ÷ utilization. But TCP alone fills
+every buffer: behind the link emulator each saturating sender has a backlog of 1 to 5 MB
+(link-emulator.md), which is 1.4 s at a sixth of 47 Mbit/s, and live writes and heartbeats would wait
+behind it. The link must stay at least 95% full with a few hundred milliseconds of queueing.
+
+## Design
+
+The gateway acknowledges each chunk with its arrival time. `DelayWindow` scales the bytes in flight
+by `1 + (target - queue delay) ÷ round trip`, four times per round trip.
+
+- Queue delay is the one-way delay minus its minimum over the last 6 to 12 s.
+- The target is 30 ms at 128 MB/s and grows by 25 ms for each factor of e below that (150 ms at
+  1 MB/s). Connections that see one queue are in equilibrium only at equal rates.
+- While the link is congested, one node asks the whole site every 4 s to stop sending for the queue
+  delay plus 30 ms. Each connection then measures its true minimum.
+- Ahead of the window are 40 to 70 ms of encoded frames and 80 ms of packets.
+
+## Method
+
+`mvn -pl server -am test -Dtest=LinkPacingTest -Dlink.fullScale=true` runs the production classes in
+virtual time over one FIFO bottleneck, with incompressible packets and one seed. Fairness is the
+slowest connection's bytes ÷ the fastest one's. Delay runs from `send` to delivery, without
+propagation. Alternatives were temporary edits of one rule each. Unless stated, sites have 3 nodes
+and the link has 20 Mbit/s.
+
+| Nodes per site | Mbit/s | Utilization, 0-2 s | From 4 s: utilization | Fairness | Delay p50 / p99, ms |
+|---|---|---|---|---|---|
+| 3 | 1 | 0.99 | 0.993 | 0.86 | 395 / 495 |
+| 3 | 47 | 0.81 | 0.994 | 0.92 | 291 / 345 |
+| 3 | 1000 | 0.55 | 0.995 | 0.95 | 217 / 259 |
+| 40 | 47 | 0.99 | 0.989 | 0.74 | 361 / 437 |
+| 40 | 1000 | 0.77 | 0.992 | 0.68 | 273 / 329 |
+
+At 30% load the delay is 17 / 35 ms, which is batching.
+
+A throwaway program ran nine hubs on real sockets through the link emulator, once per row, on a
+32-core virtual machine whose load average reached 58. No connection was lost outside the cut.
+
+| Mbit/s | Utilization, 2-4 s | 4-16 s: utilization | Fairness | Delay p50 / p99, ms | Silent cut detected, ms | Reconnected, ms |
+|---|---|---|---|---|---|---|
+| 1 | 1.01 | 0.994 | 0.97 | 419 / 555 | 1970 | 354 |
+| 47 | 1.00 | 0.996 | 0.99 | 303 / 363 | 1933 | 391 |
+| 1000 | 1.01 | 0.992 | 0.89 | 221 / 299 | 1918 | 428 |
+
+## Delay-based window against a fixed site-wide budget
+
+The budget was 99% of 20 Mbit/s, split equally between the nodes, with the window disabled.
+
+| Scenario | Fixed budget | Window |
+|---|---|---|
+| Capacity known, all nodes busy | 0.990 full, fairness 1.00, p99 317 ms | 0.991, 0.92, 363 ms |
+| Only one node has a backlog | 0.33 full | 0.991 |
+| Capacity falls to 5 Mbit/s; 4-10 s later | p99 7.8 s and growing | p99 481 ms |
+| Capacity rises to 100 Mbit/s; 4-10 s later | 0.20 full | 0.994 |
+
+The budget wins slightly when its assumptions hold and fails when they do not, so the window is
+always on. The budget remains as `replication.link_max_mbps`, for leaving capacity to other traffic.
+
+## What each rule gains by itself
+
+| Rule removed | Scenario | Without | With |
+|---|---|---|---|
+| Site-wide drain | A node restarts behind a standing queue; 8-18 s later | fairness 0.24 | 0.82 |
+| Site-wide drain | The same, a minute later | delay p50 1327 ms, as each minimum includes the queue | 313 ms |
+| Site-wide drain | Its cost, 47 Mbit/s | 1.000 full | 0.994 |
+| Target by rate (a fixed 150 ms instead) | The restart, a minute later | fairness 0.07 | 0.92 |
+| One-way delay (round trip instead) | One sink saturates the reverse direction | fairness 0.13 | 0.64 |
+
+## Wrong guesses
+
+- The first drain only paused, and took the first chunk afterwards as the sample. After the restart
+  fairness was 0.25; the likely cause is that all connections resume at once and queue behind each
+  other. Heartbeats every 10 ms during the pause gave 0.86, together with a longer margin, a steeper
+  target and not scaling the last chunk's overshoot. These were not measured separately.
+- Growth by 2.5 per round trip let the 80 ms connections take the link first: fairness in the first
+  2 s at 1000 Mbit/s was 0.04. Growth per unit of time gives 0.43, and lowers the utilization of those
+  2 s from 0.68 to 0.55.
+- Pacing at 1.2 times the window's rate instead of 1.5 was meant to smooth bursts. It raised p99 at
+  1 Mbit/s from 495 to 1223 ms, probably because the queue refills so slowly after a drain that
+  connections mistake it for spare capacity.
+
+## Limits
+
+- Shares converge over several seconds. From 2 to 4 s after a heal the slowest connection had 0.12
+  of the fastest one's rate in the simulator, and 0.43 to 0.94 on the emulator.
+- When capacity falls, the old window is already in flight: a fall to a quarter gave p99 1.7 s for 2 s.
+- A longer path looks like a queue until the minimum expires. After a change to 600 ms, the next 15 s
+  were 0.64 full, and the following 10 s were 0.98 full with fairness 0.15.
+- On a real network the kernel's socket buffer limits also cap each connection, and loss-based
+  traffic of other users may hold the queue above the target. Neither was measured.
