@@ -169,7 +169,7 @@ final class OutboundSession {
               isInQueue(received.position()) && CatchUpPolicy.shouldReplay(context, received);
           Version start = replays ? received.position() : context.getAppliedState().position();
           sink.countOverflow();
-          sink.getRecord().backlogDropped = false;
+
           received.openStartGap(received.coverage(), context.state().history, start);
           startOffset = window.sendMessage(new SourceMessage.Start(received.nonce(), runId, start));
           stream =

@@ -17,7 +17,10 @@ final class SinkRecord {
   }
 
   Version completePosition = Version.ZERO;
+
+  /** How far the sink has confirmed the stream, or the stream has skipped. */
   Version streamPosition = Version.ZERO;
+
   long completeThroughMillis;
 
   /**

@@ -152,7 +152,7 @@ final class SinkTracker {
 
   void recordAck(SinkMessage.Ack ack) {
     refusal = null;
-    record.streamPosition = ack.position();
+    record.streamPosition = Version.max(record.streamPosition, ack.position());
     record.completePosition = ack.completePosition();
     boolean gapFree = session != null && !session.hasGap();
     // With a gap at the complete position itself, a mark there may be newer than the missing data.
@@ -207,15 +207,10 @@ final class SinkTracker {
   /** Returns the position from which this sink may need the queue, or the end of the queue. */
   Version getOldestQueuedPosition() {
     Version queueStart = context.leader().getState().queueStart().position();
-    StreamSender stream = getStream();
     if (queueStart.isAfter(getUnreadPosition())) {
       return context.getAppliedState().position();
     }
-    return Version.max(
-        queueStart,
-        stream == null
-            ? record.streamPosition
-            : Version.max(record.streamPosition, stream.getSkippedThrough()));
+    return Version.max(queueStart, record.streamPosition);
   }
 
   /** Counts an overflow if the queue has newly lost changes that this sink needs. */

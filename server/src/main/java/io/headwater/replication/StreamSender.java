@@ -69,7 +69,7 @@ final class StreamSender {
 
   private Version sentPosition;
   private Version readPosition;
-  private Version skippedThrough;
+
   private long bufferBytes;
   private long lastBatchNanos;
   private boolean blocked;
@@ -83,7 +83,8 @@ final class StreamSender {
     this.record = record;
     this.sentPosition = start;
     this.readPosition = start;
-    this.skippedThrough = start;
+    record.streamPosition = start;
+    record.backlogDropped = false;
     this.lastBatchNanos = context.getNanoTime() - BATCH_INTERVAL.toNanos();
   }
 
@@ -93,11 +94,6 @@ final class StreamSender {
 
   Version getReadPosition() {
     return readPosition;
-  }
-
-  /** Returns the position below which this session never needs the queue. */
-  Version getSkippedThrough() {
-    return skippedThrough;
   }
 
   /**
@@ -204,7 +200,7 @@ final class StreamSender {
     sentVersions.clear();
     sentPosition = position;
     readPosition = position;
-    skippedThrough = position;
+    record.streamPosition = position;
     record.backlogDropped = context.leader().getState().queueStart().position().isAfter(position);
   }
 
