@@ -9,12 +9,13 @@ import java.time.Duration;
  * @param maxLogBytes the size above which the oldest segment is deleted. It sets how far a follower
  *     may lag before it needs a snapshot, and how much a restart reads.
  * @param cacheBytes the memory for durable entries that a follower or state machine still needs
- * @param minSyncInterval the least time between the starts of two syncs (journal/raft-and-log.md)
+ * @param minSyncInterval under load, the least time between the starts of two syncs
+ *     (journal/raft-and-log.md)
  */
 public record LogConfig(
     int segmentBytes, long maxLogBytes, long cacheBytes, Duration minSyncInterval) {
   public static final LogConfig DEFAULT =
-      new LogConfig(16 << 20, 512L << 20, 32L << 20, Duration.ofMillis(1));
+      new LogConfig(16 << 20, 512L << 20, 32L << 20, Duration.ofMillis(2));
 
   public LogConfig {
     if (segmentBytes < 256 || segmentBytes > 1 << 30 || maxLogBytes < 4L * segmentBytes) {

@@ -24,6 +24,9 @@ final class SegmentWriter {
   private static final Duration DISK_FULL_RETRY_DELAY = Duration.ofMillis(200);
   private static final int WRITE_BYTES = 1 << 20;
 
+  /** After a smaller batch the next sync starts at once, so light load has no added latency. */
+  private static final int MIN_FRAMES_FOR_DELAY = 4;
+
   private final LogConfig config;
   private final Disk disk;
   private final HighWaterMark highWaterMark;
@@ -110,6 +113,7 @@ final class SegmentWriter {
       return;
     }
     long startNanos = clock.getNanoTime();
+    int frameCount = unsyncedFrames.size();
     try {
       syncFirstSegment();
     } catch (DiskFullException exception) {
@@ -123,7 +127,7 @@ final class SegmentWriter {
     blockedByFullDisk = false;
     syncCount++;
     Duration delay = config.minSyncInterval().minusNanos(clock.getNanoTime() - startNanos);
-    if (delay.isPositive() && unsyncedFrames.isEmpty()) {
+    if (delay.isPositive() && frameCount >= MIN_FRAMES_FOR_DELAY && unsyncedFrames.isEmpty()) {
       scheduler.schedule(delay, this::writePendingFrames);
     } else {
       scheduler.execute(this::writePendingFrames);

@@ -115,6 +115,39 @@ class RaftGroupTest {
     assertEquals(2, probeBatchCount.get());
   }
 
+  /**
+   * Figure 8 of the Raft paper: the leader of term 2 could still win and overwrite the entries of
+   * term 1.
+   */
+  @Test
+  void commitsNoEntryOfEarlierTermByCountingReplicas() {
+    var site = SimulatedSite.startSite(1, TINY_CONFIG, 3, 1);
+    site.messageFilter = (_, _, batch) -> !containsEntryFromTerm(batch, 1);
+    for (int count = 0; count < 20; count++) {
+      site.propose(site.getNode(0), 0, 100);
+    }
+    site.simulator.runFor(Duration.ofMillis(50));
+    site.getNode(0).kill();
+    RaftGroup observer = site.getNode(1).groups.getFirst();
+    site.simulator.runUntil(() -> observer.getStatus().leaderNodeId() > 0, TIMEOUT);
+    site.getNode(observer.getStatus().leaderNodeId()).kill();
+
+    site.messageFilter = (_, _, batch) -> !containsEntryFromTerm(batch, 2);
+    site.getNode(0).start();
+    site.simulator.runFor(Duration.ofSeconds(10));
+
+    assertEquals(0, site.getNode(0).groups.getFirst().getStatus().leaderNodeId());
+    assertEquals(1, site.checkers.getFirst().getLastIndex());
+  }
+
+  private static boolean containsEntryFromTerm(byte[] batch, long minTerm) {
+    return SimulatedSite.containsMessage(
+        batch,
+        message ->
+            message instanceof Message.Append append
+                && append.entries().stream().anyMatch(entry -> entry.term() >= minTerm));
+  }
+
   @Test
   void transfersLeadership() {
     var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 1);
