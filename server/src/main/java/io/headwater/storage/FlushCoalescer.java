@@ -8,19 +8,18 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
-/** Serves all flush requests that arrive close together with one flush, on a thread of its own. */
+/** Serves all flush requests that arrive close together with one flush, off the caller's thread. */
 final class FlushCoalescer implements AutoCloseable {
   /** Long enough for every partition to react to the same log truncation. */
   private static final Duration FLUSH_DELAY = Duration.ofMillis(100);
 
   private final BooleanSupplier flush;
-  private final ScheduledExecutorService executor =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("storage-flush").daemon().factory());
+  private final ScheduledExecutorService executor;
   private List<Runnable> callbacks = new ArrayList<>();
 
-  /** {@code flush} blocks, and returns false if it failed; it is then retried. */
-  FlushCoalescer(BooleanSupplier flush) {
+  /** Takes ownership of {@code executor}. {@code flush} blocks, and returns false if it failed; it is then retried. */
+  FlushCoalescer(ScheduledExecutorService executor, BooleanSupplier flush) {
+    this.executor = executor;
     this.flush = flush;
   }
 

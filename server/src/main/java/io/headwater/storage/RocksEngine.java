@@ -6,6 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,7 @@ public final class RocksEngine implements Engine {
   }
 
   private static final Duration FULL_DISK_RETRY_INTERVAL = Duration.ofMillis(100);
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
 
   private final MemoryBudget budget;
   private final RocksHealth health;
@@ -66,7 +70,7 @@ public final class RocksEngine implements Engine {
     RocksDirectory.prepareDirectory(directory);
     this.budget = budget;
     health = new RocksHealth(directory, listener);
-    options = new RocksOptions(budget, health, optionsAdjuster);
+    options = new RocksOptions(budget, optionsAdjuster);
     try {
       database =
           RocksDB.open(
@@ -81,7 +85,14 @@ public final class RocksEngine implements Engine {
     familyIds = handles.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
     writeOptions = new WriteOptions().setDisableWAL(true);
     readOptions = new ReadOptions();
-    flushCoalescer = new FlushCoalescer(this::flushMemtables);
+    ScheduledExecutorService maintenanceExecutor =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("storage-flush").daemon().factory());
+    flushCoalescer = new FlushCoalescer(maintenanceExecutor, this::flushMemtables);
+    // The exception of a failed engine ends the probes; the listener has received it by then.
+    var _ =
+        maintenanceExecutor.scheduleWithFixedDelay(
+            this::probeHealth, 0, PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /**
@@ -104,7 +115,7 @@ public final class RocksEngine implements Engine {
     return RocksDirectory.quarantineDirectory(directory);
   }
 
-  /** Returns whether a flush or a compaction is waiting for disk space. */
+  /** Returns whether writes are waiting for disk space. */
   public boolean isDiskFull() {
     return health.isDiskFull();
   }
@@ -144,7 +155,7 @@ public final class RocksEngine implements Engine {
   @Override
   public void writeBatch(List<Mutation> mutations) {
     try (WriteBatch batch = new WriteBatch(RocksBatchEncoder.encodeBatch(mutations, familyIds))) {
-      while (!callDatabase(() -> tryWrite(batch))) {
+      while (!callDatabase(() -> tryWrite(writeOptions, batch))) {
         LockSupport.parkNanos(FULL_DISK_RETRY_INTERVAL.toNanos());
         if (Thread.currentThread().isInterrupted()) {
           throw new IllegalStateException("interrupted while a write waited for disk space");
@@ -187,15 +198,24 @@ public final class RocksEngine implements Engine {
   }
 
   /** Returns false if the disk is full. RocksDB polls for space and then resumes by itself. */
-  private boolean tryWrite(WriteBatch batch) throws RocksDBException {
+  private boolean tryWrite(WriteOptions options, WriteBatch batch) throws RocksDBException {
     try {
-      database.write(writeOptions, batch);
+      database.write(options, batch);
+      health.onWriteSucceeded();
       return true;
     } catch (RocksDBException exception) {
-      if (RocksHealth.isOutOfSpace(exception.getStatus())) {
+      if (health.onWriteFailed(exception)) {
         return false;
       }
       throw exception;
+    }
+  }
+
+  /** Writes an empty batch, so that an idle node also learns of a background error. */
+  private void probeHealth() {
+    try (WriteOptions options = new WriteOptions().setDisableWAL(true).setNoSlowdown(true);
+        WriteBatch batch = new WriteBatch()) {
+      callDatabase(() -> tryWrite(options, batch));
     }
   }
 
@@ -206,7 +226,7 @@ public final class RocksEngine implements Engine {
             database.flush(flushOptions, handles);
             return true;
           } catch (RocksDBException exception) {
-            // The health listener has reported the cause.
+            // The next write or probe reports the cause.
             return false;
           }
         });

@@ -12,24 +12,22 @@ import org.rocksdb.Status;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Classifies RocksDB's errors, and passes those of its background threads to the node. */
-final class RocksHealth extends AbstractEventListener {
+/**
+ * Classifies RocksDB's errors. After a failed flush or compaction RocksDB answers every write with
+ * that error, so the results of writes tell its state. Its event listener cannot: RocksJava 11.8
+ * throws, instead of calling the listener, when a flush of a database without a log fails.
+ */
+final class RocksHealth {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksHealth.class);
 
   private final Path directory;
   private final RocksEngine.FailureListener listener;
   private final AtomicBoolean failed = new AtomicBoolean();
-  private volatile boolean diskFull;
+  private final AtomicBoolean diskFull = new AtomicBoolean();
 
   RocksHealth(Path directory, RocksEngine.FailureListener listener) {
-    super(
-        EnabledEventCallback.ON_BACKGROUND_ERROR, EnabledEventCallback.ON_ERROR_RECOVERY_COMPLETED);
     this.directory = directory;
     this.listener = listener;
-  }
-
-  static boolean isOutOfSpace(@Nullable Status status) {
-    return status != null && status.getSubCode() == Status.SubCode.NoSpace;
   }
 
   RuntimeException translateException(RocksDBException exception) {
@@ -48,12 +46,29 @@ final class RocksHealth extends AbstractEventListener {
   }
 
   boolean isDiskFull() {
-    return diskFull;
+    return diskFull.get();
   }
 
-  /** Reports, once, an error after which the database accepts no more writes. */
-  private void reportFailure(RocksDBException exception) {
-    if (!failed.getAndSet(true)) {
+  void onWriteSucceeded() {
+    if (diskFull.get() && diskFull.getAndSet(false)) {
+      LOGGER.info("Storage resumed");
+    }
+  }
+
+  /** Returns whether the write may be retried. Otherwise reports, once, that the engine failed. */
+  boolean onWriteFailed(RocksDBException exception) {
+    Status status = exception.getStatus();
+    if (status != null && status.getSubCode() == Status.SubCode.NoSpace) {
+      if (!diskFull.getAndSet(true)) {
+        LOGGER.warn("Storage waits for disk space: {}", exception.getMessage());
+      }
+      return true;
+    }
+    if (status != null && status.getCode() == Status.Code.Incomplete) {
+      return true; // A write that declined to wait for a write stall.
+    }
+    boolean closing = status != null && status.getCode() == Status.Code.ShutdownInProgress;
+    if (!closing && !failed.getAndSet(true)) {
       RuntimeException failure = translateException(exception);
       LOGGER.error("Storage failed: {}", failure.getMessage());
       if (failure instanceof DamagedDataException) {
@@ -61,22 +76,7 @@ final class RocksHealth extends AbstractEventListener {
       }
       listener.onEngineFailed(failure);
     }
-  }
-
-  @Override
-  public void onBackgroundError(BackgroundErrorReason reason, Status status) {
-    if (isOutOfSpace(status)) {
-      diskFull = true;
-      LOGGER.warn("Storage waits for disk space: {} failed: {}", reason, status.getState());
-    } else {
-      reportFailure(new RocksDBException(reason + " failed: " + status.getState(), status));
-    }
-  }
-
-  @Override
-  public void onErrorRecoveryCompleted(Status status) {
-    diskFull = false;
-    LOGGER.info("Storage resumed");
+    return false;
   }
 
   private static boolean isCorruption(@Nullable Status status) {

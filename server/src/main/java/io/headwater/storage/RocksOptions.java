@@ -5,6 +5,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -48,7 +50,7 @@ final class RocksOptions implements AutoCloseable {
   private final DBOptions databaseOptions;
   private final List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
 
-  RocksOptions(MemoryBudget budget, AbstractEventListener listener, Adjuster adjuster) {
+  RocksOptions(MemoryBudget budget, Adjuster adjuster) {
     this.budget = budget;
     cache = addResource(new LRUCache(budget.getBlockCacheBytes(), -1, false, 0.5));
     databaseOptions =
@@ -73,8 +75,7 @@ final class RocksOptions implements AutoCloseable {
             .setAvoidUnnecessaryBlockingIO(true)
             .setAllowFAllocate(false)
             .setMaxLogFileSize(16 << 20)
-            .setKeepLogFileNum(4)
-            .setListeners(List.of(addResource(listener)));
+            .setKeepLogFileNum(4);
     adjuster.adjustDatabase(databaseOptions);
     for (Family family : Family.values()) {
       ColumnFamilyOptions options = createFamilyOptions(family, adjuster);
@@ -112,7 +113,7 @@ final class RocksOptions implements AutoCloseable {
             .setIndexType(IndexType.kTwoLevelIndexSearch)
             .setBlockSize(family == Family.METADATA ? 4 << 10 : 16 << 10);
     ColumnFamilyOptions options =
-        addResource(new ColumnFamilyOptions())
+        addResource(createBaseOptions(family))
             .setWriteBufferSize(memtableBytes)
             // Every flush takes all families, so a small one may have several memtables waiting.
             .setMaxWriteBufferNumber(4)
@@ -127,6 +128,22 @@ final class RocksOptions implements AutoCloseable {
     }
     adjuster.adjustFamily(family, options, table);
     return options.setTableFormatConfig(table);
+  }
+
+  /**
+   * Each section of STATE and QUEUE is written next to its previous write. An insert hint per
+   * section saves the memtable search. The option has no Java setter.
+   */
+  private static ColumnFamilyOptions createBaseOptions(Family family) {
+    if (family != Family.STATE && family != Family.QUEUE) {
+      return new ColumnFamilyOptions();
+    }
+    Properties properties = new Properties();
+    properties.setProperty(
+        "memtable_insert_with_hint_prefix_extractor", "fixed:" + RowKeys.SUFFIX_OFFSET);
+    return Objects.requireNonNull(
+        ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties),
+        "RocksDB refused the insert hint option");
   }
 
   private <T extends AbstractNativeReference> T addResource(T resource) {

@@ -92,6 +92,9 @@ final class StorageBenchmark {
     SplittableRandom random = new SplittableRandom(1);
     benchmark.measureReads("uniform reads", () -> random.nextInt(benchmark.playerCount));
     benchmark.measureScans();
+    Files.readAllLines(Path.of("/proc/self/status")).stream()
+        .filter(line -> line.startsWith("RssAnon"))
+        .forEach(System.out::println);
     benchmark.nodeStore.close();
   }
 

@@ -1,0 +1,104 @@
+package io.headwater.storage;
+
+import static io.headwater.storage.TestStores.createKey;
+import static io.headwater.storage.TestStores.createRecord;
+import static io.headwater.storage.TestStores.waitForFlush;
+import static io.headwater.storage.TestStores.writeRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Fills a small file system, which a child process mounts in a mount namespace of its own. */
+final class FullDiskTest {
+  private static final int FILE_SYSTEM_MIB = 64;
+  private static final int KEY_COUNT = 100;
+  private static final int PAYLOAD_BYTES = 3000;
+
+  @TempDir Path directory;
+
+  @Test
+  void writesAndFlushesResumeWhenSpaceReturns() throws Exception {
+    assumeTrue(runWithFileSystem("true") == 0, "mounting a tmpfs needs `unshare -rm`");
+    int exitCode =
+        runWithFileSystem(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "--enable-native-access=ALL-UNNAMED",
+            "-cp",
+            System.getProperty("java.class.path"),
+            FullDiskTest.class.getName(),
+            directory.resolve("mount").toString());
+    assertThat(exitCode).as("%s", Files.readString(directory.resolve("output"))).isZero();
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    Path storeDirectory = Path.of(arguments[0], "store");
+    Path fillerFile = Path.of(arguments[0], "filler");
+    CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
+    RocksEngine engine =
+        RocksEngine.openEngine(storeDirectory, MemoryBudget.MIN_BYTES, failure::complete);
+    try (NodeStore nodeStore = new EngineNodeStore(engine)) {
+      PartitionStore store = nodeStore.openPartition(0);
+      TestStores.writeRecords(store, KEY_COUNT, PAYLOAD_BYTES);
+      assertThatThrownBy(() -> Files.write(fillerFile, new byte[FILE_SYSTEM_MIB << 20]))
+          .isInstanceOf(IOException.class);
+
+      CompletableFuture<Void> flushed = new CompletableFuture<>();
+      store.flush(() -> flushed.complete(null));
+      await().atMost(Duration.ofMinutes(1)).until(engine::isDiskFull);
+      byte[] lastRecord = createRecord(KEY_COUNT, PAYLOAD_BYTES);
+      CompletableFuture<Void> written =
+          CompletableFuture.runAsync(
+              () -> writeRecord(store, createKey(KEY_COUNT), KEY_COUNT + 1, lastRecord));
+      await().during(Duration.ofSeconds(1)).until(() -> !flushed.isDone() && !written.isDone());
+      try (PartitionSnapshot snapshot = store.openSnapshot()) {
+        verifyRecords(snapshot, KEY_COUNT);
+      }
+      verifyRecords(store, KEY_COUNT);
+
+      Files.delete(fillerFile);
+      CompletableFuture.allOf(flushed, written).get(1, TimeUnit.MINUTES);
+      waitForFlush(store);
+      await().atMost(Duration.ofMinutes(1)).until(() -> !engine.isDiskFull());
+    }
+    try (NodeStore nodeStore =
+        new EngineNodeStore(
+            RocksEngine.openEngine(storeDirectory, MemoryBudget.MIN_BYTES, failure::complete))) {
+      verifyRecords(nodeStore.openPartition(0), KEY_COUNT + 1);
+    }
+    assertThat(failure).isNotDone();
+  }
+
+  private static void verifyRecords(PartitionView view, int keyCount) {
+    for (int index = 0; index < keyCount; index++) {
+      assertThat(view.getRecord(createKey(index))).isEqualTo(createRecord(index, PAYLOAD_BYTES));
+    }
+  }
+
+  private int runWithFileSystem(String... command) throws Exception {
+    String mountPoint = Files.createDirectories(directory.resolve("mount")).toString();
+    String script =
+        "mount -t tmpfs -o size=%dm tmpfs \"$0\" && exec \"$@\"".formatted(FILE_SYSTEM_MIB);
+    List<String> arguments = new ArrayList<>(List.of("env", "unshare", "-rm", "sh", "-c"));
+    arguments.addAll(List.of(script, mountPoint));
+    arguments.addAll(List.of(command));
+    Process process =
+        new ProcessBuilder(arguments)
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("output").toFile())
+            .start();
+    process.waitFor(3, TimeUnit.MINUTES);
+    return process.destroyForcibly().waitFor();
+  }
+}
