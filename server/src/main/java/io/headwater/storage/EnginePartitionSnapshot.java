@@ -40,6 +40,15 @@ final class EnginePartitionSnapshot extends AbstractPartitionView implements Par
         snapshot, rowKeys.getLeafStart(range.start()), rowKeys.getLeafStart(range.end()));
   }
 
+  /** Starts after {@code lastKey}, or at the partition's first key if that is null. */
+  StateCursor openStateCursorAfter(@Nullable Key lastKey) {
+    byte[] startKey =
+        lastKey == null
+            ? rowKeys.getPartitionStart()
+            : RowKeys.getSuccessor(rowKeys.encodeKey(lastKey));
+    return new StateCursor(snapshot, startKey, rowKeys.getPartitionEnd());
+  }
+
   @Override
   QueueBounds.Range getQueueRange() {
     QueueBounds bounds = new QueueBounds(rowKeys);

@@ -28,7 +28,7 @@ record MemoryBudget(long totalBytes) {
     return totalBytes * 45 / 100;
   }
 
-  /** Returns the limit on all memtables together, those being flushed included. */
+  /** Returns the size of all memtables together at which RocksDB starts a flush. */
   long getMemtableBytes() {
     return Math.min(totalBytes / 5, MAX_MEMTABLE_BYTES);
   }

@@ -1,7 +1,7 @@
 package io.headwater.storage;
 
 import io.headwater.binary.ByteWriter;
-import io.headwater.record.LeafRange;
+import io.headwater.record.Key;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -29,16 +29,15 @@ final class PartitionExporter implements PartitionStore.Exporter {
   private static final int CHUNK_BYTES = 1 << 20;
 
   private final EnginePartitionSnapshot snapshot;
-  private final StateCursor stateCursor;
   private final ByteWriter trailer = new ByteWriter();
   private final Queue<Table> remainingTables = new ArrayDeque<>(List.of(Table.values()));
   private byte[] nextTableKey = {};
+  private @Nullable Key lastKey;
   private boolean keysFinished;
   private boolean finished;
 
   PartitionExporter(EnginePartitionSnapshot snapshot, byte @Nullable [] header, HashTree tree) {
     this.snapshot = snapshot;
-    stateCursor = snapshot.openStateCursor(LeafRange.ALL);
     trailer.writeByte(TRAILER_ITEM);
     trailer.writeNullable(header, (bytes, writer) -> writer.writeSizedBytes(bytes));
     tree.writeLeaves(trailer);
@@ -52,7 +51,7 @@ final class PartitionExporter implements PartitionStore.Exporter {
     ByteWriter chunk = new ByteWriter().writeByte(FORMAT_VERSION);
     while (!finished && chunk.getLength() < CHUNK_BYTES) {
       if (!keysFinished) {
-        writeKey(chunk);
+        writeKeys(chunk);
       } else if (!remainingTables.isEmpty()) {
         writeRows(remainingTables.element(), chunk);
       } else {
@@ -65,20 +64,25 @@ final class PartitionExporter implements PartitionStore.Exporter {
 
   @Override
   public void close() {
-    stateCursor.close();
     snapshot.close();
   }
 
-  private void writeKey(ByteWriter chunk) {
-    StateCursor.Entry entry = stateCursor.readEntry();
-    if (entry == null) {
-      keysFinished = true;
-      return;
-    }
-    chunk.writeByte(KEY_ITEM).writeSizedBytes(entry.key().getBytes());
-    MetadataRow.writeMetadata(entry.state().metadata(), chunk);
-    if (entry.state().record() != null) {
-      chunk.writeBytes(entry.state().record());
+  /** Uses a new cursor for each chunk, because an open cursor retains the engine's memtables. */
+  private void writeKeys(ByteWriter chunk) {
+    try (StateCursor cursor = snapshot.openStateCursorAfter(lastKey)) {
+      while (chunk.getLength() < CHUNK_BYTES) {
+        StateCursor.Entry entry = cursor.readEntry();
+        if (entry == null) {
+          keysFinished = true;
+          return;
+        }
+        lastKey = entry.key();
+        chunk.writeByte(KEY_ITEM).writeSizedBytes(lastKey.getBytes());
+        MetadataRow.writeMetadata(entry.state().metadata(), chunk);
+        if (entry.state().record() != null) {
+          chunk.writeBytes(entry.state().record());
+        }
+      }
     }
   }
 

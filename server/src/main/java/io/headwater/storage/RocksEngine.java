@@ -220,6 +220,9 @@ public final class RocksEngine implements Engine {
   }
 
   private boolean flushMemtables() {
+    if (health.isDiskFull()) {
+      return false;
+    }
     return callDatabase(
         () -> {
           try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {

@@ -7,13 +7,13 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
-import org.rocksdb.AbstractEventListener;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
@@ -21,6 +21,7 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RateLimiterMode;
 import org.rocksdb.RocksDB;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.WriteBufferManager;
 
 /**
@@ -42,6 +43,7 @@ final class RocksOptions implements AutoCloseable {
   private static final long MAX_BACKGROUND_BYTES_PER_SECOND = 512L << 20;
 
   private static final long RATE_LIMITER_PERIOD_MICROS = 10_000;
+  private static final long QUEUE_BASE_LEVEL_BYTES = 16L << 20;
   private static final int BLOOM_BITS_PER_KEY = 10;
 
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
@@ -111,20 +113,32 @@ final class RocksOptions implements AutoCloseable {
             .setCacheIndexAndFilterBlocks(true)
             .setPinL0FilterAndIndexBlocksInCache(true)
             .setIndexType(IndexType.kTwoLevelIndexSearch)
-            .setBlockSize(family == Family.METADATA ? 4 << 10 : 16 << 10);
+            .setBlockSize(family == Family.METADATA ? 4 << 10 : 8 << 10);
     ColumnFamilyOptions options =
         addResource(createBaseOptions(family))
             .setWriteBufferSize(memtableBytes)
-            // Every flush takes all families, so a small one may have several memtables waiting.
-            .setMaxWriteBufferNumber(4)
+            // When flushes lag, writes stop at under twice the memtable limit, within the cache.
+            .setMaxWriteBufferNumber(3)
             .setMaxBytesForLevelBase(Math.max(memtableBytes, 64L << 20))
             .setCompressionType(CompressionType.LZ4_COMPRESSION);
     if (family == Family.METADATA || family == Family.RECORDS) {
       table.setFilterPolicy(addResource(new BloomFilter(BLOOM_BITS_PER_KEY)));
       table.setPartitionFilters(true);
       options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.01);
+      // A flush leaves small files in these families; merging more at once rewrites less.
+      options.setLevel0FileNumCompactionTrigger(8);
       // A record row is read only if its metadata says that it exists.
       options.setOptimizeFiltersForHits(family == Family.RECORDS);
+    }
+    if (family == Family.RECORDS) {
+      options.setCompressionType(CompressionType.ZSTD_COMPRESSION);
+      options.setCompressionOptions(addResource(new CompressionOptions()).setLevel(1));
+    }
+    if (family == Family.QUEUE) {
+      // A file of one partition's rows overlaps no other, so it moves down without a rewrite.
+      options.setSstPartitionerFactory(
+          addResource(new SstPartitionerFixedPrefixFactory(RowKeys.SUFFIX_OFFSET)));
+      options.setMaxBytesForLevelBase(QUEUE_BASE_LEVEL_BYTES);
     }
     adjuster.adjustFamily(family, options, table);
     return options.setTableFormatConfig(table);

@@ -54,6 +54,9 @@ final class StorageBenchmark {
   /** Whether the store receives deltas. Without them it rewrites the record at every write. */
   private final boolean passDeltas = !Boolean.getBoolean("wholeRecords");
 
+  /** Whether the queues keep every row, as they do while a sink is unreachable. */
+  private final boolean linkCut = Boolean.getBoolean("linkCut");
+
   private final GameWorkload workload =
       new GameWorkload(
           new WorkloadConfig(
@@ -238,7 +241,7 @@ final class StorageBenchmark {
     }
     for (PartitionStore store : stores) {
       StoreBatch batch = store.beginBatch();
-      batch.deleteRowsBefore(Table.QUEUE, encodeQueueKey(firstSequence));
+      batch.deleteRowsBefore(Table.QUEUE, encodeQueueKey(linkCut ? 0 : firstSequence));
       store.scanTombstones(
           (key, metadata) -> {
             boolean confirmed = metadata.version().sequence() < firstSequence;
