@@ -34,11 +34,6 @@ public final class Json {
           .defaultPropertyInclusion(
               JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          // Version.getNext() looks like a property, whose encoding would never end.
-          .withConfigOverride(
-              Version.class,
-              override ->
-                  override.setIgnorals(JsonIgnoreProperties.Value.forIgnoredProperties("next")))
           .withConfigOverride(
               Instant.class,
               override ->

@@ -1,0 +1,252 @@
+package io.headwater.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.headwater.cluster.SiteOperations;
+import io.headwater.cluster.SiteStatus;
+import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.Operation;
+import io.headwater.keyspace.Topology;
+import io.headwater.raft.RaftConfig;
+import io.headwater.record.Key;
+import io.headwater.record.Records;
+import io.headwater.record.Slots;
+import io.headwater.replication.ReplicationStatus.State;
+import io.headwater.simulation.MemoryEngine;
+import io.headwater.simulation.SimulatedDisk;
+import io.headwater.simulation.SimulatedHighWaterMark;
+import io.headwater.simulation.SimulatedNetwork;
+import io.headwater.simulation.SimulatedProcess;
+import io.headwater.simulation.Simulator;
+import io.headwater.storage.EngineNodeStore;
+import io.headwater.wal.LogConfig;
+import io.headwater.wal.LogEnvironment;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Simulated sites of {@link NodeCore}s, for tests of the control plane. Nodes are SITE-1, ... */
+final class CoreDeployment {
+  static final Duration TIMEOUT = Duration.ofSeconds(150);
+
+  private static final RaftConfig RAFT_CONFIG =
+      RaftConfig.DEFAULT.withLog(new LogConfig(64 << 10, 1 << 20, 1 << 20, Duration.ofMillis(1)));
+
+  /** A node's disks and its current process. */
+  static final class Host {
+    final SimulatedDisk disk = new SimulatedDisk();
+    final SimulatedHighWaterMark mark = new SimulatedHighWaterMark();
+    SimulatedProcess process;
+    MemoryEngine engine;
+    NodeCore core;
+  }
+
+  final Simulator simulator;
+  final SimulatedNetwork network;
+  final TestConfigs configs;
+  final Map<String, Host> hosts = new LinkedHashMap<>();
+
+  CoreDeployment(long seed, List<String> siteNames, int nodeCount, int partitionCount) {
+    simulator = new Simulator(seed);
+    network = new SimulatedNetwork(simulator);
+    Map<String, String> addresses = new HashMap<>();
+    configs =
+        new TestConfigs(
+            siteNames,
+            nodeCount,
+            partitionCount,
+            port -> addresses.computeIfAbsent(port, _ -> "127.0.0.1:" + (1 + addresses.size())));
+    siteNames.forEach(site -> configs.getNodeNames(site).forEach(this::startNode));
+  }
+
+  /** Returns three sites a, b and c of three nodes, once both sinks are streaming. */
+  static CoreDeployment startThreeSites(long seed) {
+    var deployment = new CoreDeployment(seed, List.of("a", "b", "c"), 3, 6);
+    deployment.waitUntilReady();
+    deployment.waitUntilStreaming("a-1");
+    return deployment;
+  }
+
+  void startNode(String name) {
+    Host host = hosts.computeIfAbsent(name, _ -> new Host());
+    var process = new SimulatedProcess(simulator, name);
+    host.process = process;
+    host.engine =
+        new MemoryEngine(
+            host.engine == null ? MemoryEngine.Image.EMPTY : host.engine.getDurableImage(),
+            simulator.getRandom().nextLong(),
+            process.createExecutor());
+    host.core =
+        new NodeCore(
+            configs.createConfig(getSite(name), name, Path.of("/simulated")),
+            new NodeResources(
+                RAFT_CONFIG,
+                new LogEnvironment(
+                    host.disk,
+                    host.mark,
+                    process.getClock(),
+                    process.createScheduler(),
+                    process.createScheduler(),
+                    process.createExecutor()),
+                new EngineNodeStore(host.engine),
+                () -> false,
+                network.attach(process),
+                simulator.splitRandom(),
+                process.createScheduler(),
+                List.of(process.createScheduler(), process.createScheduler()),
+                _ -> process.createScheduler(),
+                process.createExecutor(),
+                process.createBackgroundExecutor()));
+  }
+
+  void crashNode(String name) {
+    hosts.get(name).process.crash();
+  }
+
+  NodeCore getCore(String name) {
+    return hosts.get(name).core;
+  }
+
+  SiteOperations getOperations(String name) {
+    return getCore(name).getOperations();
+  }
+
+  void cutSite(String site) {
+    network.partition(
+        configs.getNodeNames(site),
+        hosts.keySet().stream().filter(name -> !getSite(name).equals(site)).toList());
+  }
+
+  /** Runs the simulation until {@code future} completes, and returns its result or throws. */
+  <T> T awaitResult(CompletableFuture<T> future) {
+    simulator.runUntil(future::isDone, TIMEOUT);
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  SiteStatus getStatus(String name) {
+    return awaitResult(getOperations(name).getStatus());
+  }
+
+  SiteStatus waitForStatus(String name, Predicate<SiteStatus> condition) {
+    long deadlineNanos = simulator.getNanoTime() + TIMEOUT.toNanos();
+    SiteStatus status = getStatus(name);
+    while (!condition.test(status)) {
+      if (simulator.getNanoTime() > deadlineNanos) {
+        throw new AssertionError("unexpected status (%s): %s".formatted(simulator, status));
+      }
+      simulator.runFor(Duration.ofMillis(100));
+      status = getStatus(name);
+    }
+    return status;
+  }
+
+  void waitUntilReady() {
+    simulator.runUntil(
+        () ->
+            hosts.values().stream()
+                .allMatch(host -> host.process.isCrashed() || host.core.isReady()),
+        TIMEOUT);
+  }
+
+  SiteStatus waitUntilStreaming(String sourceNode) {
+    return waitForStatus(
+        sourceNode,
+        status ->
+            status.acceptingWrites()
+                && status.sinks().stream()
+                    .allMatch(
+                        sink ->
+                            sink.progress().state() == State.STREAMING
+                                && sink.pendingWrites() == 0
+                                && sink.fullsyncCount() > 0));
+  }
+
+  int getPartition(String key) {
+    return Slots.getPartition(Slots.computeSlot(key.getBytes(UTF_8)), configs.partitionCount());
+  }
+
+  /** Writes {@code key} as its own value. The result is the failure, or null after a success. */
+  CompletableFuture<Failure> submitWrite(String entryNode, String key) {
+    byte[] bytes = key.getBytes(UTF_8);
+    byte[] record = Records.createRecord(0, Records.NO_EXPIRY, bytes, 0, bytes.length);
+    return submitOperation(
+        entryNode, key, true, keyspace -> keyspace.putRecord(new Key(bytes), record));
+  }
+
+  void writeKey(String entryNode, String key) {
+    Failure failure = awaitResult(submitWrite(entryNode, key));
+    if (failure != null) {
+      throw new AssertionError("write of %s failed (%s): %s".formatted(key, simulator, failure));
+    }
+  }
+
+  boolean hasKey(String entryNode, String key) {
+    boolean[] found = new boolean[1];
+    var read =
+        submitOperation(
+            entryNode,
+            key,
+            false,
+            keyspace -> found[0] = keyspace.getRecord(new Key(key.getBytes(UTF_8))) != null);
+    if (awaitResult(read) != null) {
+      throw new AssertionError("read of %s failed (%s): %s".formatted(key, simulator, read.join()));
+    }
+    return found[0];
+  }
+
+  private CompletableFuture<Failure> submitOperation(
+      String entryNode, String key, boolean write, Consumer<Keyspace> action) {
+    int partition = getPartition(key);
+    Topology.Node leader = getCore(entryNode).getTopology().partitions().get(partition).leader();
+    if (leader == null) {
+      return CompletableFuture.completedFuture(Failure.NOT_LEADER);
+    }
+    var result = new CompletableFuture<Failure>();
+    var operations = List.of(new KeyOperation(new Key(key.getBytes(UTF_8)), action, result));
+    if (write) {
+      getCore(leader.name()).submitWrites(partition, operations);
+    } else {
+      getCore(leader.name()).submitReads(partition, false, operations);
+    }
+    return result;
+  }
+
+  private static String getSite(String nodeName) {
+    return nodeName.substring(0, nodeName.lastIndexOf('-'));
+  }
+
+  private record KeyOperation(Key key, Consumer<Keyspace> action, CompletableFuture<Failure> result)
+      implements Operation {
+    @Override
+    public List<Key> getKeys() {
+      return List.of(key);
+    }
+
+    @Override
+    public void execute(Keyspace keyspace) {
+      action.accept(keyspace);
+    }
+
+    @Override
+    public void onSuccess() {
+      result.complete(null);
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+      result.complete(failure);
+    }
+  }
+}

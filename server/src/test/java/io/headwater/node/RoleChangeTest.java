@@ -1,0 +1,185 @@
+package io.headwater.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.headwater.cluster.PromotionReport;
+import io.headwater.cluster.SiteStatus;
+import io.headwater.cluster.TakeoverRecords.LostWritePage;
+import io.headwater.keyspace.Failure;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RoleChangeTest {
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
+
+  @Test
+  void promotionReportsLossWindowAndFormerSourceRecoversLostWrites() {
+    var deployment = CoreDeployment.startThreeSites(1);
+    deployment.cutSite("a");
+    deployment.writeKey("a-1", "lost");
+    var lossTime =
+        Instant.ofEpochMilli(deployment.hosts.get("a-1").process.getClock().getWallTimeMillis());
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+
+    PromotionReport forecast = promoteSite(deployment, "b-2", true, 0);
+    assertThat(deployment.getStatus("b-1").role()).isEqualTo(SiteStatus.Role.SINK);
+    PromotionReport report = promoteSite(deployment, "b-2", false, 0);
+
+    assertThat(forecast.lossWindow().start()).isBetween(lossTime.minusSeconds(2), lossTime);
+    assertThat(report.epoch()).isEqualTo(2);
+    assertThat(report.partitions()).hasSize(6);
+    assertThat(lossTime).isBetween(report.lossWindow().start(), report.lossWindow().end());
+    assertThat(report.lossWindow().sourceFenced()).isFalse();
+    assertThat(promoteSite(deployment, "b-3", false, 0).lossWindow())
+        .isEqualTo(report.lossWindow());
+    deployment.writeKey("b-1", "new");
+
+    deployment.network.healAll();
+    assertThat(deployment.waitUntilStreaming("b-1").promotion().lossWindow().sourceFenced())
+        .isTrue();
+    assertThat(deployment.getStatus("a-1").source()).isEqualTo("b");
+    assertThat(listLostKeys(deployment, "a-2")).containsExactly("lost");
+    var applied = deployment.awaitResult(deployment.getOperations("a-3").applyLostWrites(false));
+    assertThat(applied.appliedCount()).isEqualTo(1);
+    assertThat(deployment.hasKey("b-1", "lost")).isTrue();
+  }
+
+  @Test
+  void promotionRefusesSourceAndUnseededSink() {
+    var deployment = new CoreDeployment(2, List.of("a", "b"), 3, 6);
+    deployment.cutSite("a");
+    deployment.waitUntilReady();
+
+    assertThatThrownBy(() -> promoteSite(deployment, "a-1", false, 0))
+        .hasMessageContaining("already the source");
+    assertThatThrownBy(() -> promoteSite(deployment, "b-1", false, 0))
+        .hasMessageContaining("6 of 6 partitions of b have never completed a fullsync");
+  }
+
+  @Test
+  void promotionFinishesWithoutItsCoordinator() {
+    var deployment = CoreDeployment.startThreeSites(3);
+    deployment.cutSite("a");
+    var _ = deployment.getOperations("b-1").promoteSite(false, 0);
+    deployment.simulator.runUntil(
+        () -> !deployment.getCore("b-2").getTopology().sink(), CoreDeployment.TIMEOUT);
+    deployment.crashNode("b-1");
+
+    assertThat(promoteSite(deployment, "b-2", false, 0).epoch()).isEqualTo(2);
+  }
+
+  @Test
+  void repeatedPromotionExceedsEpochOfRival() {
+    var deployment = CoreDeployment.startThreeSites(4);
+    deployment.cutSite("a");
+    deployment.cutSite("b");
+    promoteSite(deployment, "b-1", false, 0);
+    promoteSite(deployment, "c-1", false, 0);
+
+    assertThat(promoteSite(deployment, "b-1", false, 2).epoch()).isEqualTo(3);
+    deployment.network.healAll();
+
+    assertThat(deployment.waitUntilStreaming("b-1").epoch()).isEqualTo(3);
+    assertThat(deployment.getStatus("c-1").source()).isEqualTo("b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void switchoverThereAndBackLosesNoAcknowledgedWrite(long seed) {
+    var deployment = CoreDeployment.startThreeSites(seed);
+    Map<String, CompletableFuture<Failure>> writes = new LinkedHashMap<>();
+
+    for (List<String> sites : List.of(List.of("a", "b"), List.of("b", "a"))) {
+      String entryNode = sites.getFirst() + "-2";
+      var switchover =
+          deployment.getOperations(entryNode).switchSource(sites.getLast(), DRAIN_TIMEOUT);
+      while (!switchover.isDone()) {
+        String key = "key:" + writes.size();
+        writes.put(key, deployment.submitWrite(entryNode, key));
+        deployment.simulator.runFor(Duration.ofMillis(1));
+      }
+      assertThat(deployment.awaitResult(switchover).source()).isEqualTo(sites.getLast());
+      deployment.waitUntilStreaming(sites.getLast() + "-1");
+    }
+
+    writes.values().removeIf(write -> deployment.awaitResult(write) != null);
+    assertThat(writes.keySet()).isNotEmpty().allMatch(key -> deployment.hasKey("a-1", key));
+    assertThat(deployment.getStatus("a-1").epoch()).isEqualTo(3);
+    assertThat(listLostKeys(deployment, "b-1")).isEmpty();
+  }
+
+  @Test
+  void drainEndsWhenItsCoordinatorCrashes() {
+    var deployment = CoreDeployment.startThreeSites(5);
+    var _ = startBlockedSwitchover(deployment);
+
+    deployment.crashNode("a-1");
+
+    assertThat(deployment.waitForStatus("a-2", SiteStatus::acceptingWrites).epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void coordinatorThatOutlivesItsDrainChangesNoEpoch() {
+    var deployment = CoreDeployment.startThreeSites(6);
+    var switchover = startBlockedSwitchover(deployment);
+    deployment.hosts.get("a-1").process.pause();
+    deployment.waitForStatus("a-2", SiteStatus::acceptingWrites);
+    deployment.network.healAll();
+
+    deployment.hosts.get("a-1").process.resume();
+
+    assertThatThrownBy(() -> deployment.awaitResult(switchover)).hasMessageContaining("cancelled");
+    assertThat(deployment.waitUntilStreaming("a-1").epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void switchoverRequiresStreamingTargetAndAllNodes() {
+    var deployment = CoreDeployment.startThreeSites(7);
+    deployment.cutSite("b");
+    deployment.crashNode("a-3");
+    deployment.simulator.runFor(Duration.ofSeconds(15));
+    var operations = deployment.getOperations("a-1");
+
+    assertThatThrownBy(() -> deployment.awaitResult(operations.switchSource("b", DRAIN_TIMEOUT)))
+        .hasMessageContaining("requires b to be streaming");
+    assertThatThrownBy(() -> deployment.awaitResult(operations.switchSource("c", DRAIN_TIMEOUT)))
+        .hasMessageContaining("node a-3 did not answer");
+    deployment.writeKey("a-1", "key");
+  }
+
+  /** Returns once a-1 is draining toward b, which cannot confirm the last write. */
+  private static CompletableFuture<?> startBlockedSwitchover(CoreDeployment deployment) {
+    deployment.cutSite("b");
+    deployment.writeKey("a-1", "pending");
+    var switchover = deployment.getOperations("a-1").switchSource("b", DRAIN_TIMEOUT);
+    deployment.waitForStatus("a-2", status -> status.draining() && !status.acceptingWrites());
+    return switchover;
+  }
+
+  private static PromotionReport promoteSite(
+      CoreDeployment deployment, String node, boolean dryRun, int aboveEpoch) {
+    return deployment.awaitResult(deployment.getOperations(node).promoteSite(dryRun, aboveEpoch));
+  }
+
+  private static List<String> listLostKeys(CoreDeployment deployment, String node) {
+    List<String> keys = new ArrayList<>();
+    String cursor = null;
+    do {
+      LostWritePage page =
+          deployment.awaitResult(deployment.getOperations(node).listLostWrites(cursor));
+      page.writes().forEach(write -> keys.add(new String(write.key(), UTF_8)));
+      cursor = page.nextCursor();
+    } while (cursor != null);
+    return keys;
+  }
+}
