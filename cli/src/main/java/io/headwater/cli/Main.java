@@ -42,6 +42,7 @@ import picocli.CommandLine.ScopeType;
       PromoteCommand.class,
       SwitchoverCommand.class,
       SinkCommand.class,
+      NodeCommand.class,
       LostWritesCommand.class,
       HelpCommand.class,
     })

@@ -45,6 +45,14 @@ final class AdminApi {
         List.of("wait"),
         options ->
             options.getFlag("wait") ? operations.rebuildTrees() : operations.startTreeRebuild());
+    addOperation(
+        "/v1/node/override-recovery",
+        List.of("node", "yes"),
+        options -> {
+          options.requireConfirmation(
+              "if the node's disk is not current, acknowledged writes are lost");
+          return operations.overrideRecovery(options.requireString("node"));
+        });
     addRoleOperations(operations);
     addSinkOperations(operations);
     addLostWriteOperations(operations);

@@ -43,4 +43,7 @@ public interface LocalNode {
   List<SiteStatus.Link> getLinks();
 
   boolean isDiskFull();
+
+  /** Declares all recovering replicas current, and returns how many there were. */
+  CompletableFuture<Integer> overrideRecovery();
 }

@@ -28,6 +28,8 @@ final class Procedures {
       new Procedure<>("get_node_report", String.class, NodeReport.class);
   static final Procedure<String, ScrubTotals> SCRUB_REPLICAS =
       new Procedure<>("scrub_replicas", String.class, ScrubTotals.class);
+  static final Procedure<String, Integer> OVERRIDE_RECOVERY =
+      new Procedure<>("override_recovery", String.class, Integer.class);
 
   private final ControlContext context;
   private final MetadataGroup metadata;
@@ -68,6 +70,7 @@ final class Procedures {
             getControl(partition)
                 .listAdoptedKeys(limit)
                 .thenApply(TakeoverRecords.AdoptedKeys::new));
+    server.registerProcedure(OVERRIDE_RECOVERY, (_, _) -> node.overrideRecovery());
     server.registerProcedure(SCRUB_REPLICAS, (_, _) -> scrubs.scrubAllReplicas());
   }
 

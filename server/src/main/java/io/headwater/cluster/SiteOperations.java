@@ -50,6 +50,10 @@ public final class SiteOperations {
   /** The settings of a sink after a change. */
   public record SinkReport(String sink, boolean paused) {}
 
+  /** The number of replicas on {@code node} that an override declared current. */
+  public record OverrideReport(String node, int replicaCount) {}
+
+  private static final Duration NODE_TIMEOUT = Duration.ofSeconds(5);
   private static final Logger LOGGER = LoggerFactory.getLogger(SiteOperations.class);
 
   private final ControlContext context;
@@ -185,6 +189,29 @@ public final class SiteOperations {
    */
   public CompletableFuture<ApplyResult> applyLostWrites(boolean overwrite) {
     return context.runOperation(() -> takeoverRecords.applyLostWrites(overwrite));
+  }
+
+  /**
+   * Makes the recovering replicas of the node {@code nodeName} count toward majorities. If their
+   * logs are not current, acknowledged writes can be lost. It needs no metadata leader.
+   */
+  public CompletableFuture<OverrideReport> overrideRecovery(String nodeName) {
+    return context.runOperation(
+        () -> {
+          List<Integer> nodeIds =
+              group.getDocument().members().stream()
+                  .filter(member -> member.name().equals(nodeName))
+                  .map(SiteMetadata.Member::nodeId)
+                  .toList();
+          if (nodeIds.isEmpty()) {
+            throw new OperationException(
+                INVALID_REQUEST,
+                "%s has no node \"%s\"".formatted(context.getSiteName(), nodeName));
+          }
+          return calls
+              .callNodes(Procedures.OVERRIDE_RECOVERY, "", nodeIds, NODE_TIMEOUT)
+              .thenApply(results -> new OverrideReport(nodeName, results.requireAll().getFirst()));
+        });
   }
 
   private CompletableFuture<PromotionReport> addAdoptedKeys(PromotionReport report) {

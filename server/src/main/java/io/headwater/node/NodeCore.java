@@ -234,6 +234,11 @@ public final class NodeCore implements KeyValueService {
     }
 
     @Override
+    public CompletableFuture<Integer> overrideRecovery() {
+      return raftHost.overrideRecovery().thenApply(List::size);
+    }
+
+    @Override
     public boolean isDiskFull() {
       return NodeCore.this.isDiskFull();
     }

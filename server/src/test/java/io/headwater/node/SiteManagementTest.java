@@ -158,6 +158,29 @@ class SiteManagementTest {
     assertThat(second.keysRead()).isEqualTo(3);
   }
 
+  @Test
+  void overrideLetsRebootedMajorityServeWithoutLostNode() {
+    var deployment = new CoreDeployment(10, List.of("a"), 3, 3);
+    deployment.waitUntilReady();
+    deployment.waitForStatus("a-1", SiteStatus::acceptingWrites);
+    deployment.writeKey("a-1", "key");
+    deployment.hosts.keySet().forEach(deployment::crashNode);
+    for (String name : List.of("a-1", "a-2")) {
+      deployment.hosts.get(name).mark.storeMark(null);
+      deployment.startNode(name);
+    }
+    deployment.simulator.runFor(Duration.ofSeconds(10));
+    assertThat(deployment.getCore("a-1").isReady()).isFalse();
+
+    for (String name : List.of("a-1", "a-2")) {
+      var override = deployment.getOperations("a-1").overrideRecovery(name);
+      assertThat(deployment.awaitResult(override).replicaCount()).isPositive();
+    }
+
+    deployment.waitUntilReady();
+    assertThat(deployment.hasKey("a-1", "key")).isTrue();
+  }
+
   private static List<String> listLeaders(CoreDeployment deployment, String observer) {
     return deployment.getCore(observer).getTopology().partitions().stream()
         .map(Topology.Partition::leader)

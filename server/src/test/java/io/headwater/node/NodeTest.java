@@ -1,0 +1,197 @@
+package io.headwater.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.headwater.config.Address;
+import io.headwater.config.NodeConfig;
+import io.headwater.transport.LoopbackAddresses;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes with real sockets and disks, in this process. */
+class NodeTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  @TempDir Path directory;
+
+  private final Map<String, String> addresses = new HashMap<>();
+  private final List<Node> nodes = new ArrayList<>();
+  private int nodeCount = 1;
+
+  @AfterEach
+  void stopNodes() {
+    nodes.forEach(Node::close);
+  }
+
+  @Test
+  void directoryInUseIsRefusedAndLosesNothing() throws IOException {
+    Node node = startReadyNode();
+    assertThat(sendCommand("SET key value")).startsWith("+OK");
+
+    assertThatThrownBy(() -> startNode("a-1"))
+        .hasMessageContaining(directory.resolve("a-1").toRealPath() + " is in use");
+
+    node.close();
+    startReadyNode();
+    assertThat(sendCommand("GET key")).contains("value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"client", "admin", "peer", "link"})
+  void portInUseIsNamedAndEverythingIsReleased(String portName) throws IOException {
+    Address address = Address.parse(getAddress("a-1/" + portName));
+    try (var _ = new ServerSocket(address.port(), 1, InetAddress.getLoopbackAddress())) {
+      assertThatThrownBy(() -> startNode("a-1")).hasMessageContaining(address.toString());
+    }
+
+    startReadyNode();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "partition_count = 4, partition_count = 8, cluster.partition_count = 8",
+    "'name = \"a-1\"', 'name = \"other\"', node.name = other",
+    "'\"a\"', '\"b\"', cluster.site = b"
+  })
+  void directoryOfOtherSettingsIsRefused(String original, String replacement, String message) {
+    startNode("a-1").close();
+
+    assertThatThrownBy(() -> startNode("a-1", text -> text.replace(original, replacement)))
+        .hasMessageContaining(message);
+  }
+
+  @Test
+  void damagedStoreIsSetAsideAndRefilled() throws IOException {
+    nodeCount = 3;
+    startNode("a-2");
+    startNode("a-3");
+    Node node = startReadyNode();
+    // The slot of the key "b" is in partition 0, which a-1 leads.
+    await().atMost(TIMEOUT).until(() -> sendCommand("SET b value").startsWith("+OK"));
+    node.close();
+    Files.writeString(directory.resolve("a-1/store/CURRENT"), "damaged");
+
+    startReadyNode();
+
+    await().atMost(TIMEOUT).until(() -> sendCommand("GET b").contains("value"));
+    try (var files = Files.list(directory.resolve("a-1"))) {
+      assertThat(files.filter(file -> file.getFileName().toString().startsWith("store")))
+          .hasSize(2);
+    }
+  }
+
+  @Test
+  void writesAreRefusedBelowMinimumFreeSpace() {
+    startNode("a-1", text -> text.replace("\"1MiB\"", "\"100000TiB\""));
+
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> assertThat(sendCommand("SET key value")).containsIgnoringCase("disk"));
+  }
+
+  @Test
+  void adminApiServesStatusHealthAndMetrics() throws IOException {
+    startReadyNode();
+
+    assertThat(sendHttp("GET /healthz", "Host: localhost", "")).startsWith("HTTP/1.1 200");
+    assertThat(sendHttp("GET /readyz", "Host: [::1]:1", "")).startsWith("HTTP/1.1 200");
+    assertThat(sendHttp("GET /v1/status", "Host: localhost:1\r\nOrigin: http://localhost:1", ""))
+        .contains("\"role\":\"source\"", "\"epoch\":1");
+    assertThat(sendHttp("GET /metrics", "Host: 127.0.0.1", ""))
+        .contains("headwater_node_leaders{node=\"a-1\",site=\"a\"} 4.0", "jvm_memory_used_bytes");
+  }
+
+  @Test
+  void adminApiRejectsForeignOriginsAndInvalidRequests() throws IOException {
+    startReadyNode();
+    String host = "Host: localhost";
+
+    assertThat(sendHttp("GET /v1/status", "Host: rebound.example", "")).contains(" 403 ", "Host");
+    assertThat(sendHttp("POST /v1/tree/rebuild", host + "\r\nOrigin: http://other.example", ""))
+        .contains(" 403 ", "cross-origin");
+    assertThat(sendHttp("GET /v1/status", host + "\r\nSec-Fetch-Site: cross-site", ""))
+        .contains(" 403 ");
+    assertThat(sendHttp("GET /v1/promote", host, "")).contains(" 405 ");
+    assertThat(sendHttp("GET /unknown", host, "")).contains(" 404 ");
+    assertThat(sendHttp("POST /v1/promote", host, "{}")).contains(" 400 ", "--yes");
+    assertThat(sendHttp("POST /v1/promote", host, "{\"yes\": 1}"))
+        .contains(" 400 ", "true or false");
+    assertThat(sendHttp("POST /v1/promote", host, "{\"yes\": true}"))
+        .contains(" 409 ", "already the source");
+    assertThat(sendHttp("POST /v1/verify", host, "{\"snk\": 1}")).contains(" 400 ", "snk");
+    assertThat(sendHttp("POST /v1/verify", host, "{")).contains(" 400 ", "not valid JSON");
+    assertThat(sendHttp("POST /v1/verify", host, "null")).contains(" 400 ", "JSON object");
+  }
+
+  private String getAddress(String port) {
+    while (!addresses.containsKey(port)) {
+      String address = LoopbackAddresses.findFreeAddress();
+      if (!addresses.containsValue(address)) {
+        addresses.put(port, address);
+      }
+    }
+    return addresses.get(port);
+  }
+
+  private Node startReadyNode() {
+    Node node = startNode("a-1");
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                node.getCore().isReady()
+                    && node.getCore().getOperations().getStatus().join().acceptingWrites());
+    return node;
+  }
+
+  private Node startNode(String name) {
+    return startNode(name, UnaryOperator.identity());
+  }
+
+  private Node startNode(String name, UnaryOperator<String> configEditor) {
+    String text =
+        new TestConfigs(List.of("a"), nodeCount, 4, this::getAddress).formatConfig("a", name);
+    NodeConfig config = NodeConfig.parse(configEditor.apply(text), directory.resolve("node.toml"));
+    nodes.add(Node.start(config, UnaryOperator.identity()));
+    return nodes.getLast();
+  }
+
+  private String sendCommand(String command) throws IOException {
+    return exchangeText("a-1/client", command + "\r\nQUIT\r\n");
+  }
+
+  private String sendHttp(String requestLine, String headers, String body) throws IOException {
+    return exchangeText(
+        "a-1/admin",
+        "%s HTTP/1.1\r\n%s\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(requestLine, headers, body.length(), body));
+  }
+
+  private String exchangeText(String port, String request) throws IOException {
+    Address address = Address.parse(getAddress(port));
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), address.port())) {
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+}
