@@ -58,20 +58,20 @@ public final class BlockSignatures {
     for (int block = 0; block < blockCount; block++) {
       hashes[block] = reader.readInt();
     }
-    DeltaWriter writer = new DeltaWriter(baseLength, target);
-    addBlockMatches(hashes, baseLength / blockBytes, blockBytes, target, writer);
+    DeltaBuilder builder = new DeltaBuilder(baseLength, target);
+    addBlockMatches(hashes, baseLength / blockBytes, blockBytes, target, builder);
     int tailBytes = baseLength % blockBytes;
     int tailOffset = target.length - tailBytes;
     if (tailBytes > 0
-        && tailOffset >= writer.getTargetEnd()
+        && tailOffset >= builder.getTargetEnd()
         && truncateHash(computeHash(target, tailOffset, target.length)) == hashes[blockCount - 1]) {
-      writer.addMatch(baseLength - tailBytes, tailOffset, tailBytes);
+      builder.addMatch(baseLength - tailBytes, tailOffset, tailBytes);
     }
-    return writer.finishDelta();
+    return builder.finishDelta();
   }
 
   private static void addBlockMatches(
-      int[] hashes, int blockCount, int blockBytes, byte[] target, DeltaWriter writer) {
+      int[] hashes, int blockCount, int blockBytes, byte[] target, DeltaBuilder builder) {
     Int2IntOpenHashMap blocksByHash = new Int2IntOpenHashMap(4 * blockCount);
     blocksByHash.defaultReturnValue(-1);
     for (int block = blockCount - 1; block >= 0; block--) {
@@ -86,7 +86,7 @@ public final class BlockSignatures {
     long hash = 0;
     while (offset <= target.length - blockBytes) {
       hash =
-          offset == writer.getTargetEnd()
+          offset == builder.getTargetEnd()
               ? computeHash(target, offset, offset + blockBytes)
               : appendByte(
                   hash - target[offset - 1] * outgoingFactor, target[offset + blockBytes - 1]);
@@ -96,7 +96,7 @@ public final class BlockSignatures {
       if (block < 0) {
         offset++;
       } else {
-        writer.addMatch(block * blockBytes, offset, blockBytes);
+        builder.addMatch(block * blockBytes, offset, blockBytes);
         offset += blockBytes;
         nextBlock = block + 1;
       }

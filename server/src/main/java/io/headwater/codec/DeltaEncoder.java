@@ -1,99 +1,248 @@
 package io.headwater.codec;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the matches of one delta. After a mismatch it first looks for the end of a short in-place
- * change. Only if that fails does it build and search a hash index of the base.
+ * Computes one delta greedily. After a mismatch it looks for, in this order, a changed number, the
+ * end of a short in-place change, and a match in a small window of the base. If the result is
+ * missing or short, a hash index of the whole base may offer a longer match. Every search takes
+ * constant time per target byte that it passes.
  */
 final class DeltaEncoder {
-  private static final int MAX_NEARBY_LITERAL_BYTES = 40;
-  private static final int MAX_NEARBY_SHIFT = 3;
+  private static final int MAX_IN_PLACE_BYTES = 16;
+  private static final int MAX_IN_PLACE_SHIFT = 2;
+  private static final int MIN_UNSHIFTED_BYTES = 3;
+  private static final int MIN_SHIFTED_BYTES = 6;
+  private static final int WINDOW_BYTES = 255;
+
+  /** A local match of this length is accepted without a search of the index. */
+  private static final int GOOD_MATCH_BYTES = 32;
+
+  /** How much further than the local match a match from the index must reach. */
+  private static final int MIN_JUMP_GAIN_BYTES = 32;
+
+  private static final int MIN_JUMP_BYTES = 40;
   private static final int INDEXED_BYTES = 16;
-  private static final int MIN_INDEX_STRIDE = 4;
+  private static final int MIN_INDEX_STRIDE = 8;
   private static final int MAX_INDEX_ENTRIES = 1 << 18;
+
+  /** A literal grows by at most this much to start or end at a word boundary. */
+  private static final int MAX_ALIGNMENT_BYTES = 3;
+
+  private record Match(int baseOffset, int targetOffset, int length) {
+    int getTargetEnd() {
+      return targetOffset + length;
+    }
+  }
 
   private final byte[] base;
   private final byte[] target;
-  private final DeltaWriter writer;
+  private final DeltaBuilder builder;
   private int @Nullable [] index;
+  private byte @Nullable [] windowIndex;
 
   DeltaEncoder(byte[] base, byte[] target) {
     this.base = base;
     this.target = target;
-    this.writer = new DeltaWriter(base.length, target);
+    this.builder = new DeltaBuilder(base.length, target);
   }
 
   byte[] encodeDelta() {
-    addExtendedMatch(0, 0);
+    builder.addMatch(0, 0, extendForward(0, 0).length());
     boolean matched = true;
-    while (matched && writer.getTargetEnd() < target.length) {
-      matched = addNearbyMatch() || addIndexedMatch();
+    while (matched && builder.getTargetEnd() < target.length) {
+      matched = addNextEdit();
     }
-    addExtendedMatch(base.length, target.length);
-    return writer.finishDelta();
+    addMatch(extendMatch(base.length, target.length));
+    return builder.finishDelta();
   }
 
-  private boolean addNearbyMatch() {
-    int baseEnd = writer.getBaseEnd();
-    int targetEnd = writer.getTargetEnd();
-    int maxLiteral = Math.min(MAX_NEARBY_LITERAL_BYTES, target.length - Long.BYTES - targetEnd);
+  /** Returns false if the rest of the target has no match. */
+  private boolean addNextEdit() {
+    int commonDigits = countCommonDigits();
+    Match afterNumber = findMatchAfterNumber(commonDigits);
+    Match local = afterNumber != null ? afterNumber : findInPlaceMatch();
+    if (local == null) {
+      local = findWindowMatch();
+    }
+    Match jump = findJump(local);
+    if (jump != null) {
+      addMatch(jump);
+    } else if (afterNumber != null) {
+      builder.shortenMatch(commonDigits);
+      long difference =
+          Decimals.parseDigits(target, builder.getTargetEnd(), afterNumber.targetOffset())
+              - Decimals.parseDigits(base, builder.getBaseEnd(), afterNumber.baseOffset());
+      builder.addDifference(difference, afterNumber.baseOffset(), afterNumber.targetOffset());
+      builder.addMatch(afterNumber.baseOffset(), afterNumber.targetOffset(), afterNumber.length());
+    } else if (local != null) {
+      addMatch(local);
+    }
+    return jump != null || local != null;
+  }
+
+  /** Returns the number of digits at the end of the last match, without leading zeros. */
+  private int countCommonDigits() {
+    int end = builder.getTargetEnd();
+    int maxCount = Math.min(builder.getCopyLength(), Decimals.MAX_DIGITS);
+    int count = 0;
+    while (count < maxCount && Decimals.isDigit(target[end - count - 1])) {
+      count++;
+    }
+    while (count > 0 && target[end - count] == '0') {
+      count--;
+    }
+    return count;
+  }
+
+  /** Returns the possibly empty match after the mismatch, if that is within a number in both. */
+  private @Nullable Match findMatchAfterNumber(int commonDigits) {
+    int baseStart = builder.getBaseEnd() - commonDigits;
+    int targetStart = builder.getTargetEnd() - commonDigits;
+    int baseEnd = Decimals.findEnd(base, baseStart);
+    int targetEnd = Decimals.findEnd(target, targetStart);
+    if (!Decimals.isCanonical(base, baseStart, baseEnd)
+        || !Decimals.isCanonical(target, targetStart, targetEnd)) {
+      return null;
+    }
+    Match match = extendForward(baseEnd, targetEnd);
+    boolean isDelimited =
+        match.length() > 0
+            ? !Bytes.isLetter(target[targetEnd])
+            : targetEnd == target.length && baseEnd == base.length;
+    return isDelimited ? match : null;
+  }
+
+  private @Nullable Match findInPlaceMatch() {
+    int baseEnd = builder.getBaseEnd();
+    int targetEnd = builder.getTargetEnd();
+    int remaining = Math.min(target.length - targetEnd, base.length - baseEnd - MAX_IN_PLACE_SHIFT);
+    int maxLiteral = Math.min(MAX_IN_PLACE_BYTES, remaining - Long.BYTES);
     for (int literal = 0; literal <= maxLiteral; literal++) {
       long word = Bytes.getLong(target, targetEnd + literal);
-      int first = baseEnd + Math.max(0, literal - MAX_NEARBY_SHIFT);
-      int last = Math.min(baseEnd + literal + MAX_NEARBY_SHIFT, base.length - Long.BYTES);
-      for (int offset = first; offset <= last; offset++) {
-        if (Bytes.getLong(base, offset) == word) {
-          addExtendedMatch(offset, targetEnd + literal);
-          return true;
+      for (int shift = -Math.min(literal, MAX_IN_PLACE_SHIFT);
+          shift <= MAX_IN_PLACE_SHIFT;
+          shift++) {
+        long differentBits = word ^ Bytes.getLong(base, baseEnd + literal + shift);
+        int minLength = shift == 0 ? MIN_UNSHIFTED_BYTES : MIN_SHIFTED_BYTES;
+        if (Long.numberOfTrailingZeros(differentBits) >= Byte.SIZE * minLength) {
+          return extendMatch(baseEnd + literal + shift, targetEnd + literal);
         }
       }
     }
-    return false;
+    return null;
   }
 
-  private boolean addIndexedMatch() {
+  private @Nullable Match findWindowMatch() {
+    int baseEnd = builder.getBaseEnd();
+    int maxSkip = Math.min(WINDOW_BYTES, base.length - Long.BYTES - baseEnd);
+    if (maxSkip < 0) {
+      return null;
+    }
+    if (windowIndex == null) {
+      windowIndex = new byte[1024];
+    }
+    Arrays.fill(windowIndex, (byte) 0);
+    for (int skip = maxSkip; skip >= 0; skip--) {
+      int hash = Bytes.computeHash(Bytes.getLong(base, baseEnd + skip));
+      windowIndex[hash & (windowIndex.length - 1)] = (byte) skip;
+    }
+    int last = Math.min(builder.getTargetEnd() + WINDOW_BYTES, target.length - Long.BYTES);
+    for (int offset = builder.getTargetEnd(); offset <= last; offset++) {
+      long word = Bytes.getLong(target, offset);
+      int skip = windowIndex[Bytes.computeHash(word) & (windowIndex.length - 1)] & 0xFF;
+      if (Bytes.getLong(base, baseEnd + skip) == word) {
+        return extendMatch(baseEnd + skip, offset);
+      }
+    }
+    return null;
+  }
+
+  /** Returns a match from the index that is clearly better than {@code local}. */
+  private @Nullable Match findJump(@Nullable Match local) {
+    int last = target.length - INDEXED_BYTES;
+    int minEnd = 0;
+    if (local != null) {
+      last = Math.min(last, local.targetOffset() + MIN_INDEX_STRIDE);
+      minEnd = local.getTargetEnd() + MIN_JUMP_GAIN_BYTES;
+      if (local.length() >= GOOD_MATCH_BYTES || minEnd > target.length) {
+        return null;
+      }
+    }
     if (base.length < INDEXED_BYTES) {
-      return false;
+      return null;
     }
     if (index == null) {
       index = buildIndex();
     }
-    for (int offset = writer.getTargetEnd(); offset <= target.length - INDEXED_BYTES; offset++) {
-      int candidate = index[computeHash(target, offset) & (index.length - 1)];
-      if (Bytes.getLong(base, candidate) == Bytes.getLong(target, offset)
-          && Bytes.getLong(base, candidate + 8) == Bytes.getLong(target, offset + 8)) {
-        addExtendedMatch(candidate, offset);
-        return true;
+    for (int offset = builder.getTargetEnd(); offset <= last; offset++) {
+      int candidate = index[computeIndexHash(target, offset) & (index.length - 1)];
+      if (Bytes.getLong(base, candidate) == Bytes.getLong(target, offset)) {
+        Match match = extendMatch(candidate, offset);
+        if (match.length() >= MIN_JUMP_BYTES && match.getTargetEnd() >= minEnd) {
+          return match;
+        }
       }
     }
-    return false;
+    return null;
   }
 
   private int[] buildIndex() {
     int stride = Math.max(MIN_INDEX_STRIDE, base.length / MAX_INDEX_ENTRIES);
     int[] table = new int[4 * Integer.highestOneBit(base.length / stride)];
     for (int offset = base.length - INDEXED_BYTES; offset >= 0; offset -= stride) {
-      table[computeHash(base, offset) & (table.length - 1)] = offset;
+      table[computeIndexHash(base, offset) & (table.length - 1)] = offset;
     }
     return table;
   }
 
-  /** Adds the longest match that contains the two offsets. */
-  private void addExtendedMatch(int baseOffset, int targetOffset) {
-    int maxBefore = Math.min(baseOffset, targetOffset - writer.getTargetEnd());
-    int before = 0;
-    while (before < maxBefore
-        && base[baseOffset - before - 1] == target[targetOffset - before - 1]) {
-      before++;
-    }
-    int maxAfter = Math.min(base.length - baseOffset, target.length - targetOffset);
-    int after = Bytes.countEqualBytes(base, baseOffset, target, targetOffset, maxAfter);
-    writer.addMatch(baseOffset - before, targetOffset - before, before + after);
+  private static int computeIndexHash(byte[] bytes, int offset) {
+    long first = Bytes.getLong(bytes, offset) * Bytes.HASH_MULTIPLIER;
+    return Bytes.computeHash(first + Bytes.getLong(bytes, offset + Long.BYTES));
   }
 
-  private static int computeHash(byte[] bytes, int offset) {
-    long first = Bytes.getLong(bytes, offset) * Bytes.HASH_MULTIPLIER;
-    return (int) (((first + Bytes.getLong(bytes, offset + 8)) * Bytes.HASH_MULTIPLIER) >>> 40);
+  private Match extendForward(int baseOffset, int targetOffset) {
+    int maxLength = Math.min(base.length - baseOffset, target.length - targetOffset);
+    int length = Bytes.countEqualBytes(base, baseOffset, target, targetOffset, maxLength);
+    return new Match(baseOffset, targetOffset, length);
+  }
+
+  /** Returns the longest match around the two offsets that starts after the last match. */
+  private Match extendMatch(int baseOffset, int targetOffset) {
+    int maxCount = Math.min(baseOffset, targetOffset - builder.getTargetEnd());
+    int count = 0;
+    while (count < maxCount && base[baseOffset - count - 1] == target[targetOffset - count - 1]) {
+      count++;
+    }
+    return extendForward(baseOffset - count, targetOffset - count);
+  }
+
+  /**
+   * Adds {@code match}. A literal before it is widened to whole words, because frames compress a
+   * whole identifier or number better than a fragment of one.
+   */
+  private void addMatch(Match match) {
+    int after = 0;
+    if (match.targetOffset() > builder.getTargetEnd()) {
+      builder.shortenMatch(
+          countSplitWordBytes(builder.getTargetEnd(), -1, builder.getCopyLength()));
+      after = countSplitWordBytes(match.targetOffset() - 1, 1, match.length());
+    }
+    builder.addMatch(
+        match.baseOffset() + after, match.targetOffset() + after, match.length() - after);
+  }
+
+  /** Returns by how much the word at {@code offset} continues in direction {@code step}, or 0. */
+  private int countSplitWordBytes(int offset, int step, int available) {
+    if (!Bytes.isLetterOrDigit(target[offset])) {
+      return 0;
+    }
+    for (int count = 0; count < available && count <= MAX_ALIGNMENT_BYTES; count++) {
+      if (!Bytes.isLetterOrDigit(target[offset + step * (count + 1)])) {
+        return count;
+      }
+    }
+    return 0;
   }
 }

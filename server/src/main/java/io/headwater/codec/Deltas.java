@@ -1,26 +1,15 @@
 package io.headwater.codec;
 
-import io.headwater.binary.ByteReader;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.record.Records;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Deltas between two records. A delta is a list of edits that move a cursor over the base.
- *
- * <pre>
- * 1 byte            format version
- * for each edit:
- *   varint          number of bytes to copy from the cursor, which advances
- *   signed varint   number of bytes to skip; a negative number moves the cursor back
- *   varint, bytes   literal to insert
- * </pre>
- *
- * <p>After the last edit, the rest of the base is copied. A delta does not identify its base; the
- * caller does that with a version or a checksum. All methods are thread-safe.
+ * Deltas between two records. A delta is a list of edits that move a cursor over the base; {@link
+ * EditWriter} describes the format. A delta does not identify its base; the caller does that with a
+ * version or a checksum. All methods are thread-safe.
  */
 public final class Deltas {
-  static final int FORMAT_VERSION = 1;
-
   private Deltas() {}
 
   /** Returns a delta from {@code base} to {@code target}, in time linear in their lengths. */
@@ -31,52 +20,67 @@ public final class Deltas {
   /**
    * Returns the target of {@code delta}.
    *
-   * @throws MalformedDataException if {@code delta} is invalid, refers to bytes outside {@code
-   *     base}, or produces more than {@link Records#MAX_RECORD_BYTES}
+   * @throws MalformedDataException if {@code delta} is invalid, does not fit {@code base}, or
+   *     produces more than {@link Records#MAX_RECORD_BYTES}
    */
   public static byte[] applyDelta(byte[] base, byte[] delta) {
-    byte[] target = new byte[computeTargetLength(base.length, delta)];
-    ByteReader reader = new ByteReader(delta, 1, delta.length - 1);
-    int cursor = 0;
-    int length = 0;
-    while (reader.getRemaining() > 0) {
-      int copyLength = (int) reader.readVarint();
-      System.arraycopy(base, cursor, target, length, copyLength);
-      cursor += copyLength + (int) reader.readSignedVarint();
-      length += copyLength;
-      int literalLength = (int) reader.readVarint();
-      System.arraycopy(delta, reader.skipBytes(literalLength), target, length, literalLength);
-      length += literalLength;
-    }
-    System.arraycopy(base, cursor, target, length, base.length - cursor);
+    byte[] target = new byte[applyEdits(base, delta, null)];
+    applyEdits(base, delta, target);
     return target;
   }
 
-  /** Validates every edit of {@code delta}. */
-  private static int computeTargetLength(int baseLength, byte[] delta) {
-    ByteReader reader = new ByteReader(delta);
-    reader.readFormatVersion("delta", FORMAT_VERSION);
-    long cursor = 0;
-    long length = 0;
-    while (reader.getRemaining() > 0) {
-      int copyLength = reader.readVarintAsInt();
-      long skipLength = reader.readSignedVarint();
-      long copyEnd = cursor + copyLength;
-      if (copyEnd > baseLength || skipLength < -copyEnd || skipLength > baseLength - copyEnd) {
-        throw new MalformedDataException(
-            "delta with copyLength=%d skipLength=%d at cursor=%d does not fit baseLength=%d"
-                .formatted(copyLength, skipLength, cursor, baseLength));
+  /** Validates the edits, fills {@code target} unless it is null, and returns its length. */
+  private static int applyEdits(byte[] base, byte[] delta, byte @Nullable [] target) {
+    EditReader edit = new EditReader(delta);
+    int cursor = 0;
+    int length = 0;
+    boolean followsAddition = false;
+    while (edit.readNextEdit()) {
+      if (followsAddition && edit.getCopyLength() == 0) {
+        throw new MalformedDataException("delta has copyLength=0 after an addition");
       }
-      cursor = copyEnd + skipLength;
-      int literalLength = reader.readVarintAsInt();
-      reader.skipBytes(literalLength);
-      length += (long) copyLength + literalLength;
+      followsAddition = edit.getType() == EditWriter.ADD;
+      int copyEnd = moveCursor(cursor, edit.getCopyLength(), base);
+      length = appendBytes(base, cursor, edit.getCopyLength(), target, length);
+      if (edit.getType() == EditWriter.ADD) {
+        cursor = Decimals.findEnd(base, copyEnd);
+        long sum = Decimals.parseDigits(base, copyEnd, cursor) + edit.getOperand();
+        if (!Decimals.isCanonical(base, copyEnd, cursor) || sum < 0 || sum > Decimals.MAX_VALUE) {
+          throw new MalformedDataException(
+              "delta cannot add %d at cursor=%d".formatted(edit.getOperand(), copyEnd));
+        }
+        int digitCount = Decimals.countDigits(sum);
+        if (target != null) {
+          Decimals.writeDigits(sum, target, length, digitCount);
+        }
+        length += digitCount;
+      } else {
+        cursor = moveCursor(copyEnd, edit.getOperand(), base);
+        length =
+            appendBytes(delta, edit.getLiteralOffset(), edit.getLiteralLength(), target, length);
+      }
     }
-    length += baseLength - cursor;
-    if (length > Records.MAX_RECORD_BYTES) {
+    return appendBytes(base, cursor, base.length - cursor, target, length);
+  }
+
+  private static int moveCursor(int cursor, long distance, byte[] base) {
+    if (distance < -cursor || distance > base.length - cursor) {
       throw new MalformedDataException(
-          "delta produces %d bytes; the limit is %d".formatted(length, Records.MAX_RECORD_BYTES));
+          "delta moves cursor=%d by %d, which does not fit baseLength=%d"
+              .formatted(cursor, distance, base.length));
     }
-    return (int) length;
+    return cursor + (int) distance;
+  }
+
+  private static int appendBytes(
+      byte[] source, int offset, int count, byte @Nullable [] target, int length) {
+    if (count > Records.MAX_RECORD_BYTES - length) {
+      throw new MalformedDataException(
+          "delta produces more than the limit of " + Records.MAX_RECORD_BYTES + " bytes");
+    }
+    if (target != null) {
+      System.arraycopy(source, offset, target, length, count);
+    }
+    return length + count;
   }
 }

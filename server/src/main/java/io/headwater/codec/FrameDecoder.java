@@ -1,57 +1,46 @@
 package io.headwater.codec;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.MalformedDataException;
-import io.headwater.record.Key;
-import io.headwater.record.Version;
+import io.headwater.codec.FrameModel.Size;
 import java.util.List;
-import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the frames of one {@link FrameEncoder}, in order. Not thread-safe. */
 public final class FrameDecoder implements AutoCloseable {
+  private final RangeCoder coder = new RangeCoder();
+  private final BulkStream bulk = new BulkStream();
+  private @Nullable FrameModel model;
+
   /**
    * Returns the packets of {@code frame}.
    *
-   * @throws MalformedDataException if {@code frame} is invalid; the connection must then be closed
+   * @throws MalformedDataException if {@code frame} is corrupt or out of order; the connection must
+   *     then be closed
    */
   public List<Packet> decodeFrame(byte[] frame) {
     ByteReader reader = new ByteReader(frame);
     reader.readFormatVersion("frame", FrameEncoder.FORMAT_VERSION);
-    int bodyBytes = reader.readVarintAsInt();
-    if (bodyBytes > FrameEncoder.MAX_FRAME_BYTES) {
-      throw new MalformedDataException("frame has bodyBytes=" + bodyBytes);
+    Size size = reader.readBoolean() ? Size.LARGE : Size.SMALL;
+    if (model == null || (model.getSize() == Size.SMALL && size == Size.LARGE)) {
+      model = new FrameModel(size, coder, bulk, new WorkBudget());
     }
-    try {
-      byte[] body = Zstd.decompress(reader.readBytes(reader.getRemaining()), bodyBytes);
-      return new ByteReader(body).readList(FrameDecoder::readPacket);
-    } catch (ZstdException | IllegalArgumentException exception) {
-      throw new MalformedDataException("invalid frame: " + exception.getMessage());
+    bulk.readFrom(reader);
+    int expectedChecksum = reader.readInt();
+    coder.startDecoding(reader);
+    List<Packet> packets = model.codePackets(List.of());
+    bulk.finishDecoding();
+    int checksum = PacketChecksum.computeChecksum(packets);
+    if (checksum != expectedChecksum) {
+      throw new MalformedDataException(
+          "frame decodes to checksum %08x; expected %08x".formatted(checksum, expectedChecksum));
     }
+    return packets;
   }
 
-  /** Releases the state of the connection. */
+  /** Releases native memory. */
   @Override
-  public void close() {}
-
-  private static Packet readPacket(ByteReader reader) {
-    return new Packet(
-        (int) reader.readVarint(),
-        reader.readLong(),
-        reader.readVarint(),
-        reader.readSizedBytes(),
-        reader.readList(FrameDecoder::readStatement));
-  }
-
-  private static Statement readStatement(ByteReader reader) {
-    return new Statement(
-        Statement.Kind.valueOf(reader.readString()),
-        reader.readNullable(input -> new Key(input.readSizedBytes())),
-        Version.readFrom(reader),
-        Version.readFrom(reader),
-        reader.readNullable(Version::readFrom),
-        reader.readBoolean() ? OptionalInt.of(reader.readInt()) : OptionalInt.empty(),
-        reader.readSizedBytes());
+  public void close() {
+    bulk.close();
   }
 }

@@ -1,43 +1,74 @@
 package io.headwater.codec;
 
-import com.github.luben.zstd.Zstd;
 import io.headwater.binary.ByteWriter;
-import io.headwater.record.Version;
+import io.headwater.codec.FrameModel.Size;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Compresses the packets of one connection into frames. Not thread-safe. */
+/**
+ * Compresses the packets of one connection into frames. Its models learn from every frame, so all
+ * frames must reach one {@link FrameDecoder} in order. Not thread-safe.
+ *
+ * <pre>
+ * 1 byte           format version
+ * 1 byte           1 if the frame uses the large models, which replace the small ones once
+ * varint           uncompressed length of the {@link BulkStream}
+ * varint, bytes    the bulk stream in zstd format, unless it is empty
+ * 4 bytes          {@link PacketChecksum} of the packets
+ * rest             the output of the {@link RangeCoder} for {@link FrameModel}
+ * </pre>
+ *
+ * <p>Every constant and context of the models is part of the format. Changing one requires a new
+ * format version.
+ */
 public final class FrameEncoder implements AutoCloseable {
   /** The limit on the sum of {@link Packet#estimateBytes} over the packets of a frame. */
   public static final int MAX_FRAME_BYTES = 128 << 20;
 
   static final int FORMAT_VERSION = 1;
 
-  /** Returns a frame, which must reach the connection's {@link FrameDecoder} in order. */
+  /** A connection allocates its large models when it has carried this many bytes. */
+  private static final int LARGE_MODEL_THRESHOLD_BYTES = 512 << 10;
+
+  private static final int FAST_ZSTD_LEVEL = 1;
+  private static final int MAXIMUM_ZSTD_LEVEL = 6;
+
+  private final RangeCoder coder = new RangeCoder();
+  private final BulkStream bulk = new BulkStream();
+  private final WorkBudget budget = new WorkBudget();
+  private @Nullable FrameModel model;
+  private long totalBytes;
+
+  /**
+   * Returns the next frame.
+   *
+   * @throws IllegalArgumentException if {@code packets} exceed {@link #MAX_FRAME_BYTES}
+   */
   public byte[] encodeFrame(List<Packet> packets, Effort effort) {
-    ByteWriter body = new ByteWriter().writeList(packets, FrameEncoder::writePacket);
-    ByteWriter frame = new ByteWriter().writeByte(FORMAT_VERSION).writeVarint(body.getLength());
-    int level = effort == Effort.FAST ? 1 : 6;
-    return frame.writeBytes(Zstd.compress(body.toByteArray(), level)).toByteArray();
+    long frameBytes = packets.stream().mapToLong(Packet::estimateBytes).sum();
+    if (frameBytes > MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException(
+          "packets have %d bytes; the limit is %d".formatted(frameBytes, MAX_FRAME_BYTES));
+    }
+    totalBytes += frameBytes;
+    Size size = totalBytes >= LARGE_MODEL_THRESHOLD_BYTES ? Size.LARGE : Size.SMALL;
+    if (model == null || model.getSize() != size) {
+      model = new FrameModel(size, coder, bulk, budget);
+    }
+    budget.startFrame(effort);
+    ByteWriter modelled = new ByteWriter();
+    coder.startEncoding(modelled);
+    model.codePackets(packets);
+    coder.finishEncoding();
+    ByteWriter frame = new ByteWriter().writeByte(FORMAT_VERSION).writeBoolean(size == Size.LARGE);
+    bulk.writeTo(frame, effort == Effort.FAST ? FAST_ZSTD_LEVEL : MAXIMUM_ZSTD_LEVEL);
+    frame.writeInt(PacketChecksum.computeChecksum(packets));
+    return frame.writeBytes(modelled.getBuffer(), 0, modelled.getLength()).toByteArray();
   }
 
-  /** Releases the state of the connection. */
+  /** Releases native memory. */
   @Override
-  public void close() {}
-
-  private static void writePacket(Packet packet, ByteWriter writer) {
-    writer.writeVarint(packet.partition()).writeLong(packet.sessionId());
-    writer.writeVarint(packet.offset()).writeSizedBytes(packet.control());
-    writer.writeList(packet.statements(), FrameEncoder::writeStatement);
-  }
-
-  private static void writeStatement(Statement statement, ByteWriter writer) {
-    writer.writeString(statement.kind().name());
-    writer.writeNullable(statement.key(), (key, output) -> output.writeSizedBytes(key.getBytes()));
-    statement.version().writeTo(writer);
-    statement.origin().writeTo(writer);
-    writer.writeNullable(statement.baseVersion(), Version::writeTo);
-    writer.writeBoolean(statement.checksum().isPresent());
-    statement.checksum().ifPresent(writer::writeInt);
-    writer.writeSizedBytes(statement.payload());
+  public void close() {
+    bulk.close();
   }
 }

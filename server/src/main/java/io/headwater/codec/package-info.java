@@ -1,4 +1,26 @@
-/** Deltas, block signatures and the compression of cross-site frames. */
+/**
+ * Deltas between records, and the compression of the link between sites.
+ *
+ * <p>{@link io.headwater.codec.Deltas} and {@link io.headwater.codec.BlockSignatures} are stateless
+ * and thread-safe. A {@link io.headwater.codec.FrameEncoder} or {@link
+ * io.headwater.codec.FrameDecoder} belongs to one connection and one thread. Both ends run the same
+ * adaptive models, each of which calls those below it:
+ *
+ * <pre>
+ * FrameModel                   packets
+ * StatementModel               flags, versions, keys and payloads
+ * DeltaModel                   the edits of a delta
+ * ContentModel                 a byte array: text, binary, or zstd through BulkStream
+ * TextModel                    splits text into a skeleton and tokens
+ * SequenceModel, TokenModel    bytes against a template; numbers and identifiers
+ * MixingModel, DirectModel     4-bit symbols from three contexts, or from one
+ * RangeCoder                   arithmetic coding
+ * </pre>
+ *
+ * <p>A model's state may depend only on values that the coder has returned, never on the arguments
+ * that only the encoder has. The output is deterministic. journal/codec.md has the measurements
+ * behind the design.
+ */
 @NullMarked
 package io.headwater.codec;
 

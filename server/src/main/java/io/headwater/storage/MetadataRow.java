@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * @param payload the record itself, if it has at most {@link #MAX_INLINE_BYTES}; otherwise the
- *     patch (see {@link Patches}) to the base record in RECORDS, or empty if that is current
+ *     patch (see {@link io.headwater.codec.Patches}) to the base record in RECORDS, or empty if
+ *     that is current
  */
 record MetadataRow(KeyMetadata metadata, byte[] payload) {
   /** Below this size a row in RECORDS would cost more than it saves a metadata scan. */

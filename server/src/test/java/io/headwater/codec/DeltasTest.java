@@ -68,9 +68,10 @@ class DeltasTest {
   @Test
   void rejectsTargetAboveRecordLimit() {
     byte[] base = new byte[1 << 20];
-    ByteWriter delta = new ByteWriter().writeByte(Deltas.FORMAT_VERSION);
+    ByteWriter delta = new ByteWriter().writeByte(EditWriter.FORMAT_VERSION);
     for (int copy = 0; copy < 5000; copy++) {
-      delta.writeVarint(base.length).writeSignedVarint(-base.length).writeVarint(0);
+      delta.writeVarint(4L * base.length + EditWriter.SPLICE);
+      delta.writeSignedVarint(-base.length).writeVarint(0);
     }
 
     assertThatThrownBy(() -> Deltas.applyDelta(base, delta.toByteArray()))

@@ -1,10 +1,8 @@
-package io.headwater.storage;
+package io.headwater.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.binary.ByteWriter;
-import io.headwater.codec.BlockSignatures;
-import io.headwater.codec.Deltas;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -13,10 +11,10 @@ class PatchesTest {
   void composedPatchProducesEveryLaterRecord() {
     for (int seed = 0; seed < 2000; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
-      int alphabetSize = random.nextBoolean() ? 2 : 256;
+      int alphabetSize = new int[] {2, 13, 256}[seed % 3];
       byte[] base = createBytes(random, 1 + random.nextInt(1500), alphabetSize);
       byte[] previous = base;
-      byte[] patch = MetadataRow.NO_PAYLOAD;
+      byte[] patch = new byte[0];
       for (int step = 0; step < 30; step++) {
         byte[] target = previous;
         for (int editCount = random.nextInt(4); editCount > 0; editCount--) {
@@ -37,11 +35,11 @@ class PatchesTest {
 
   @Test
   void repeatedChangesOfOneFieldDoNotGrowThePatch() {
-    byte[] previous = TestStores.createRecord(1, 3000);
-    byte[] patch = MetadataRow.NO_PAYLOAD;
+    byte[] previous = createBytes(new SplittableRandom(-1), 3000, 256);
+    byte[] patch = new byte[0];
     for (int step = 0; step < 1000; step++) {
       byte[] target = previous.clone();
-      System.arraycopy(TestStores.createRecord(step, 8), 1, target, 1000, 8);
+      System.arraycopy(createBytes(new SplittableRandom(step), 8, 256), 0, target, 1000, 8);
       patch =
           Patches.composePatch(
               patch, previous.length, Deltas.encodeDelta(previous, target), target);
@@ -52,10 +50,9 @@ class PatchesTest {
 
   @Test
   void refusesDeltaForAnotherLength() {
-    byte[] record = TestStores.createRecord(1, 300);
+    byte[] record = createBytes(new SplittableRandom(1), 300, 256);
     byte[] delta = Deltas.encodeDelta(record, record);
-    assertThat(Patches.composePatch(MetadataRow.NO_PAYLOAD, record.length + 1, delta, record))
-        .isNull();
+    assertThat(Patches.composePatch(new byte[0], record.length + 1, delta, record)).isNull();
   }
 
   /** Replaces a range with new bytes or with a copy of another range, which may be earlier. */
@@ -76,7 +73,7 @@ class PatchesTest {
   private static byte[] createBytes(SplittableRandom random, int length, int alphabetSize) {
     byte[] bytes = new byte[length];
     for (int index = 0; index < length; index++) {
-      bytes[index] = (byte) random.nextInt(alphabetSize);
+      bytes[index] = (byte) ('0' + random.nextInt(alphabetSize));
     }
     return bytes;
   }

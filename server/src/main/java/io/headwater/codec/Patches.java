@@ -1,20 +1,15 @@
-package io.headwater.storage;
+package io.headwater.codec;
 
-import io.headwater.binary.ByteReader;
-import io.headwater.binary.ByteWriter;
-import io.headwater.codec.Deltas;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A patch is the delta, in the format of {@link Deltas}, from a key's stored base record to its
  * current record. Each write composes the patch with its own delta, without the base. A field that
- * changes many times therefore takes space once, and a read applies one delta.
+ * changes many times therefore takes space once, and a read applies one delta. A patch has no
+ * {@code ADD} edits, so it can be composed without the record that it produced.
  */
-final class Patches {
-  /** The version of the delta format that this class reads and writes. */
-  private static final int DELTA_FORMAT_VERSION = 1;
-
+public final class Patches {
   /** A shorter copy takes more bytes to describe than to insert. */
   private static final int MIN_COPY_BYTES = 4;
 
@@ -24,26 +19,26 @@ final class Patches {
    * Returns the delta from the base of {@code patch} to {@code target}, or null if {@code delta}
    * does not produce a record of that length.
    *
-   * @param patch empty if the previous record is the base
+   * @param patch an earlier result, or empty if the previous record is the base
    * @param previousLength the length of the record that {@code patch} produces
    * @param delta from that record to {@code target}
    */
-  static byte @Nullable [] composePatch(
+  public static byte @Nullable [] composePatch(
       byte[] patch, int previousLength, byte[] delta, byte[] target) {
     Copies earlier = new Copies();
-    int baseLength = earlier.readEdits(patch);
+    int baseLength = earlier.readEdits(patch, new byte[0]);
     int lastCopyLength = previousLength - earlier.targetLength;
     earlier.addCopy(baseLength, lastCopyLength);
     baseLength += lastCopyLength;
 
     Copies later = new Copies();
-    int previousOffset = later.readEdits(delta);
+    int previousOffset = later.readEdits(delta, target);
     later.addCopy(previousOffset, previousLength - previousOffset);
     if (later.targetLength != target.length) {
       return null;
     }
 
-    PatchWriter writer = new PatchWriter(target, patch.length + delta.length);
+    DeltaBuilder builder = new DeltaBuilder(baseLength, target);
     for (int index = 0; index < later.count; index++) {
       int start = later.sourceOffsets[index];
       int end = start + later.lengths[index];
@@ -54,15 +49,14 @@ final class Patches {
         int overlapStart = Math.max(start, otherStart);
         int overlapLength = Math.min(end, otherStart + earlier.lengths[other]) - overlapStart;
         if (overlapLength >= MIN_COPY_BYTES) {
-          writer.addCopy(
+          builder.addMatch(
               earlier.sourceOffsets[other] + overlapStart - otherStart,
               later.targetOffsets[index] + overlapStart - start,
               overlapLength);
         }
       }
     }
-    writer.addCopy(baseLength, target.length, 0);
-    return writer.output.toByteArray();
+    return builder.finishDelta();
   }
 
   /** The non-empty ranges that a delta copies from its source, in target order. */
@@ -74,20 +68,23 @@ final class Patches {
     private int targetLength;
 
     /** Adds the copies of {@code delta} but the implicit last one; returns its source offset. */
-    int readEdits(byte[] delta) {
+    int readEdits(byte[] delta, byte[] target) {
       if (delta.length == 0) {
         return 0;
       }
-      ByteReader reader = new ByteReader(delta);
-      reader.readFormatVersion("delta", DELTA_FORMAT_VERSION);
       int sourceOffset = 0;
-      while (reader.getRemaining() > 0) {
-        int copyLength = reader.readVarintAsInt();
-        addCopy(sourceOffset, copyLength);
-        sourceOffset += copyLength + (int) reader.readSignedVarint();
-        int literalLength = reader.readVarintAsInt();
-        reader.skipBytes(literalLength);
-        targetLength += literalLength;
+      for (EditReader edit = new EditReader(delta); edit.readNextEdit(); ) {
+        addCopy(sourceOffset, edit.getCopyLength());
+        sourceOffset += edit.getCopyLength();
+        if (edit.getType() == EditWriter.ADD) {
+          int end = Decimals.findEnd(target, targetLength);
+          long previous = Decimals.parseDigits(target, targetLength, end) - edit.getOperand();
+          sourceOffset += Decimals.countDigits(Math.clamp(previous, 0, Decimals.MAX_VALUE));
+          targetLength = end;
+        } else {
+          sourceOffset += (int) edit.getOperand();
+          targetLength += edit.getLiteralLength();
+        }
       }
       return sourceOffset;
     }
@@ -111,32 +108,6 @@ final class Patches {
     int findCopy(int targetOffset) {
       int index = Arrays.binarySearch(targetOffsets, 0, count, targetOffset);
       return index >= 0 ? index : Math.max(0, -index - 2);
-    }
-  }
-
-  /** Turns copies, in target order, into edits. The target bytes between them become literals. */
-  private static final class PatchWriter {
-    private final byte[] target;
-    private final ByteWriter output;
-    private int copyLength;
-    private int baseEnd;
-    private int targetEnd;
-
-    PatchWriter(byte[] target, int expectedLength) {
-      this.target = target;
-      output = new ByteWriter(expectedLength + 16).writeByte(DELTA_FORMAT_VERSION);
-    }
-
-    void addCopy(int baseOffset, int targetOffset, int length) {
-      if (baseOffset != baseEnd || targetOffset != targetEnd) {
-        output.writeVarint(copyLength).writeSignedVarint(baseOffset - baseEnd);
-        output.writeVarint(targetOffset - targetEnd);
-        output.writeBytes(target, targetEnd, targetOffset - targetEnd);
-        copyLength = 0;
-      }
-      copyLength += length;
-      baseEnd = baseOffset + length;
-      targetEnd = targetOffset + length;
     }
   }
 }

@@ -1,0 +1,146 @@
+package io.headwater.codec;
+
+import io.headwater.binary.MalformedDataException;
+import io.headwater.record.Records;
+import java.util.Arrays;
+
+/**
+ * Codes the edits of a delta. The base is unknown here, so the lengths of the preceding copies and
+ * the offset in the base stand in for the name of the changed field.
+ */
+final class DeltaModel {
+  private static final byte[] EMPTY_DELTA = new EditWriter().toByteArray();
+  private static final int END = 3;
+  private static final int MODELLED_DIFFERENCE_BITS = 3;
+  private static final int MODELLED_SKIP_BITS = 7;
+  private static final int MAX_CONTEXT_COPY_BYTES = 24;
+  private static final int REGION_BITS = 7;
+
+  /** The first edits of a delta each have their own contexts and weights. */
+  private static final int STAGE_COUNT = 4;
+
+  private static final int TYPE_WEIGHTS = SequenceModel.WEIGHT_SET_COUNT;
+  private static final int COPY_WEIGHTS = TYPE_WEIGHTS + STAGE_COUNT;
+  private static final int DIFFERENCE_WEIGHTS = COPY_WEIGHTS + STAGE_COUNT;
+  private static final int SKIP_WEIGHTS = DIFFERENCE_WEIGHTS + 1;
+
+  // Contexts that separate the fields of an edit.
+  private static final int TYPE_CONTEXT = 0x100;
+  private static final int COPY_CONTEXT = 0x200;
+  private static final int DIFFERENCE_CONTEXT = 0x300;
+  private static final int SKIP_CONTEXT = 0x400;
+
+  private final RangeCoder coder;
+  private final MixingModel mixing;
+  private final ContentModel content;
+
+  /** The approximate position of the cursor. */
+  private int baseOffset;
+
+  /** The copy length and the type of the last edit. */
+  private int lastEdit;
+
+  /** A byte for each recent edit, the latest lowest: the size of its change, and its type. */
+  private int shapes;
+
+  DeltaModel(RangeCoder coder, MixingModel mixing, ContentModel content) {
+    this.coder = coder;
+    this.mixing = mixing;
+    this.content = content;
+  }
+
+  /** Returns whether {@link #codeDelta} reproduces {@code payload} exactly. */
+  static boolean canModel(byte[] payload) {
+    if (payload.length > ContentModel.MAX_MODELLED_BYTES) {
+      return false;
+    }
+    try {
+      EditWriter writer = new EditWriter();
+      for (EditReader edit = new EditReader(payload); edit.readNextEdit(); ) {
+        if (edit.getCopyLength() > Records.MAX_RECORD_BYTES) {
+          return false;
+        } else if (edit.getType() == EditWriter.ADD) {
+          writer.writeAddition(edit.getCopyLength(), edit.getOperand());
+        } else {
+          writer.writeLiteral(
+              edit.getCopyLength(),
+              edit.getOperand(),
+              payload,
+              edit.getLiteralOffset(),
+              edit.getLiteralLength());
+        }
+      }
+      return Arrays.equals(writer.toByteArray(), payload);
+    } catch (MalformedDataException exception) {
+      return false;
+    }
+  }
+
+  /** Codes {@code delta}, for which {@link #canModel} is true. */
+  byte[] codeDelta(int context, byte[] delta) {
+    EditReader edit = new EditReader(coder.isDecoding() ? EMPTY_DELTA : delta);
+    EditWriter writer = new EditWriter();
+    baseOffset = 0;
+    lastEdit = 0;
+    shapes = context & 0xFF00;
+    int editPair = 0;
+    for (int index = 0; ; index++) {
+      int stage = Math.min(index, STAGE_COUNT - 1);
+      int regionContext = (baseOffset >> REGION_BITS) << 10 | (shapes & 0xFF) << 2 | stage;
+      mixing.setContexts(TYPE_WEIGHTS + stage, shapes & 0xFFFF, editPair, regionContext);
+      int type = mixing.codeSymbol(TYPE_CONTEXT, edit.readNextEdit() ? edit.getType() : END);
+      if (type >= END) {
+        return coder.isDecoding() ? writer.toByteArray() : delta;
+      }
+      mixing.setContexts(COPY_WEIGHTS + stage, shapes & 0xFFFF, editPair, regionContext);
+      int copyLength =
+          mixing.codeLength(COPY_CONTEXT + type, Records.MAX_RECORD_BYTES, edit.getCopyLength());
+      baseOffset += copyLength;
+      int currentEdit = copyLength << EditWriter.TYPE_BITS | type;
+      editPair = Bytes.computeHash(currentEdit, lastEdit);
+      lastEdit = currentEdit;
+      int size;
+      if (type == EditWriter.ADD) {
+        int indexContext = Bytes.computeHash(context + Math.min(index, 8), shapes & 0xFFFF);
+        mixing.setContexts(
+            DIFFERENCE_WEIGHTS,
+            Bytes.computeHash(currentEdit, shapes & 0xFFFF),
+            editPair,
+            indexContext);
+        size = codeAddition(copyLength, edit, writer);
+      } else {
+        size = codeLiteral(type, copyLength, delta, edit, writer);
+      }
+      shapes = shapes << Byte.SIZE | size << EditWriter.TYPE_BITS | type;
+      ContentModel.checkModelledLength(writer.getLength());
+    }
+  }
+
+  /** Returns the sign and the order of magnitude of the difference, in 6 bits. */
+  private int codeAddition(int copyLength, EditReader edit, EditWriter writer) {
+    long difference =
+        mixing.codeSignedInteger(DIFFERENCE_CONTEXT, MODELLED_DIFFERENCE_BITS, edit.getOperand());
+    writer.writeAddition(copyLength, difference);
+    return Bytes.countBits(Math.abs(difference)) / 3 + (difference < 0 ? 32 : 0);
+  }
+
+  /** Returns the order of magnitude of the literal's length, in 6 bits. */
+  private int codeLiteral(
+      int type, int copyLength, byte[] delta, EditReader edit, EditWriter writer) {
+    int start = edit.getLiteralOffset();
+    byte[] literal = Arrays.copyOfRange(delta, start, start + edit.getLiteralLength());
+    int shortCopy = Math.min(copyLength, MAX_CONTEXT_COPY_BYTES);
+    int context = Bytes.computeHash(SKIP_CONTEXT + type, shortCopy << Byte.SIZE | (shapes & 0xFF));
+    literal = content.codeBytes(context, true, literal);
+    int length = literal.length;
+    long skip = length;
+    if (type == EditWriter.SPLICE) {
+      mixing.setContexts(
+          SKIP_WEIGHTS, length, Bytes.computeHash(lastEdit, length), context + Math.min(length, 1));
+      skip = mixing.codeSignedInteger(SKIP_CONTEXT, MODELLED_SKIP_BITS, edit.getOperand());
+    }
+    writer.writeLiteral(copyLength, skip, literal, 0, length);
+    baseOffset += (int) skip;
+    return Bytes.countBits(length);
+  }
+}

@@ -1,0 +1,59 @@
+package io.headwater.codec;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.MalformedDataException;
+
+/** Iterates over the edits that {@link EditWriter} wrote. The getters describe the current edit. */
+final class EditReader {
+  private final ByteReader reader;
+  private int type;
+  private int copyLength;
+  private long operand;
+  private int literalOffset;
+  private int literalLength;
+
+  EditReader(byte[] delta) {
+    reader = new ByteReader(delta);
+    reader.readFormatVersion("delta", EditWriter.FORMAT_VERSION);
+  }
+
+  /** Returns false after the last edit. */
+  boolean readNextEdit() {
+    if (reader.getRemaining() == 0) {
+      return false;
+    }
+    int header = reader.readVarintAsInt();
+    copyLength = header >>> EditWriter.TYPE_BITS;
+    type = header - (copyLength << EditWriter.TYPE_BITS);
+    if (type > EditWriter.ADD) {
+      throw new MalformedDataException("delta has an edit of unknown type=" + type);
+    }
+    long signedField = type == EditWriter.REPLACE ? 0 : reader.readSignedVarint();
+    literalLength = type == EditWriter.ADD ? 0 : reader.readVarintAsInt();
+    literalOffset = reader.skipBytes(literalLength);
+    operand = type == EditWriter.REPLACE ? literalLength : signedField;
+    return true;
+  }
+
+  int getType() {
+    return type;
+  }
+
+  int getCopyLength() {
+    return copyLength;
+  }
+
+  /** Returns the difference of an {@code ADD}, and otherwise the number of base bytes to skip. */
+  long getOperand() {
+    return operand;
+  }
+
+  /** Returns the offset of the literal in the delta. */
+  int getLiteralOffset() {
+    return literalOffset;
+  }
+
+  int getLiteralLength() {
+    return literalLength;
+  }
+}
