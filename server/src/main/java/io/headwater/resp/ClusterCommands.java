@@ -1,5 +1,6 @@
 package io.headwater.resp;
 
+import io.headwater.command.Arguments;
 import io.headwater.command.ReplyWriter;
 import io.headwater.keyspace.Topology.Node;
 import io.headwater.record.Slots;
@@ -8,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -16,10 +18,16 @@ import java.util.stream.Collectors;
  * {@code NODES} shows every node as a primary. See journal/client-protocol.md.
  */
 final class ClusterCommands {
+  /**
+   * Client libraries that give each node the one role in which they first meet it. With replicas
+   * listed, their cluster-wide SCAN and DBSIZE would silently leave out most nodes.
+   */
+  private static final Pattern SINGLE_ROLE_LIBRARIES = Pattern.compile("(redis|valkey)-py");
+
   private ClusterCommands() {}
 
   static void addCommands(ServerCommands table) {
-    addView(table, "slots", ClusterCommands::writeSlots);
+    table.addQuery("cluster|slots", 2, ClusterCommands::writeSlots);
     addView(table, "shards", ClusterCommands::writeShards);
     addView(table, "nodes", ClusterCommands::writeNodes);
     addView(table, "info", ClusterCommands::writeInfo);
@@ -42,13 +50,16 @@ final class ClusterCommands {
             writer.accept(new ClusterLayout(session.server.topology.get()), reply));
   }
 
-  private static void writeSlots(ClusterLayout layout, ReplyWriter reply) {
+  private static void writeSlots(Session session, Arguments arguments, ReplyWriter reply) {
+    ClusterLayout layout = new ClusterLayout(session.server.topology.get());
+    boolean ownersOnly = SINGLE_ROLE_LIBRARIES.matcher(session.libraryName).lookingAt();
     reply.writeArrayHeader(layout.ranges.size());
     for (SlotRange range : layout.ranges) {
-      reply.writeArrayHeader(2L + range.nodes().size());
+      List<Node> nodes = ownersOnly ? List.of(range.getOwner()) : range.nodes();
+      reply.writeArrayHeader(2L + nodes.size());
       reply.writeInteger(range.firstSlot());
       reply.writeInteger(range.lastSlot());
-      for (Node node : range.nodes()) {
+      for (Node node : nodes) {
         reply.writeArrayHeader(4);
         reply.writeBulk(node.clientHost());
         reply.writeInteger(node.clientPort());

@@ -184,10 +184,10 @@ final class Dispatcher {
       Int2ObjectOpenHashMap<List<RequestBatch>> batchesByPartition,
       BiConsumer<Integer, List<RequestBatch>> submitter) {
     if (!batchesByPartition.isEmpty()) {
-      batchesByPartition
-          .int2ObjectEntrySet()
-          .fastForEach(entry -> submitter.accept(entry.getIntKey(), entry.getValue()));
-      batchesByPartition.clear();
+      // Each list is removed first, so that an exception cannot cause a second submission.
+      for (int partition : batchesByPartition.keySet().toIntArray()) {
+        submitter.accept(partition, batchesByPartition.remove(partition));
+      }
     }
   }
 }

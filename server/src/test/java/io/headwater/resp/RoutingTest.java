@@ -180,6 +180,14 @@ class RoutingTest {
   }
 
   @Test
+  void listsNoReplicasToLibrariesThatGiveEachNodeOneRole() throws IOException {
+    client.callCommand("CLIENT SETINFO LIB-NAME redis-py");
+    assertThat(client.callCommand("CLUSTER SLOTS").elements())
+        .map(range -> range.elements().size())
+        .containsOnly(3);
+  }
+
+  @Test
   void answersTheHandshakesOfClusterClients() throws IOException {
     assertThat(client.callCommand("HELLO 3 SETNAME game").toString())
         .matches(
