@@ -21,6 +21,7 @@ final class ReadKeyspace implements Keyspace {
   private final PartitionState state;
   private final long timeMillis;
   private boolean expiredKeyRead;
+  private boolean scanned;
 
   ReadKeyspace(PartitionView view, long keyCount, PartitionState state, long timeMillis) {
     this.view = view;
@@ -34,7 +35,8 @@ final class ReadKeyspace implements Keyspace {
    * expired.
    */
   boolean isExpiredKeyRead() {
-    return expiredKeyRead;
+    // A scan cannot be repeated as a write, and it lists an expired key until its delete anyway.
+    return expiredKeyRead && !scanned;
   }
 
   @Override
@@ -68,6 +70,7 @@ final class ReadKeyspace implements Keyspace {
 
   @Override
   public long scanKeys(long cursor, int minimumCount, Consumer<Key> visitor) {
+    scanned = true;
     var scan =
         new BiPredicate<Key, KeyMetadata>() {
           private int visitedCount;
