@@ -1,0 +1,82 @@
+# Replicas whose disk went back in time
+
+## Problem
+
+Raft assumes that a replica remembers its votes and acknowledgements. Let A and B commit an entry
+while C lags. B returns with an empty disk or an older copy while A is paused. B and C elect a leader
+without the entry. An older copy is internally consistent, and to C it looks like a normal restart.
+
+## Telling a restart from a rollback
+
+| Option | Result |
+|---|---|
+| Peers record an incarnation number | C may never have heard B's latest one |
+| Treat every restart as a possible rollback | Safe, but two killed processes of three then wait for the third |
+| **Keep the synced end of the log outside the data directory** | Chosen: a few memory stores per sync |
+
+The mark is a memory-mapped file under `/dev/shm`, written after each sync and before any
+acknowledgement. It holds the boot identifier, because a file in the temporary directory can outlast
+a power loss with an old value. It also holds a random identifier of the process run: with only a log
+identity, a longer copy from an abandoned run would pass.
+
+Without a matching mark, each group is *recovering*. That state is stored in the log before the new
+mark is written, so a second restart does not clear it. A group that the log does not know is
+recovering too, which covers empty disks and new sites.
+
+## Recovery from a leader
+
+A recovering replica stores entries and serves reads, but counts toward no election, commit or
+ReadIndex majority. It reports a random recovery identifier. On seeing a new one, the leader resets
+that replica's match index and **appends an empty entry**. Once the entry is committed without the
+replica and synced on it, the replica is current, and records the leader as its vote in this term.
+
+The first design confirmed the leader with a heartbeat round. That is wrong with five voters:
+
+1. R votes for A in term 5, and loses its disk.
+2. L, B and C confirm L in term 4, and R recovers from L.
+3. B gets A's delayed request. A wins with A, B and R's forgotten vote.
+4. L, C and R still commit in term 4, and A overwrites those entries.
+
+With the new entry, B's log is longer than A's request claims, so B refuses. In general, the majority
+that stored the entry and A's majority share a replica other than R. `DiskRollbackTest` scripts this
+sequence; 1,000 random seeds did not reach it.
+
+## Recovery without a leader
+
+If too few replicas are current, a candidate needs the votes of **all** voters. Each earlier majority
+contains a replica that forgot nothing, so Raft's log comparison still selects a complete log. This
+starts a new site, and restarts one after a power loss.
+
+- All votes must be cast after the recovering replicas restarted. Each of those must therefore show
+  the same recovery identifier in the pre-vote and in the election.
+- A recovering candidate never wins by majority: it may already have led in that term.
+- If a majority knows that its log is corrupt or truncated, nobody is elected. A single node with a
+  corrupt log thus refuses to serve instead of losing writes silently.
+
+`RaftHost.overrideRecovery` declares a node's replicas current. It can lose acknowledged writes. A
+replica whose committed entries then differ from the leader's discards its log and state.
+
+## A state machine ahead of its log
+
+Followers apply committed entries before their own sync, so this also happens after a plain crash.
+
+| Option | Result |
+|---|---|
+| Move the log to the machine's position | The membership at that position is unknown |
+| Discard the machine | A site-wide power loss could discard every replica |
+| **Keep both, and wait until the log contains the machine's position** | Chosen |
+
+If the committed log passes that position without containing it, the replica gets a snapshot. If such
+a replica wins an election, all logs have lost entries, and it continues from its machine.
+
+## Costs and limits
+
+- A reboot costs availability: with one of three nodes down, rebooting a second stops the group until
+  all three are up or an operator overrides. So does the first start.
+- Restoring a virtual machine's memory together with its disk restores the mark, and is not detected.
+- The mark belongs to the log directory's path. Running a node from a second path, and then from an
+  older copy at the first path within one boot, is not detected.
+- If a majority is emptied or rolled back while all nodes return, the best remaining log wins without
+  an override. That cannot be told from a deliberate restore.
+- A replica that joins an existing group must start with an empty initial membership. Otherwise empty
+  replicas on all the initial voters could elect a second, empty group.
