@@ -30,7 +30,7 @@ ReadIndex majority. It reports a random recovery identifier. On seeing a new one
 that replica's match index and **appends an empty entry**. Once the entry is committed without the
 replica and synced on it, the replica is current, and records the leader as its vote in this term.
 
-The first design confirmed the leader with a heartbeat round. That is wrong with five voters:
+Confirming the leader with only a heartbeat round, the obvious design, is wrong with five voters:
 
 1. R votes for A in term 5, and loses its disk.
 2. L, B and C confirm L in term 4, and R recovers from L.

@@ -34,7 +34,7 @@ unflushed; followers then refuse entries of groups whose backlog exceeds 128 MiB
   leads about 6 groups, so a special format would save almost nothing.
 - **A snapshot's receiver moves its log first,** then stores new entries during the transfer. The
   leader's log need not reach back to the snapshot when a long transfer ends.
-- **A replica without state can win an election,** two seconds late, and only to hand over. The first
+- **A replica without state can win an election,** two seconds late, and only to hand over. The starting
   design never let it campaign. That blocks a group whose only complete log is on that replica.
 
 ## Measurements
@@ -87,7 +87,7 @@ In virtual time, a new leader serves this long after SIGKILL (2,000 seeds each):
 state machine was ahead of its log counted the refilled entries as backlog, and refused the rest. A
 scripted test found that every tick repeated the probes of reads that had only just started.
 
-Bugs injected by hand, to see whether the tests detect them:
+Bugs injected into a copy of the source, to see whether the tests detect them:
 
 | Bug | Failing seeds of 1,000 | Failing scripted cases |
 |---|---|---|
