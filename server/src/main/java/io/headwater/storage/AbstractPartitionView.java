@@ -41,9 +41,8 @@ abstract class AbstractPartitionView implements PartitionView {
   @Override
   public List<@Nullable KeyState> getStates(List<Key> keys) {
     List<@Nullable KeyState> states = new ArrayList<>(keys.size());
-    for (Key key : keys) {
-      states.add(getState(key));
-    }
+    keys.forEach(_ -> states.add(null));
+    view.runReads(keys.size(), index -> states.set(index, getState(keys.get(index))));
     return states;
   }
 

@@ -1,5 +1,6 @@
 package io.headwater.storage;
 
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,4 +31,14 @@ public interface EngineView {
    * The rows that it reads are not cached.
    */
   Cursor openCursor(Family family, byte[] startKey, byte[] endKey);
+
+  /**
+   * Calls {@code read} with each index below {@code count}, possibly on several threads, so that
+   * waits for the device overlap. Returns after the last call, or throws the exception of one.
+   */
+  default void runReads(int count, IntConsumer read) {
+    for (int index = 0; index < count; index++) {
+      read.accept(index);
+    }
+  }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
@@ -55,6 +56,7 @@ public final class RocksEngine implements Engine {
   private final WriteOptions writeOptions;
   private final ReadOptions readOptions;
   private final FlushCoalescer flushCoalescer;
+  private final ParallelReader parallelReader = new ParallelReader();
 
   /** Native calls hold it shared, because a call on a closed database would crash the process. */
   private final StampedLock closeLock = new StampedLock();
@@ -153,6 +155,11 @@ public final class RocksEngine implements Engine {
   }
 
   @Override
+  public void runReads(int count, IntConsumer read) {
+    parallelReader.runReads(count, read);
+  }
+
+  @Override
   public void writeBatch(List<Mutation> mutations) {
     try (WriteBatch batch = new WriteBatch(RocksBatchEncoder.encodeBatch(mutations, familyIds))) {
       while (!callDatabase(() -> tryWrite(writeOptions, batch))) {
@@ -181,6 +188,7 @@ public final class RocksEngine implements Engine {
       return;
     }
     flushCoalescer.close();
+    parallelReader.close();
     // Flushes, then ends the waits of stalled writes and of flushes, which hold the lock.
     database.cancelAllBackgroundWork(false);
     long stamp = closeLock.writeLock();
@@ -293,6 +301,11 @@ public final class RocksEngine implements Engine {
     @Override
     public Cursor openCursor(Family family, byte[] startKey, byte[] endKey) {
       return callResource(() -> new RocksCursor(family, startKey, endKey, snapshot));
+    }
+
+    @Override
+    public void runReads(int count, IntConsumer read) {
+      parallelReader.runReads(count, read);
     }
 
     @Override

@@ -57,6 +57,9 @@ final class StorageBenchmark {
   /** Whether the queues keep every row, as they do while a sink is unreachable. */
   private final boolean linkCut = Boolean.getBoolean("linkCut");
 
+  /** Whether a batch reads its keys one by one instead of with {@link PartitionView#getStates}. */
+  private final boolean serialReads = Boolean.getBoolean("serialReads");
+
   private final GameWorkload workload =
       new GameWorkload(
           new WorkloadConfig(
@@ -256,10 +259,14 @@ final class StorageBenchmark {
 
   private void applyBatch(PartitionStore store, List<Change> changes, boolean queued) {
     StoreBatch batch = store.beginBatch();
+    List<Key> keys = changes.stream().map(Change::key).toList();
+    List<KeyState> storedStates =
+        serialReads ? keys.stream().map(store::getState).toList() : store.getStates(keys);
     Map<Key, KeyState> changed = new HashMap<>();
-    for (Change change : changes) {
+    for (int index = 0; index < changes.size(); index++) {
+      Change change = changes.get(index);
       Key key = change.key;
-      KeyState previous = changed.containsKey(key) ? changed.get(key) : store.getState(key);
+      KeyState previous = changed.getOrDefault(key, storedStates.get(index));
       byte[] record =
           change.delta == null ? change.record : Deltas.applyDelta(previous.record(), change.delta);
       Version version = new Version(EPOCH, ++sequence);
