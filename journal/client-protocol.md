@@ -58,7 +58,8 @@ their arguments and merge once. A scan's cursor is a member hash, since an index
 
 Random commands against Valkey 9.1 found three differences worth copying: the error for a malformed
 `EXEC`, scan options being ignored for an absent key, and the truncation in the unknown-command error.
-Four were not copied: Valkey accepts `LSET` at index 2^63-1, returned an element for a negative
+Five were not copied: in `ZINTERSTORE`, infinity times a weight of 0 gives a result that depends on
+the order of the inputs; Valkey accepts `LSET` at index 2^63-1, returned an element for a negative
 `LIMIT` offset, and in large sorted sets only keeps `-0` and prints `ZSCAN` scores with 17 digits.
 
 `valkey-benchmark --cluster` reported a rate for the unsupported `XADD`: it ignores error replies to

@@ -13,8 +13,9 @@ import java.util.stream.Stream;
 
 /**
  * Generates commands, valid and invalid, over a few keys of one slot. Upper-case words of a
- * template are placeholders, and a part in brackets is repeated 0 to 2 times. It avoids two defects
- * of Valkey 9.1: a negative LIMIT offset, and an LSET index above 32 bits.
+ * template are placeholders, and a part in brackets is repeated 0 to 2 times. It avoids three cases
+ * in which Valkey 9.1 is inconsistent: a negative LIMIT offset, an LSET index above 32 bits, and a
+ * weight of 0 for an infinite score in ZINTERSTORE.
  */
 final class RandomCommands {
   static final List<String> KEYS =
@@ -61,7 +62,7 @@ final class RandomCommands {
               zrange LEXKEY LEX LEX bylex [rev] [limit OFFSET INT] [withscores]; zrangebylex LEXKEY LEX LEX [limit OFFSET INT]
               zrevrangebylex LEXKEY LEX LEX; zremrangebylex LEXKEY LEX LEX; zdiffstore Z 2 Z INPUT
               zunionstore Z 2 INPUT INPUT [weights SMALL SMALL] [aggregate AGGREGATE]; zunionstore Z SMALL Z Z
-              zinterstore Z 2 INPUT INPUT [weights SMALL SMALL] [aggregate AGGREGATE]
+              zinterstore Z 2 INPUT INPUT [weights NONZERO NONZERO] [aggregate AGGREGATE]
               ping [VALUE]; echo VALUE; select 0; exec; discard; unwatch; nosuchcommand [MEMBER]
               mget S {other}; cluster keyslot VALUE
               """)
@@ -77,6 +78,7 @@ final class RandomCommands {
     INT 0 0 1 1 -1 -1 2 -2 3 5 -5 100 -100 x 01 9223372036854775807 -9223372036854775807
     OFFSET 0 0 1 2 100 x
     INDEX 0 1 -1 -2 3 100 -100 x
+    NONZERO 4 1 2 3 -1 x
     SMALL 0 1 2 3 -1 x
     DECIMAL 1 -2 0.5 -0.25 1e2 .5 3. x inf nan
     SCORE 0 1 1 2 -1 1.5 0.1 3e20 1e-9 1234567.125 inf -inf +inf nan x 1e999
