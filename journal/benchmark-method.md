@@ -35,10 +35,19 @@ is the age of the oldest sample that it has not read at the sink.
 Polling every unconfirmed sample would cost 480,000 reads per round after a 20-minute cut. Only the oldest one
 determines lag, so only that one is polled, and each confirmation starts two more reads. Old samples are thinned
 by powers of two of their sequence number, which keeps all ages; thinning by list position would have favored
-recent samples. A gap in a fraction f of the writes escapes with probability (1 - f)^12,000 or less.
+recent samples. A gap in a fraction f of the writes escapes with probability (1 - f)^4,500 or less.
+
+The first limit was 32,000 samples. In a run at 3,000 writes/s, reading them after the last repair took until 0.7 s
+after `status` had correctly reported the end of the catch-up, so the limit is now 12,000.
 
 To refute `status`, the measured lag is the wrong quantity: it includes polling delay, so it would accuse an
 honest report. A separate series keeps only proof, namely reads that missed a write.
+
+## Disk writes
+
+The first version summed `write_bytes` from `/proc/PID/io`, and reported 3,900 MB/s on a disk that writes 270.
+The likely cause is that each small append to the log is charged a whole large folio. The figure now comes from
+the block devices, and so covers the whole machine.
 
 ## Generator cost
 

@@ -31,6 +31,9 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int CUT_SECONDS = 20;
   private static final int QUEUE_SECONDS = 8;
 
+  /** With fewer cores, JIT compilation in nine JVMs takes the whole machine for minutes. */
+  private static final int MIN_CORES_FOR_NINE_NODES = 6;
+
   /** Below this, probes and headers rather than writes would determine the link's use. */
   private static final double MIN_LINK_MBPS = 3;
 
@@ -81,6 +84,7 @@ public final class DemoCommand implements Callable<Integer> {
     var options = new PlanOptions();
     options.recovery = BenchmarkPlan.Recovery.OVERFLOW;
     options.restartDuringCut = false;
+    options.nodeCount = machine.coreCount() < MIN_CORES_FOR_NINE_NODES ? 1 : 3;
     options.writesPerSecond = writeRate;
     options.keyCount = (long) KEYS_PER_WRITE_RATE * writeRate;
     options.linkMbps = Math.max(MIN_LINK_MBPS, PlanOptions.computeLinkMbps(writeRate));

@@ -148,11 +148,7 @@ final class LocalSites implements Sites {
         process.updateCounters(node.pid());
         nodes.add(
             new NodeUsage(
-                site.name(),
-                node.name(),
-                process.getCpuSeconds(),
-                process.getDeviceWriteBytes(),
-                process.getPeakResidentBytes()));
+                site.name(), node.name(), process.getCpuSeconds(), process.getPeakResidentBytes()));
       }
     }
     DeploymentStatus.SiteStatus source = status.sites().getFirst();
@@ -160,6 +156,7 @@ final class LocalSites implements Sites {
         timeSeconds,
         new LinkCounters(source.linkBytesSent(), source.linkBytesReceived()),
         nodes,
+        Machine.readDeviceWriteBytes(),
         generatorCpuSeconds);
   }
 

@@ -10,9 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class ProcessCounters {
   private long lastPid = -1;
   private double lastCpuSeconds;
-  private long lastWriteBytes;
   private double earlierCpuSeconds;
-  private long earlierWriteBytes;
   private long peakResidentBytes;
 
   static double readCpuSeconds(ProcessHandle process) {
@@ -27,23 +25,16 @@ final class ProcessCounters {
     }
     if (pid != lastPid) {
       earlierCpuSeconds += lastCpuSeconds;
-      earlierWriteBytes += lastWriteBytes;
       lastCpuSeconds = 0;
-      lastWriteBytes = 0;
       lastPid = pid;
     }
     double cpuSeconds = ProcessHandle.of(pid).map(ProcessCounters::readCpuSeconds).orElse(0.0);
     lastCpuSeconds = Math.max(lastCpuSeconds, cpuSeconds);
-    lastWriteBytes = Math.max(lastWriteBytes, readField(pid, "io", "write_bytes:"));
-    peakResidentBytes = 1024 * readField(pid, "status", "VmHWM:");
+    peakResidentBytes = 1024 * readPeakResidentKibibytes(pid);
   }
 
   double getCpuSeconds() {
     return earlierCpuSeconds + lastCpuSeconds;
-  }
-
-  long getDeviceWriteBytes() {
-    return earlierWriteBytes + lastWriteBytes;
   }
 
   /** Returns the kernel's high-water mark, which misses no peak between samples; 0 if stopped. */
@@ -52,10 +43,10 @@ final class ProcessCounters {
   }
 
   /** Returns 0 if the process has exited. */
-  private static long readField(long pid, String fileName, String label) {
+  private static long readPeakResidentKibibytes(long pid) {
     try {
-      return Files.readAllLines(Path.of("/proc", Long.toString(pid), fileName)).stream()
-          .filter(line -> line.startsWith(label))
+      return Files.readAllLines(Path.of("/proc", Long.toString(pid), "status")).stream()
+          .filter(line -> line.startsWith("VmHWM:"))
           .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
           .sum();
     } catch (IOException _) {

@@ -75,7 +75,7 @@ final class RemoteSites implements Sites {
       }
       link = new LinkCounters(Long.parseLong(matcher.group(1)), Long.parseLong(matcher.group(2)));
     }
-    return new ResourceSample(timeSeconds, link, List.of(), generatorCpuSeconds);
+    return new ResourceSample(timeSeconds, link, List.of(), 0, generatorCpuSeconds);
   }
 
   /** Ends a cut that a failed run left behind. */

@@ -22,7 +22,7 @@ final class StreamLoad {
   /** Over all streams. */
   private static final int LAG_SAMPLES_PER_SECOND = 400;
 
-  private static final int MAX_LAG_SAMPLE_COUNT = 32_000;
+  private static final int MAX_LAG_SAMPLE_COUNT = 12_000;
 
   /** Past this many seconds of unfinished requests, a new one fails without being sent. */
   private static final int MAX_BACKLOG_SECONDS = 2;

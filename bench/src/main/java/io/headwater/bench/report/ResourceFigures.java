@@ -14,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.ToDoubleFunction;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +36,7 @@ public record ResourceFigures(
    * Mean rates within one phase.
    *
    * @param cpuMicrosPerWrite by site: all CPU time of its nodes, that of the reads included
-   * @param deviceWriteMbPerSecond of all nodes together
+   * @param deviceWriteMbPerSecond of the whole machine
    */
   public record PhaseUsage(
       Map<String, Double> cpuCores,
@@ -91,28 +90,23 @@ public record ResourceFigures(
   private static PhaseUsage computeUsage(RunRecording run, Interval interval) {
     double seconds = interval.computeDurationSeconds();
     long writeCount = Math.max(1, run.load().acknowledgedWrites().computeSum(interval));
-    Map<String, Double> cores = sumIncreases(run, interval, NodeUsage::name, NodeUsage::cpuSeconds);
+    Map<String, Double> cores = sumCpuSeconds(run, interval, NodeUsage::name);
     cores.replaceAll((_, cpuSeconds) -> roundFigure(cpuSeconds / seconds));
-    Map<String, Double> micros =
-        sumIncreases(run, interval, NodeUsage::site, NodeUsage::cpuSeconds);
+    Map<String, Double> micros = sumCpuSeconds(run, interval, NodeUsage::site);
     micros.replaceAll((_, cpuSeconds) -> roundFigure(cpuSeconds * 1e6 / writeCount));
-    Double writtenBytes =
-        sumIncreases(run, interval, _ -> "all", node -> (double) node.deviceWriteBytes())
-            .get("all");
+    double writtenBytes =
+        computeIncrease(run.resources(), interval, sample -> (double) sample.deviceWriteBytes());
     return new PhaseUsage(
         cores,
         micros,
-        writtenBytes == null ? null : roundFigure(writtenBytes / 1e6 / seconds),
+        writtenBytes == 0 ? null : roundFigure(writtenBytes / 1e6 / seconds),
         roundFigure(
             computeIncrease(run.resources(), interval, ResourceSample::generatorCpuSeconds)
                 / seconds));
   }
 
-  private static Map<String, Double> sumIncreases(
-      RunRecording run,
-      Interval interval,
-      Function<NodeUsage, String> group,
-      ToDoubleFunction<NodeUsage> counter) {
+  private static Map<String, Double> sumCpuSeconds(
+      RunRecording run, Interval interval, Function<NodeUsage, String> group) {
     List<NodeUsage> nodes =
         run.resources().isEmpty() ? List.of() : run.resources().getFirst().nodes();
     Map<String, Double> sums = new LinkedHashMap<>();
@@ -121,9 +115,7 @@ public record ResourceFigures(
       sums.merge(
           group.apply(nodes.get(index)),
           computeIncrease(
-              run.resources(),
-              interval,
-              sample -> counter.applyAsDouble(sample.nodes().get(nodeIndex))),
+              run.resources(), interval, sample -> sample.nodes().get(nodeIndex).cpuSeconds()),
           Double::sum);
     }
     return sums;

@@ -61,7 +61,8 @@ final class SyntheticRun {
     return new ResourceSample(
         second,
         new ResourceSample.LinkCounters(sentBytes, sentBytes / 10),
-        List.of(new ResourceSample.NodeUsage("a", "a-1", second / 2.0, 0, residentBytes)),
+        List.of(new ResourceSample.NodeUsage("a", "a-1", second / 2.0, residentBytes)),
+        0,
         0);
   }
 
