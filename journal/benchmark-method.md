@@ -38,7 +38,8 @@ by powers of two of their sequence number, which keeps all ages; thinning by lis
 recent samples. A gap in a fraction f of the writes escapes with probability (1 - f)^4,500 or less.
 
 The first limit was 32,000 samples. In a run at 3,000 writes/s, reading them after the last repair took until 0.7 s
-after `status` had correctly reported the end of the catch-up, so the limit is now 12,000.
+after `status` had correctly reported the end of the catch-up, so the limit is now 12,000. On two overloaded cores
+at 300 writes/s, where every write was sampled, that delay was 10 s; hence at most one write in ten is sampled.
 
 To refute `status`, the measured lag is the wrong quantity: it includes polling delay, so it would accuse an
 honest report. A separate series keeps only proof, namely reads that missed a write.

@@ -19,12 +19,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A local deployment that exists for one run. It is destroyed on close and on JVM shutdown. */
@@ -42,6 +44,7 @@ final class LocalSites implements Sites {
   private final Thread ownerThread = Thread.currentThread();
   private final Thread shutdownHook = new Thread(this::handleShutdown);
   private final CountDownLatch closed = new CountDownLatch(1);
+  private final boolean directoryExisted;
   private @Nullable PortReservation ports;
 
   /** {@link #close} copies the nodes' logs to {@code logDirectory}, unless it is null. */
@@ -49,6 +52,7 @@ final class LocalSites implements Sites {
       throws IOException {
     this.cluster = cluster;
     this.logDirectory = logDirectory;
+    directoryExisted = Files.exists(directory);
     deployment = new LocalDeployment(directory);
     if (deployment.exists()) {
       throw new IOException(
@@ -77,7 +81,13 @@ final class LocalSites implements Sites {
             .setRttMillis(cluster.roundTripMillis())
             .setProgressListener(progress);
     cluster.settings().forEach(options::setConfig);
-    deployment.start(options);
+    try {
+      deployment.start(options);
+    } catch (IOException e) {
+      throw deployment.exists()
+          ? new IOException(e.getMessage() + "; the run now stops and deletes them", e)
+          : e;
+    }
     for (String site : deployment.getSiteNames()) {
       addresses.add(
           new SiteAddresses(
@@ -194,6 +204,17 @@ final class LocalSites implements Sites {
     }
   }
 
+  /** An interrupted start leaves the nodes' logs behind. */
+  private void deleteCreatedDirectory() throws IOException {
+    if (!directoryExisted && Files.exists(deployment.getDirectory())) {
+      try (Stream<Path> paths = Files.walk(deployment.getDirectory())) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+
   /** Stops the owner first, so that it cannot start a node after the others were killed. */
   private void handleShutdown() {
     ownerThread.interrupt();
@@ -201,6 +222,7 @@ final class LocalSites implements Sites {
       if (!closed.await(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
         deployment.destroy();
       }
+      deleteCreatedDirectory();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException _) {

@@ -22,6 +22,9 @@ final class StreamLoad {
   /** Over all streams. */
   private static final int LAG_SAMPLES_PER_SECOND = 400;
 
+  /** A low rate implies a slow machine, where reading many samples would itself look like lag. */
+  private static final double MAX_SAMPLE_PROBABILITY = 0.1;
+
   private static final int MAX_LAG_SAMPLE_COUNT = 12_000;
 
   /** Past this many seconds of unfinished requests, a new one fails without being sent. */
@@ -164,7 +167,8 @@ final class StreamLoad {
       long nowMillis = clock.getMillis();
       completedWriteCount++;
       recording.acknowledgedWrites().addValue(nowMillis, 1);
-      if (random.nextDouble() * writeSchedule.getRate() * streamCount < LAG_SAMPLES_PER_SECOND) {
+      double probability = LAG_SAMPLES_PER_SECOND / (writeSchedule.getRate() * streamCount);
+      if (random.nextDouble() < Math.min(MAX_SAMPLE_PROBABILITY, probability)) {
         lagProbes.forEach(probe -> probe.addSample(history, version, nowMillis));
       }
     }
