@@ -12,10 +12,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Latencies from the scheduled time. A failed request counts as 100,000 ms.
  *
+ * @param worstReadP99Ms over the sites and {@code windows}; null if they contain no read
  * @param windows the 10 s windows without a deliberate restart
  * @param restartWindows the other windows
  */
@@ -23,7 +25,7 @@ public record RequestFigures(
     Summary writes,
     double writeP99OutsideRestartsMs,
     Map<String, Summary> reads,
-    double worstReadP99Ms,
+    @Nullable Double worstReadP99Ms,
     ErrorLog failedAttempts,
     List<Window> windows,
     List<Window> restartWindows) {
@@ -78,7 +80,9 @@ public record RequestFigures(
         reads,
         windows.stream()
             .flatMap(window -> window.readP99Ms.values().stream())
-            .reduce(0.0, Math::max),
+            .filter(p99 -> p99 > 0)
+            .max(Double::compare)
+            .orElse(null),
         load.failedAttempts(),
         windows,
         restartWindows);

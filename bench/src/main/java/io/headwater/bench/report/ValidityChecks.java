@@ -69,12 +69,8 @@ final class ValidityChecks {
             100 * fraction),
         false);
     checkMaximum("write_p99_ms", requests.writes().p99Ms(), MAX_WRITE_P99_MILLIS, false);
-    boolean hasReads = run.plan().load().readsPerSecond() > 0 && !requests.windows().isEmpty();
     checkMaximum(
-        "read_p99_ms_in_every_window",
-        hasReads ? requests.worstReadP99Ms() : null,
-        MAX_READ_P99_MILLIS,
-        false);
+        "read_p99_ms_in_every_window", requests.worstReadP99Ms(), MAX_READ_P99_MILLIS, false);
   }
 
   private void checkLag(LagFigures lag, ResourceFigures resources) {
