@@ -31,6 +31,7 @@ final class OutboundLink implements SiteLink, OutboundConnection.Owner {
   private final GatewayDialer dialer;
   private final AtomicLong connectionNumber = new AtomicLong();
   private volatile PathState pathState = PathState.DISCONNECTED;
+  private volatile double bytesPerSecond;
   private @Nullable FramePump pump;
 
   /** A connection to the preferred gateway, which takes over once {@link #pump} is flushed. */
@@ -78,6 +79,11 @@ final class OutboundLink implements SiteLink, OutboundConnection.Owner {
   }
 
   @Override
+  public double getBytesPerSecond() {
+    return bytesPerSecond;
+  }
+
+  @Override
   public double getCompressionRatio(Traffic traffic) {
     return ratios.getRatio(traffic);
   }
@@ -109,6 +115,7 @@ final class OutboundLink implements SiteLink, OutboundConnection.Owner {
       successor.handleTick();
     }
     if (pump != null) {
+      bytesPerSecond = pump.getConnection().getBytesPerSecond();
       pump.getConnection().handleTick();
     }
     publishPathState();

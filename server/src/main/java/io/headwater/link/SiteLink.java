@@ -41,6 +41,11 @@ public interface SiteLink {
    */
   void send(Packet packet, Traffic traffic);
 
+  /** Returns the link bytes per second that this node may currently send, if that is limited. */
+  default double getBytesPerSecond() {
+    return Double.POSITIVE_INFINITY;
+  }
+
   /** Returns the recent ratio of link bytes to {@link Packet#estimateBytes} for {@code traffic}. */
   double getCompressionRatio(Traffic traffic);
 }

@@ -1,6 +1,7 @@
 package io.headwater.replication;
 
 import io.headwater.binary.MalformedDataException;
+import io.headwater.codec.Packet;
 import io.headwater.codec.Statement;
 import io.headwater.link.SiteLink;
 import io.headwater.partition.RetainedSnapshot;
@@ -27,6 +28,14 @@ final class RepairSender {
   /** A chunk is one log entry at the sink, and reads there wait while it is applied. */
   private static final int MAX_CHUNK_BYTES = 128 << 10;
 
+  /**
+   * All partitions of a node may see free capacity at once and queue one chunk each. On a slow
+   * link, full chunks would delay the stream and the heartbeats behind them past the silence
+   * timeout.
+   */
+  private static final double CHUNK_SECONDS = 0.125;
+
+  private static final int MIN_CHUNK_BYTES = 4 << 10;
   private static final int MAX_CHUNK_KEYS = 128;
 
   /** Enough questions in flight to hide their round trip. */
@@ -46,6 +55,14 @@ final class RepairSender {
    * @param retained whether the retained snapshot has its record as of the sink's complete position
    */
   record Candidate(Key key, Version version, int recordBytes, boolean retained) {}
+
+  /** The candidates of {@code range} that are in no chunk yet. */
+  private record Listing(
+      LeafRange range,
+      List<Candidate> candidates,
+      Method method,
+      int skipCount,
+      Function<LeafRange, Runnable> checkFactory) {}
 
   private static final class Chunk {
     private final List<Candidate> candidates;
@@ -75,8 +92,10 @@ final class RepairSender {
   private final StreamSender stream;
   private final FullsyncRequests requests;
   private final Runnable onProgress;
-  private final Deque<Chunk> unaskedChunks = new ArrayDeque<>();
+  private final Deque<Listing> listings = new ArrayDeque<>();
   private final Deque<Chunk> askedChunks = new ArrayDeque<>();
+  private double linkBytesPerRecordByte = 1;
+  private int unaskedKeyCount;
   private long lastRequestId;
   private boolean loading;
 
@@ -94,7 +113,8 @@ final class RepairSender {
   }
 
   boolean isReadyForKeys() {
-    return unaskedChunks.size() < MAX_ASKED_CHUNKS;
+    return listings.size() < MAX_ASKED_CHUNKS
+        && unaskedKeyCount < MAX_ASKED_CHUNKS * MAX_CHUNK_KEYS;
   }
 
   /**
@@ -109,27 +129,45 @@ final class RepairSender {
       Method method,
       int skipCount,
       Function<LeafRange, Runnable> checkFactory) {
-    int firstUncheckedLeaf = range.start();
-    int start = 0;
-    do {
-      int end = start;
-      for (long byteCount = 0;
-          end < candidates.size() && byteCount < MAX_CHUNK_BYTES && end - start < MAX_CHUNK_KEYS;
-          end++) {
-        byteCount += candidates.get(end).recordBytes + candidates.get(end).key.getBytes().length;
-      }
-      int endLeaf =
-          end < candidates.size()
-              ? Math.clamp(candidates.get(end).key.getLeaf(), firstUncheckedLeaf, range.end())
-              : range.end();
-      LeafRange finishedLeaves =
-          endLeaf > firstUncheckedLeaf ? new LeafRange(firstUncheckedLeaf, endLeaf) : null;
-      unaskedChunks.add(
-          new Chunk(
-              candidates.subList(start, end), method, skipCount, finishedLeaves, checkFactory));
-      firstUncheckedLeaf = endLeaf;
-      start = end;
-    } while (start < candidates.size());
+    listings.add(new Listing(range, candidates, method, skipCount, checkFactory));
+    unaskedKeyCount += candidates.size();
+  }
+
+  /** Cuts the next chunk as late as possible, because its size depends on the link's rate. */
+  private Chunk cutChunk() {
+    Listing listing = listings.remove();
+    List<Candidate> candidates = listing.candidates;
+    LeafRange range = listing.range;
+    long maxBytes =
+        (long)
+            Math.clamp(
+                window.getLink().getBytesPerSecond() * CHUNK_SECONDS / linkBytesPerRecordByte,
+                MIN_CHUNK_BYTES,
+                MAX_CHUNK_BYTES);
+    int end = 0;
+    for (long byteCount = 0;
+        end < candidates.size() && byteCount < maxBytes && end < MAX_CHUNK_KEYS;
+        end++) {
+      byteCount += getChunkBytes(candidates.get(end));
+    }
+    int endLeaf = range.end();
+    if (end < candidates.size()) {
+      endLeaf = Math.clamp(candidates.get(end).key.getLeaf(), range.start(), range.end() - 1);
+      listings.addFirst(
+          new Listing(
+              new LeafRange(endLeaf, range.end()),
+              candidates.subList(end, candidates.size()),
+              listing.method,
+              listing.skipCount,
+              listing.checkFactory));
+    }
+    unaskedKeyCount -= end;
+    return new Chunk(
+        candidates.subList(0, end),
+        listing.method,
+        listing.skipCount,
+        endLeaf > range.start() ? new LeafRange(range.start(), endLeaf) : null,
+        listing.checkFactory);
   }
 
   void receiveAskReply(SinkMessage.AskReply reply) {
@@ -146,8 +184,8 @@ final class RepairSender {
   }
 
   void advanceRepairs() {
-    while (askedChunks.size() < MAX_ASKED_CHUNKS && !unaskedChunks.isEmpty()) {
-      askChunk(unaskedChunks.remove());
+    while (askedChunks.size() < MAX_ASKED_CHUNKS && !listings.isEmpty()) {
+      askChunk(cutChunk());
     }
     Chunk chunk = askedChunks.peek();
     if (!loading
@@ -213,9 +251,14 @@ final class RepairSender {
       SourceMessage message =
           new SourceMessage.Repair(
               chunk.requestId, repairs.repairedKeys(), context.getTombstoneHorizon());
-      requests.countPacket(
-          window.sendPacket(message, repairs.statements(), SiteLink.Traffic.REPAIR),
-          repairs.statements().size());
+      Packet packet = window.sendPacket(message, repairs.statements(), SiteLink.Traffic.REPAIR);
+      requests.countPacket(packet, repairs.statements().size());
+      double linkBytes =
+          (double) packet.estimateBytes()
+              * window.getLink().getCompressionRatio(SiteLink.Traffic.REPAIR);
+      long recordBytes = chunk.candidates.stream().mapToLong(RepairSender::getChunkBytes).sum();
+      linkBytesPerRecordByte +=
+          (linkBytes / (double) Math.max(1, recordBytes) - linkBytesPerRecordByte) / 2;
     }
     Iterator<Statement> statements = repairs.statements().iterator();
     repairs.repairedKeys().stream()
@@ -233,6 +276,10 @@ final class RepairSender {
       }
       keys.forEach(gaps::recordRepair);
     }
+  }
+
+  private static long getChunkBytes(Candidate candidate) {
+    return (long) candidate.recordBytes + candidate.key.getBytes().length;
   }
 
   private static List<Key> getKeys(Chunk chunk) {
