@@ -3,6 +3,13 @@
 
 readonly REQUIRED_JAVA_VERSION=25
 
+# Netty, RocksDB and zstd load native libraries, and Netty uses sun.misc.Unsafe.
+readonly NATIVE_OPTIONS=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow)
+
+# Minimal startup time. -Xlog:disable keeps class data archive warnings out of standard output.
+readonly SHORT_COMMAND_OPTIONS=("${NATIVE_OPTIONS[@]}" -XX:TieredStopAtLevel=1 -XX:+UseSerialGC
+  -XX:-UsePerfData -Xlog:disable)
+
 # is_required_jdk(directory: path) -> status
 # Reads the JDK's release file, because starting `java -version` takes tens of milliseconds.
 is_required_jdk() {
