@@ -52,11 +52,12 @@ final class EpochTransitions {
             epoch, state.coverage.getCompletePosition(partition.position()), nowMillis);
     state.coverage.closeGap(LeafRange.ALL);
     state.seeded = true;
-    state.lastOwnEpoch = epoch;
     if (partition.role() != Role.SOURCE) {
       state.firstOwnEpoch = epoch;
+      state.ownEpochs.clear();
       state.adoptedKeyCount = 0;
     }
+    state.ownEpochs.add(epoch);
     if (takesOver) {
       recordLossWindow(state, state.sourceSite, state.completeThroughMillis, nowMillis);
       for (SiteDirective.RemoteSite site : context.getDirective().remoteSites()) {

@@ -7,6 +7,8 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.History;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -45,7 +47,10 @@ final class ReplicationState {
    */
   long firstOwnEpoch;
 
-  long lastOwnEpoch;
+  /**
+   * This site's epochs from {@link #firstOwnEpoch} on. Another site's epoch can lie between two.
+   */
+  List<Long> ownEpochs = new ArrayList<>();
 
   /** At a source that took over, its predecessor and the loss window. */
   String previousSource = "";
@@ -75,7 +80,7 @@ final class ReplicationState {
     state.runId = reader.readLong();
     state.resetId = reader.readVarint();
     state.firstOwnEpoch = reader.readVarint();
-    state.lastOwnEpoch = reader.readVarint();
+    state.ownEpochs = reader.readList(ByteReader::readVarint);
     state.previousSource = reader.readString();
     state.lossStartMillis = reader.readVarint();
     state.lossEndMillis = reader.readVarint();
@@ -96,7 +101,7 @@ final class ReplicationState {
         .writeLong(runId)
         .writeVarint(resetId)
         .writeVarint(firstOwnEpoch)
-        .writeVarint(lastOwnEpoch);
+        .writeList(ownEpochs, (ownEpoch, output) -> output.writeVarint(ownEpoch));
     writer.writeString(previousSource).writeVarint(lossStartMillis).writeVarint(lossEndMillis);
     writer.writeBoolean(previousSourceFenced).writeVarint(adoptedKeyCount);
     writer.writeList(
@@ -106,7 +111,7 @@ final class ReplicationState {
   }
 
   boolean isOwnEpoch(long candidate) {
-    return firstOwnEpoch != Epochs.NONE && candidate >= firstOwnEpoch && candidate <= lastOwnEpoch;
+    return firstOwnEpoch != Epochs.NONE && ownEpochs.contains(candidate);
   }
 
   /**

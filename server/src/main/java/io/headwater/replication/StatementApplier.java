@@ -222,7 +222,11 @@ final class StatementApplier {
               || (streamed && version.equals(statement.baseVersion()));
       if (!replicated) {
         LostWriteTable.exportWrite(
-            leader, key, held, result, result.metadata().origin().epoch() > state.lastOwnEpoch);
+            leader,
+            key,
+            held,
+            result,
+            result.metadata().origin().epoch() > state.ownEpochs.getLast());
       }
     }
     leader.changeKey(

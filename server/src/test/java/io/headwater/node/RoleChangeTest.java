@@ -8,6 +8,7 @@ import io.headwater.cluster.PromotionReport;
 import io.headwater.cluster.SiteStatus;
 import io.headwater.cluster.TakeoverRecords.LostWritePage;
 import io.headwater.keyspace.Failure;
+import io.headwater.replication.ReplicationStatus.State;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -78,9 +79,11 @@ class RoleChangeTest {
     assertThat(promoteSite(deployment, "b-2", false, 0).epoch()).isEqualTo(2);
   }
 
-  @Test
-  void repeatedPromotionExceedsEpochOfRival() {
-    var deployment = CoreDeployment.startThreeSites(4);
+  /** The seed decides which of the two epochs with number 2 is higher. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void repeatedPromotionExceedsEpochOfRival(long seed) {
+    var deployment = CoreDeployment.startThreeSites(seed);
     deployment.cutSite("a");
     deployment.cutSite("b");
     promoteSite(deployment, "b-1", false, 0);
@@ -155,6 +158,28 @@ class RoleChangeTest {
     assertThatThrownBy(() -> deployment.awaitResult(operations.switchSource("c", DRAIN_TIMEOUT)))
         .hasMessageContaining("node a-3 did not answer");
     deployment.writeKey("a-1", "key");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 3})
+  void recreatedSourceOverwritesOnlyTheSinkThatIsReset(long seed) {
+    var deployment = CoreDeployment.startThreeSites(seed);
+    deployment.writeKey("a-1", "old");
+    deployment.waitUntilStreaming("a-1");
+    for (String name : deployment.configs.getNodeNames("a")) {
+      deployment.crashNode(name);
+      deployment.hosts.remove(name);
+      deployment.startNode(name);
+    }
+    deployment.waitForStatus(
+        "a-1", status -> status.sinks().getFirst().progress().cause().contains("sink reset"));
+
+    deployment.awaitResult(deployment.getOperations("a-1").resetSink("b"));
+
+    deployment.waitForStatus(
+        "a-1", status -> status.sinks().getFirst().progress().state() == State.STREAMING);
+    assertThat(deployment.hasKey("b-1", "old")).isFalse();
+    assertThat(deployment.hasKey("c-1", "old")).isTrue();
   }
 
   /** Returns once a-1 is draining toward b, which cannot confirm the last write. */
