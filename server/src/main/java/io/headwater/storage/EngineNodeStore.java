@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Stores all partitions of a node in one {@link Engine}, which it owns. */
 public final class EngineNodeStore implements NodeStore {
-  /** Covers {@link RowKeys} and the values of all families. */
+  /** Covers {@link RowKeys}, the values of all families, and the delta format of patches. */
   static final int FORMAT_VERSION = 1;
 
   private final Engine engine;

@@ -20,12 +20,12 @@ record MemoryBudget(long totalBytes) {
 
   /** Returns the size of RocksDB's cache, which memtables, indexes and filters are charged to. */
   long getBlockCacheBytes() {
-    return totalBytes * 45 / 100;
+    return totalBytes * 2 / 5;
   }
 
-  /** A tenth of the total remains for compaction buffers, table readers and fragmentation. */
+  /** A fifth of the total remains for compaction buffers, table readers and fragmentation. */
   long getRecordCacheBytes() {
-    return totalBytes * 45 / 100;
+    return totalBytes * 2 / 5;
   }
 
   /** Returns the size of all memtables together at which RocksDB starts a flush. */
