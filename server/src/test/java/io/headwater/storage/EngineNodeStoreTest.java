@@ -78,7 +78,8 @@ class EngineNodeStoreTest {
     int writeCount = 0;
     while (Arrays.equals(engine.getValue(Family.RECORDS, rowKey), base)) {
       record = record.clone();
-      record[++writeCount * 14]++;
+      writeCount++;
+      System.arraycopy(createRecord(-writeCount, 3), 1, record, writeCount * 14, 3);
       writeRecord(store, key, 1 + writeCount, record);
       assertThat(store.getRecord(key)).isEqualTo(record);
     }
