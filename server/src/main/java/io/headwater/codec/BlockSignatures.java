@@ -4,7 +4,7 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.record.Records;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
 /**
  * Deltas against a record that only the receiver has, as in rsync. The receiver sends a hash of
@@ -12,8 +12,8 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
  *
  * <pre>
  * 1 byte    format version
- * varint    length of the base, which determines the block length
- * 4 bytes   for each block, its hash; the last block may be shorter than the others
+ * varint    length of the base, which determines the block length and the hash length
+ * 2+ bytes  for each block, its hash; the last block may be shorter than the others
  * </pre>
  *
  * <p>A hash collision yields a delta that produces a wrong record, so the caller must verify the
@@ -23,15 +23,25 @@ public final class BlockSignatures {
   private static final int FORMAT_VERSION = 1;
   private static final int MIN_BLOCK_BYTES = 32;
 
+  /** Times the square root of the record length; journal/catch-up-bytes.md compares factors. */
+  private static final double BLOCK_FACTOR = 1.5;
+
+  /** Even if no block is in the target, at most 1 in 2^7 deltas has a collision. */
+  private static final int COLLISION_MARGIN_BITS = 7;
+
   private BlockSignatures() {}
 
   /** Returns the signatures of {@code base}. */
   public static byte[] computeSignatures(byte[] base) {
     int blockBytes = getBlockBytes(base.length);
+    int hashBits = getHashBits(base.length);
     ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION).writeVarint(base.length);
     for (int offset = 0; offset < base.length; offset += blockBytes) {
       int end = Math.min(base.length, offset + blockBytes);
-      writer.writeInt(truncateHash(computeHash(base, offset, end)));
+      long hash = computeHash(base, offset, end);
+      for (int shift = 0; shift < hashBits; shift += Byte.SIZE) {
+        writer.writeByte((int) (hash >>> (Long.SIZE - Byte.SIZE - shift)));
+      }
     }
     return writer.toByteArray();
   }
@@ -48,31 +58,37 @@ public final class BlockSignatures {
     int baseLength = reader.readVarintAsInt();
     int blockBytes = getBlockBytes(baseLength);
     int blockCount = Math.ceilDiv(baseLength, blockBytes);
+    int hashBits = getHashBits(baseLength);
     if (baseLength > Records.MAX_RECORD_BYTES
-        || reader.getRemaining() != blockCount * Integer.BYTES) {
+        || reader.getRemaining() != blockCount * hashBits / Byte.SIZE) {
       throw new MalformedDataException(
           "%d bytes of block hashes do not fit baseLength=%d"
               .formatted(reader.getRemaining(), baseLength));
     }
-    int[] hashes = new int[blockCount];
+    long[] hashes = new long[blockCount];
     for (int block = 0; block < blockCount; block++) {
-      hashes[block] = reader.readInt();
+      for (int shift = 0; shift < hashBits; shift += Byte.SIZE) {
+        hashes[block] = hashes[block] << Byte.SIZE | reader.readByte();
+      }
     }
     DeltaBuilder builder = new DeltaBuilder(baseLength, target);
-    addBlockMatches(hashes, baseLength / blockBytes, blockBytes, target, builder);
+    addBlockMatches(hashes, baseLength, target, builder);
     int tailBytes = baseLength % blockBytes;
     int tailOffset = target.length - tailBytes;
     if (tailBytes > 0
         && tailOffset >= builder.getTargetEnd()
-        && truncateHash(computeHash(target, tailOffset, target.length)) == hashes[blockCount - 1]) {
+        && computeHash(target, tailOffset, target.length) >>> -hashBits == hashes[blockCount - 1]) {
       builder.addMatch(baseLength - tailBytes, tailOffset, tailBytes);
     }
     return builder.finishDelta();
   }
 
   private static void addBlockMatches(
-      int[] hashes, int blockCount, int blockBytes, byte[] target, DeltaBuilder builder) {
-    Int2IntOpenHashMap blocksByHash = new Int2IntOpenHashMap(4 * blockCount);
+      long[] hashes, int baseLength, byte[] target, DeltaBuilder builder) {
+    int blockBytes = getBlockBytes(baseLength);
+    int blockCount = baseLength / blockBytes;
+    int hashBits = getHashBits(baseLength);
+    Long2IntOpenHashMap blocksByHash = new Long2IntOpenHashMap(4 * blockCount);
     blocksByHash.defaultReturnValue(-1);
     for (int block = blockCount - 1; block >= 0; block--) {
       blocksByHash.put(hashes[block], block);
@@ -90,7 +106,7 @@ public final class BlockSignatures {
               ? computeHash(target, offset, offset + blockBytes)
               : appendByte(
                   hash - target[offset - 1] * outgoingFactor, target[offset + blockBytes - 1]);
-      int signature = truncateHash(hash);
+      long signature = hash >>> -hashBits;
       boolean isNext = nextBlock < blockCount && hashes[nextBlock] == signature;
       int block = isNext ? nextBlock : blocksByHash.get(signature);
       if (block < 0) {
@@ -104,7 +120,14 @@ public final class BlockSignatures {
   }
 
   private static int getBlockBytes(int baseLength) {
-    return Math.max(MIN_BLOCK_BYTES, (int) Math.sqrt(baseLength));
+    return Math.max(MIN_BLOCK_BYTES, (int) (BLOCK_FACTOR * Math.sqrt(baseLength)));
+  }
+
+  /** Returns a multiple of 8 that suffices to compare every block with every target offset. */
+  private static int getHashBits(int baseLength) {
+    long comparisonCount = (long) baseLength * (baseLength / getBlockBytes(baseLength) + 1);
+    int bits = Bytes.countBits(comparisonCount) + COLLISION_MARGIN_BITS;
+    return Byte.SIZE * Math.max(2, Math.ceilDiv(bits, Byte.SIZE));
   }
 
   /** Returns a polynomial hash modulo 2^64, which can be rolled by one byte in constant time. */
@@ -118,9 +141,5 @@ public final class BlockSignatures {
 
   private static long appendByte(long hash, byte next) {
     return (hash + next) * Bytes.HASH_MULTIPLIER;
-  }
-
-  private static int truncateHash(long hash) {
-    return (int) (hash >>> Integer.SIZE);
   }
 }

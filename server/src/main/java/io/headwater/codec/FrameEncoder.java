@@ -25,6 +25,9 @@ public final class FrameEncoder implements AutoCloseable {
   /** The limit on the sum of {@link Packet#estimateBytes} over the packets of a frame. */
   public static final int MAX_FRAME_BYTES = 128 << 20;
 
+  /** The limit on the number of packets plus statements of a frame. */
+  static final int MAX_FRAME_ENTRIES = 1 << 20;
+
   static final int FORMAT_VERSION = 1;
 
   /** A connection allocates its large models when it has carried this many bytes. */
@@ -42,13 +45,15 @@ public final class FrameEncoder implements AutoCloseable {
   /**
    * Returns the next frame.
    *
-   * @throws IllegalArgumentException if {@code packets} exceed {@link #MAX_FRAME_BYTES}
+   * @throws IllegalArgumentException if {@code packets} exceed {@link #MAX_FRAME_BYTES}, or number more than 2^20 together with their statements
    */
   public byte[] encodeFrame(List<Packet> packets, Effort effort) {
     long frameBytes = packets.stream().mapToLong(Packet::estimateBytes).sum();
-    if (frameBytes > MAX_FRAME_BYTES) {
+    long entryCount = packets.stream().mapToLong(packet -> 1L + packet.statements().size()).sum();
+    if (frameBytes > MAX_FRAME_BYTES || entryCount > MAX_FRAME_ENTRIES) {
       throw new IllegalArgumentException(
-          "packets have %d bytes; the limit is %d".formatted(frameBytes, MAX_FRAME_BYTES));
+          "packets have frameBytes=%d and entryCount=%d; the limits are %d and %d"
+              .formatted(frameBytes, entryCount, MAX_FRAME_BYTES, MAX_FRAME_ENTRIES));
     }
     totalBytes += frameBytes;
     Size size = totalBytes >= LARGE_MODEL_THRESHOLD_BYTES ? Size.LARGE : Size.SMALL;

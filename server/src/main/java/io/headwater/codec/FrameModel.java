@@ -65,6 +65,7 @@ final class FrameModel {
   private final StatementModel statements;
   private final @Nullable PartitionState[] partitions = new PartitionState[PARTITION_SLOTS];
   private int previousPartition;
+  private int remainingEntries;
   private long frameBytes;
   private long chargedSymbols;
   private long chargedBytes;
@@ -90,6 +91,7 @@ final class FrameModel {
   /** Codes {@code packets}; a decoder passes an empty list. */
   List<Packet> codePackets(List<Packet> packets) {
     frameBytes = 0;
+    remainingEntries = FrameEncoder.MAX_FRAME_ENTRIES;
     chargedBytes = 0;
     int count = codeCount(PACKET_COUNT_CONTEXT, packets.size());
     List<Packet> result = new ArrayList<>();
@@ -131,7 +133,9 @@ final class FrameModel {
   }
 
   private int codeCount(int context, int count) {
-    return direct.codeLength(context, FrameEncoder.MAX_FRAME_BYTES, count);
+    int result = direct.codeLength(context, remainingEntries, count);
+    remainingEntries -= result;
+    return result;
   }
 
   /** Codes a short array as its bytewise difference from the partition's previous one. */

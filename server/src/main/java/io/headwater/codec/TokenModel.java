@@ -18,10 +18,11 @@ final class TokenModel {
   /** The varying bits of a field are recomputed after this many identifiers. */
   private static final int MASK_PERIOD = 256;
 
-  /** A field without recent cache hits adds only one in this many identifiers to the cache. */
+  /** A field whose cache entries have not been used adds only one in this many identifiers. */
   private static final int CACHE_SAMPLING_PERIOD = 16;
 
-  private static final int CACHE_HIT_CREDIT = 256;
+  /** After a hit, the field that added the entry adds this many identifiers in a row. */
+  private static final int CACHE_HIT_CREDIT = 4096;
 
   // How an identifier is coded.
   private static final int ALL_BITS = 0;
@@ -31,6 +32,7 @@ final class TokenModel {
 
   private static final class Field {
     int context;
+    int slot;
     int useCount;
     int form;
     long high;
@@ -58,6 +60,9 @@ final class TokenModel {
   /** Whether a cache entry was used since another identifier last tried to replace it. */
   private final boolean[] referenced;
 
+  /** The slot of the field that added each cache entry. */
+  private final char[] cacheOwners;
+
   private long previousHigh;
   private long previousLow;
 
@@ -67,6 +72,7 @@ final class TokenModel {
     fields = new Field[fieldCount];
     cacheBits = Integer.numberOfTrailingZeros(cacheEntries);
     cache = new long[2 * cacheEntries];
+    cacheOwners = new char[cacheEntries];
     referenced = new boolean[cacheEntries];
   }
 
@@ -105,6 +111,7 @@ final class TokenModel {
     if (field == null || (field.context != context && --field.useCount <= 0)) {
       field = new Field();
       field.context = context;
+      field.slot = slot;
       fields[slot] = field;
     }
     if (field.context == context && field.useCount < MAX_FIELD_USES) {
@@ -145,7 +152,10 @@ final class TokenModel {
         token.high = cache[2 * slot];
         token.low = cache[2 * slot + 1];
         referenced[slot] = true;
-        field.cacheCredit = CACHE_HIT_CREDIT;
+        Field owner = fields[cacheOwners[slot]];
+        if (owner != null) {
+          owner.cacheCredit = CACHE_HIT_CREDIT;
+        }
       }
       default -> {
         boolean isMasked = method == VARYING_BITS;
@@ -193,6 +203,7 @@ final class TokenModel {
     if (!referenced[slot]) {
       cache[2 * slot] = token.high;
       cache[2 * slot + 1] = token.low;
+      cacheOwners[slot] = (char) field.slot;
     }
     referenced[slot] = false;
   }

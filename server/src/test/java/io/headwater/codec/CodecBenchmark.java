@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  * <pre>
  * stream:FORMAT:WRITERS:EFFORT:COUNT   the real-time stream of one node of three
  * put:FORMAT:TYPE:EFFORT:COUNT         whole records of a WriteType
+ * named:FORMAT:COUNT                   NAME statements, then new records without keys
  * delta:FORMAT:TYPE:WRITES:COUNT       repairs with deltas that span WRITES writes
  * blocks:FORMAT:TYPE:WRITES:COUNT      the same against block signatures
  * file:PATH:EFFORT:RECORD_BYTES        the first 16 MiB of a file, cut into records
@@ -32,6 +33,7 @@ import java.util.stream.Stream;
  */
 final class CodecBenchmark {
   private static final int PLAYER_COUNT = 500_000;
+  private static final int NAMES_PER_BATCH = 250;
   private static final int MAX_FILE_BYTES = 16 << 20;
 
   private CodecBenchmark() {}
@@ -53,6 +55,7 @@ final class CodecBenchmark {
         case "stream" -> measureStream(traffic, Effort.valueOf(parts[3]), count);
         case "put" ->
             measurePuts(traffic, WriteType.valueOf(parts[2]), Effort.valueOf(parts[3]), count);
+        case "named" -> measureNamedPuts(traffic, count);
         case "delta", "blocks" ->
             measureDeltas(
                 traffic,
@@ -83,6 +86,22 @@ final class CodecBenchmark {
           byte[] key = traffic.getWorkload().buildKey(write);
           return traffic.createRepair(Kind.PUT, key, traffic.buildRecord(write));
         });
+  }
+
+  /** Prints the mean of a NAME and a PUT. One in eight records is a profile, the others matches. */
+  private static void measureNamedPuts(GameTraffic traffic, int count) {
+    List<Statement> repairs = new ArrayList<>();
+    List<Statement> pending = new ArrayList<>();
+    for (int id = 0; id < count; id++) {
+      Write write = new Write(id % 8 == 0 ? WriteType.SET_PROFILE : WriteType.SET_MATCH, id, 0);
+      repairs.add(GameTraffic.createName(traffic.getWorkload().buildKey(write)));
+      pending.add(traffic.createRepair(Kind.PUT, null, traffic.buildRecord(write)));
+      if (pending.size() == NAMES_PER_BATCH) {
+        repairs.addAll(pending);
+        pending.clear();
+      }
+    }
+    printFrames(traffic.buildRepairFrames(repairs), Effort.MAXIMUM);
   }
 
   private static void measureDeltas(

@@ -123,6 +123,11 @@ final class GameTraffic {
         kind, key == null ? null : new Key(key), version, version, null, checksum, payload);
   }
 
+  static Statement createName(byte[] key) {
+    return new Statement(
+        Kind.NAME, new Key(key), Version.ZERO, Version.ZERO, null, OptionalInt.empty(), EMPTY);
+  }
+
   /** Returns frames of one packet each that carry {@code repairs}. */
   List<List<Packet>> buildRepairFrames(List<Statement> repairs) {
     List<List<Packet>> frames = new ArrayList<>();
