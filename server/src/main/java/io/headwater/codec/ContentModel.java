@@ -21,6 +21,7 @@ final class ContentModel {
   private final SequenceModel sequence;
   private final TextModel text;
   private final BulkStream bulk;
+  private final ModelTrial trial;
   private final byte[] histogram = new byte[256];
 
   ContentModel(
@@ -34,6 +35,27 @@ final class ContentModel {
     this.sequence = sequence;
     this.text = text;
     this.bulk = bulk;
+    trial = new ModelTrial(bulk);
+  }
+
+  /** Like {@link #codeBytes}, but uses the models only while they beat zstd on records. */
+  byte[] codeRecord(int context, boolean mayModel, byte[] record) {
+    if (coder.isDecoding() || record.length < MIN_BULK_BYTES) {
+      return codeBytes(context, mayModel, record);
+    }
+    int bulkLength = bulk.getLength();
+    int outputLength = coder.getOutputLength();
+    codeBytes(context, mayModel && trial.allowsModels(), record);
+    if (bulk.getLength() > bulkLength) {
+      trial.addBulkRecord(record);
+    } else {
+      trial.addModelledRecord(record, coder.getOutputLength() - outputLength);
+    }
+    return record;
+  }
+
+  void finishFrame() {
+    trial.finishFrame();
   }
 
   /**

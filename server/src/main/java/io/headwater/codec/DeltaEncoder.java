@@ -25,6 +25,7 @@ final class DeltaEncoder {
   private static final int MIN_JUMP_BYTES = 40;
   private static final int INDEXED_BYTES = 16;
   private static final int MIN_INDEX_STRIDE = 8;
+  private static final int MAX_SEARCH_STEP = 31;
   private static final int MAX_INDEX_ENTRIES = 1 << 18;
 
   /** A literal grows by at most this much to start or end at a word boundary. */
@@ -176,7 +177,8 @@ final class DeltaEncoder {
     if (index == null) {
       index = buildIndex();
     }
-    for (int offset = builder.getTargetEnd(); offset <= last; offset++) {
+    int first = builder.getTargetEnd();
+    for (int offset = first; offset <= last; offset += getSearchStep(offset - first)) {
       int candidate = index[computeIndexHash(target, offset) & (index.length - 1)];
       if (Bytes.getLong(base, candidate) == Bytes.getLong(target, offset)) {
         Match match = extendMatch(candidate, offset);
@@ -188,8 +190,16 @@ final class DeltaEncoder {
     return null;
   }
 
+  /**
+   * Speeds up over data without matches. The step is odd and the stride of the index is a power of
+   * two, so the search still finds every match that is longer than their product.
+   */
+  private static int getSearchStep(int distance) {
+    return Math.min(distance / WINDOW_BYTES, MAX_SEARCH_STEP) | 1;
+  }
+
   private int[] buildIndex() {
-    int stride = Math.max(MIN_INDEX_STRIDE, base.length / MAX_INDEX_ENTRIES);
+    int stride = Math.max(MIN_INDEX_STRIDE, Integer.highestOneBit(base.length / MAX_INDEX_ENTRIES));
     int[] table = new int[4 * Integer.highestOneBit(base.length / stride)];
     for (int offset = base.length - INDEXED_BYTES; offset >= 0; offset -= stride) {
       table[computeIndexHash(base, offset) & (table.length - 1)] = offset;

@@ -13,16 +13,13 @@ final class DeltaModel {
   private static final int END = 3;
   private static final int MODELLED_DIFFERENCE_BITS = 3;
   private static final int MODELLED_SKIP_BITS = 7;
-  private static final int MAX_CONTEXT_COPY_BYTES = 24;
-  private static final int REGION_BITS = 7;
+  private static final int MAX_CONTEXT_COPY_BYTES = 80;
+  private static final int REGION_BITS = 8;
 
-  /** The first edits of a delta each have their own contexts and weights. */
-  private static final int STAGE_COUNT = 4;
+  /** The offset in the base predicts this many first edits; later ones follow their predecessor. */
+  private static final int EARLY_EDIT_COUNT = 8;
 
-  private static final int TYPE_WEIGHTS = SequenceModel.WEIGHT_SET_COUNT;
-  private static final int COPY_WEIGHTS = TYPE_WEIGHTS + STAGE_COUNT;
-  private static final int DIFFERENCE_WEIGHTS = COPY_WEIGHTS + STAGE_COUNT;
-  private static final int SKIP_WEIGHTS = DIFFERENCE_WEIGHTS + 1;
+  private static final int SKIP_WEIGHTS = SequenceModel.WEIGHT_SET_COUNT;
 
   // Contexts that separate the fields of an edit.
   private static final int TYPE_CONTEXT = 0x100;
@@ -31,6 +28,7 @@ final class DeltaModel {
   private static final int SKIP_CONTEXT = 0x400;
 
   private final RangeCoder coder;
+  private final DirectModel direct;
   private final MixingModel mixing;
   private final ContentModel content;
 
@@ -40,10 +38,11 @@ final class DeltaModel {
   /** The copy length and the type of the last edit. */
   private int lastEdit;
 
-  /** A byte for each recent edit, the latest lowest: the size of its change, and its type. */
-  private int shapes;
+  /** The size of the last edit's change and its type, in 8 bits. */
+  private int lastShape;
 
-  DeltaModel(RangeCoder coder, MixingModel mixing, ContentModel content) {
+  DeltaModel(RangeCoder coder, DirectModel direct, MixingModel mixing, ContentModel content) {
+ this.direct = direct;
     this.coder = coder;
     this.mixing = mixing;
     this.content = content;
@@ -82,44 +81,36 @@ final class DeltaModel {
     EditWriter writer = new EditWriter();
     baseOffset = 0;
     lastEdit = 0;
-    shapes = context & 0xFF00;
-    int editPair = 0;
+    lastShape = context & 0xFF;
     for (int index = 0; ; index++) {
-      int stage = Math.min(index, STAGE_COUNT - 1);
-      int regionContext = (baseOffset >> REGION_BITS) << 10 | (shapes & 0xFF) << 2 | stage;
-      mixing.setContexts(TYPE_WEIGHTS + stage, shapes & 0xFFFF, editPair, regionContext);
-      int type = mixing.codeSymbol(TYPE_CONTEXT, edit.readNextEdit() ? edit.getType() : END);
+      int stage = lastShape << 2 | Math.min(index, 3);
+      int editContext =
+          index < EARLY_EDIT_COUNT
+              ? Bytes.computeHash(baseOffset >> REGION_BITS, stage)
+              : Bytes.computeHash(~lastEdit, lastShape);
+      int nextType = edit.readNextEdit() ? edit.getType() : END;
+      int type = direct.codeSymbol(editContext + TYPE_CONTEXT, nextType);
       if (type >= END) {
         return coder.isDecoding() ? writer.toByteArray() : delta;
       }
-      mixing.setContexts(COPY_WEIGHTS + stage, shapes & 0xFFFF, editPair, regionContext);
-      int copyLength =
-          mixing.codeLength(COPY_CONTEXT + type, Records.MAX_RECORD_BYTES, edit.getCopyLength());
+      int copyContext = editContext + COPY_CONTEXT + type;
+      int copyLength = direct.codeLength(copyContext, Records.MAX_RECORD_BYTES, edit.getCopyLength());
       baseOffset += copyLength;
-      int currentEdit = copyLength << EditWriter.TYPE_BITS | type;
-      editPair = Bytes.computeHash(currentEdit, lastEdit);
-      lastEdit = currentEdit;
-      int size;
-      if (type == EditWriter.ADD) {
-        int indexContext = Bytes.computeHash(context + Math.min(index, 8), shapes & 0xFFFF);
-        mixing.setContexts(
-            DIFFERENCE_WEIGHTS,
-            Bytes.computeHash(currentEdit, shapes & 0xFFFF),
-            editPair,
-            indexContext);
-        size = codeAddition(copyLength, edit, writer);
-      } else {
-        size = codeLiteral(type, copyLength, delta, edit, writer);
-      }
-      shapes = shapes << Byte.SIZE | size << EditWriter.TYPE_BITS | type;
+      lastEdit = copyLength << EditWriter.TYPE_BITS | type;
+      int size =
+          type == EditWriter.ADD
+              ? codeAddition(stage, copyLength, edit, writer)
+              : codeLiteral(type, copyLength, delta, edit, writer);
+      lastShape = size << EditWriter.TYPE_BITS | type;
       ContentModel.checkModelledLength(writer.getLength());
     }
   }
 
   /** Returns the sign and the order of magnitude of the difference, in 6 bits. */
-  private int codeAddition(int copyLength, EditReader edit, EditWriter writer) {
-    long difference =
-        mixing.codeSignedInteger(DIFFERENCE_CONTEXT, MODELLED_DIFFERENCE_BITS, edit.getOperand());
+  private int codeAddition(int stage, int copyLength, EditReader edit, EditWriter writer) {
+    int shortCopy = Math.min(copyLength, MAX_CONTEXT_COPY_BYTES);
+    int context = Bytes.computeHash(DIFFERENCE_CONTEXT + shortCopy, stage);
+    long difference = direct.codeSignedInteger(context, MODELLED_DIFFERENCE_BITS, edit.getOperand());
     writer.writeAddition(copyLength, difference);
     return Bytes.countBits(Math.abs(difference)) / 3 + (difference < 0 ? 32 : 0);
   }
@@ -130,7 +121,7 @@ final class DeltaModel {
     int start = edit.getLiteralOffset();
     byte[] literal = Arrays.copyOfRange(delta, start, start + edit.getLiteralLength());
     int shortCopy = Math.min(copyLength, MAX_CONTEXT_COPY_BYTES);
-    int context = Bytes.computeHash(SKIP_CONTEXT + type, shortCopy << Byte.SIZE | (shapes & 0xFF));
+    int context = Bytes.computeHash(SKIP_CONTEXT + type, shortCopy << Byte.SIZE | lastShape);
     literal = content.codeBytes(context, true, literal);
     int length = literal.length;
     long skip = length;

@@ -26,6 +26,7 @@ final class DirectModel extends SymbolModel {
 
   @Override
   int codeSymbol(int context, int symbol) {
+    symbolCount++;
     long hash = (context + 1L) * Bytes.HASH_MULTIPLIER;
     int index = histograms.findHistogram(hash, histograms.loadFirstWord(hash));
     long low = histograms.getWord(index);

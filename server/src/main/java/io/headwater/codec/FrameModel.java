@@ -38,6 +38,10 @@ final class FrameModel {
   private static final int PARTITION_SLOTS = 1024;
   private static final int MAX_SHORT_CONTROL_BYTES = 64;
 
+  // What takes as long as one unit of the WorkBudget.
+  private static final int DIRECT_SYMBOLS_PER_WORK = 3;
+  private static final int BYTES_PER_WORK = 16;
+
   private static final int PACKET_COUNT_CONTEXT = 0x10;
   private static final int PARTITION_CONTEXT = 0x11;
   private static final int SESSION_CONTEXT = 0x12;
@@ -67,8 +71,7 @@ final class FrameModel {
   private int previousPartition;
   private int remainingEntries;
   private long frameBytes;
-  private long chargedSymbols;
-  private long chargedBytes;
+  private long chargedWork;
 
   FrameModel(Size size, RangeCoder coder, BulkStream bulk, WorkBudget budget) {
     this.size = size;
@@ -81,7 +84,7 @@ final class FrameModel {
     TokenModel tokens = new TokenModel(coder, direct, size.fieldCount, size.cacheEntries);
     TextModel text = new TextModel(coder, sequence, tokens);
     content = new ContentModel(coder, direct, sequence, text, bulk);
-    statements = new StatementModel(coder, direct, content, new DeltaModel(coder, mixing, content));
+    statements = new StatementModel(coder, direct, content, new DeltaModel(coder, direct, mixing, content));
   }
 
   Size getSize() {
@@ -92,12 +95,15 @@ final class FrameModel {
   List<Packet> codePackets(List<Packet> packets) {
     frameBytes = 0;
     remainingEntries = FrameEncoder.MAX_FRAME_ENTRIES;
-    chargedBytes = 0;
+    mixing.symbolCount = 0;
+    direct.symbolCount = 0;
+    chargedWork = 0;
     int count = codeCount(PACKET_COUNT_CONTEXT, packets.size());
     List<Packet> result = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       result.add(codePacket(coder.isDecoding() ? UNKNOWN : packets.get(index)));
     }
+    content.finishFrame();
     return result;
   }
 
@@ -167,10 +173,9 @@ final class FrameModel {
       throw new MalformedDataException(
           "frame decodes to more than the limit of " + FrameEncoder.MAX_FRAME_BYTES + " bytes");
     }
-    long modelledBytes = frameBytes - bulk.getLength();
-    budget.chargeWork(
-        mixing.getSymbolCount() - chargedSymbols, Math.max(0, modelledBytes - chargedBytes));
-    chargedSymbols = mixing.getSymbolCount();
-    chargedBytes = modelledBytes;
+    long symbolWork = mixing.symbolCount + direct.symbolCount / DIRECT_SYMBOLS_PER_WORK;
+    long byteWork = (frameBytes - bulk.getLength()) / BYTES_PER_WORK;
+    budget.chargeWork(symbolWork + byteWork - chargedWork);
+    chargedWork = symbolWork + byteWork;
   }
 }

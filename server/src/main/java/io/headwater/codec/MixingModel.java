@@ -39,7 +39,6 @@ final class MixingModel extends SymbolModel {
   private long context0;
   private long context1;
   private long context2;
-  private long symbolCount;
 
   MixingModel(RangeCoder coder, int histogramCount) {
     super(coder);
@@ -56,11 +55,6 @@ final class MixingModel extends SymbolModel {
     context0 = (long) first << Integer.SIZE;
     context1 = ((long) second << Integer.SIZE) + (1 << 20);
     context2 = ((long) third << Integer.SIZE) + (2 << 20);
-  }
-
-  /** Returns the number of symbols coded so far, which dominates the CPU time of a frame. */
-  long getSymbolCount() {
-    return symbolCount;
   }
 
   /** The inputs are unrolled by hand, so that they stay in registers. */

@@ -54,6 +54,10 @@ final class RangeCoder {
     low = -(Integer.toUnsignedLong(newInput.readInt()) << Byte.SIZE | newInput.readByte());
   }
 
+  int getOutputLength() {
+    return output.getLength();
+  }
+
   boolean isDecoding() {
     return input != null;
   }

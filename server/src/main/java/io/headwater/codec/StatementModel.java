@@ -140,7 +140,7 @@ final class StatementModel {
       }
     }
     int context = Bytes.computeHash(PAYLOAD_CONTEXT, family);
-    return content.codeBytes(context, budget.allowsRecord(), payload);
+    return content.codeRecord(context, budget.allowsRecord(), payload);
   }
 
   /**

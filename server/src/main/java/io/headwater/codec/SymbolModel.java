@@ -10,6 +10,9 @@ abstract sealed class SymbolModel permits DirectModel, MixingModel {
 
   final RangeCoder coder;
 
+  /** The number of symbols coded so far, which dominates the CPU time of a frame. */
+  long symbolCount;
+
   SymbolModel(RangeCoder coder) {
     this.coder = coder;
   }

@@ -18,9 +18,6 @@ final class WorkBudget {
   /** Deltas gain more per unit of work than records, and keys more than deltas. */
   private static final int PRIORITY_WORK = 1 << 14;
 
-  /** The models pass over this many predictable bytes in one unit of work. */
-  private static final int BYTES_PER_WORK = 8;
-
   private long remainingWork = MAX_FAST_WORK;
 
   void startFrame(Effort effort) {
@@ -29,8 +26,8 @@ final class WorkBudget {
   }
 
   /** Accounts for one statement or packet. */
-  void chargeWork(long mixedSymbols, long modelledBytes) {
-    remainingWork += FAST_WORK_PER_STATEMENT - mixedSymbols - modelledBytes / BYTES_PER_WORK;
+  void chargeWork(long work) {
+    remainingWork += FAST_WORK_PER_STATEMENT - work;
   }
 
   boolean allowsRecord() {

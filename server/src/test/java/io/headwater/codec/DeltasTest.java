@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.record.Records;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -63,6 +66,34 @@ class DeltasTest {
     assertThatThrownBy(() -> Deltas.applyDelta(new byte[50], delta))
         .isInstanceOf(MalformedDataException.class)
         .hasMessageContaining("baseLength=50");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a=1790000099999;, a=1790000100001;",
+    "a=9;b=10;, a=10;b=9;",
+    "a=0099;, a=0100;",
+    "a=1, a=999999999999999999",
+    "a=1000000000000000000;, a=1000000000000000001;",
+    "a=5;tail, a=6"
+  })
+  void restoresChangedNumbers(String baseText, String targetText) {
+    byte[] base = baseText.getBytes(StandardCharsets.US_ASCII);
+    byte[] target = targetText.getBytes(StandardCharsets.US_ASCII);
+
+    assertThat(Deltas.applyDelta(base, Deltas.encodeDelta(base, target))).isEqualTo(target);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"x, 1", "07, 1", "5, -6", "999999999999999999, 1", "5, 9223372036854775807"})
+  void rejectsAdditionThatDoesNotFitBase(String baseText, long difference) {
+    EditWriter writer = new EditWriter();
+    writer.writeAddition(0, difference);
+    byte[] base = baseText.getBytes(StandardCharsets.US_ASCII);
+
+    assertThatThrownBy(() -> Deltas.applyDelta(base, writer.toByteArray()))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("cannot add");
   }
 
   @Test

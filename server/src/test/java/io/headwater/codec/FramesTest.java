@@ -14,6 +14,8 @@ import io.headwater.workload.ValueFormat;
 import io.headwater.workload.WorkloadConfig;
 import io.headwater.workload.WorkloadConfig.Writers;
 import java.nio.charset.StandardCharsets;
+import io.headwater.workload.GameData;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
@@ -99,6 +101,27 @@ class FramesTest {
     FrameMeasurement result = FrameMeasurement.measureFrames(frames, 80, Effort.FAST);
 
     assertThat(result.getBytesPerStatement()).isLessThan(maxBytesPerWrite);
+  }
+
+  @Test
+  void switchesToZstdForDuplicatesAndBackForOtherRecords() {
+    GameTraffic traffic =
+        new GameTraffic(new WorkloadConfig(7, 10_000, Writers.UNIFORM, ValueFormat.JSON));
+    List<Statement> duplicates = new ArrayList<>();
+    List<Statement> distinct = new ArrayList<>();
+    for (int id = 0; id < 3000; id++) {
+      GameData data = traffic.getWorkload().getData();
+      duplicates.add(traffic.createRepair(Kind.PUT, null, data.buildMatch(0)));
+      distinct.add(traffic.createRepair(Kind.PUT, null, data.buildMatch(id)));
+    }
+    List<List<Packet>> frames = new ArrayList<>(traffic.buildRepairFrames(duplicates));
+    assertThat(FrameMeasurement.measureFrames(frames, 0, Effort.MAXIMUM).getBytesPerStatement())
+        .isLessThan(40);
+
+    frames.addAll(traffic.buildRepairFrames(distinct));
+    int firstMeasured = frames.size() - 10;
+    assertThat(FrameMeasurement.measureFrames(frames, firstMeasured, Effort.MAXIMUM).getBytesPerStatement())
+        .isLessThan(300);
   }
 
   @Test
