@@ -13,7 +13,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
  * <pre>
  * 1 byte    format version
  * varint    length of the base, which determines the block length and the hash length
- * 2+ bytes  for each block, its hash; the last block may be shorter than the others
+ * 4+ bytes  for each block, its hash; the last block may be shorter than the others
  * </pre>
  *
  * <p>A hash collision yields a delta that produces a wrong record, so the caller must verify the
@@ -26,8 +26,8 @@ public final class BlockSignatures {
   /** Times the square root of the record length; journal/catch-up-bytes.md compares factors. */
   private static final double BLOCK_FACTOR = 1.5;
 
-  /** Even if no block is in the target, at most 1 in 2^7 deltas has a collision. */
-  private static final int COLLISION_MARGIN_BITS = 7;
+  /** Even if no block is in the target, at most 1 in 2^14 deltas has a collision. */
+  private static final int COLLISION_MARGIN_BITS = 14;
 
   private BlockSignatures() {}
 
@@ -127,7 +127,7 @@ public final class BlockSignatures {
   private static int getHashBits(int baseLength) {
     long comparisonCount = (long) baseLength * (baseLength / getBlockBytes(baseLength) + 1);
     int bits = Bytes.countBits(comparisonCount) + COLLISION_MARGIN_BITS;
-    return Byte.SIZE * Math.max(2, Math.ceilDiv(bits, Byte.SIZE));
+    return Byte.SIZE * Math.max(Integer.BYTES, Math.ceilDiv(bits, Byte.SIZE));
   }
 
   /** Returns a polynomial hash modulo 2^64, which can be rolled by one byte in constant time. */

@@ -42,7 +42,7 @@ final class DeltaModel {
   private int lastShape;
 
   DeltaModel(RangeCoder coder, DirectModel direct, MixingModel mixing, ContentModel content) {
- this.direct = direct;
+    this.direct = direct;
     this.coder = coder;
     this.mixing = mixing;
     this.content = content;
@@ -94,7 +94,8 @@ final class DeltaModel {
         return coder.isDecoding() ? writer.toByteArray() : delta;
       }
       int copyContext = editContext + COPY_CONTEXT + type;
-      int copyLength = direct.codeLength(copyContext, Records.MAX_RECORD_BYTES, edit.getCopyLength());
+      int copyLength =
+          direct.codeLength(copyContext, Records.MAX_RECORD_BYTES, edit.getCopyLength());
       baseOffset += copyLength;
       lastEdit = copyLength << EditWriter.TYPE_BITS | type;
       int size =
@@ -110,7 +111,8 @@ final class DeltaModel {
   private int codeAddition(int stage, int copyLength, EditReader edit, EditWriter writer) {
     int shortCopy = Math.min(copyLength, MAX_CONTEXT_COPY_BYTES);
     int context = Bytes.computeHash(DIFFERENCE_CONTEXT + shortCopy, stage);
-    long difference = direct.codeSignedInteger(context, MODELLED_DIFFERENCE_BITS, edit.getOperand());
+    long difference =
+        direct.codeSignedInteger(context, MODELLED_DIFFERENCE_BITS, edit.getOperand());
     writer.writeAddition(copyLength, difference);
     return Bytes.countBits(Math.abs(difference)) / 3 + (difference < 0 ? 32 : 0);
   }

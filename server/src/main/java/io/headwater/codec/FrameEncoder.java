@@ -45,7 +45,8 @@ public final class FrameEncoder implements AutoCloseable {
   /**
    * Returns the next frame.
    *
-   * @throws IllegalArgumentException if {@code packets} exceed {@link #MAX_FRAME_BYTES}, or number more than 2^20 together with their statements
+   * @throws IllegalArgumentException if {@code packets} exceed {@link #MAX_FRAME_BYTES}, or number
+   *     more than 2^20 together with their statements
    */
   public byte[] encodeFrame(List<Packet> packets, Effort effort) {
     long frameBytes = packets.stream().mapToLong(Packet::estimateBytes).sum();

@@ -84,7 +84,8 @@ final class FrameModel {
     TokenModel tokens = new TokenModel(coder, direct, size.fieldCount, size.cacheEntries);
     TextModel text = new TextModel(coder, sequence, tokens);
     content = new ContentModel(coder, direct, sequence, text, bulk);
-    statements = new StatementModel(coder, direct, content, new DeltaModel(coder, direct, mixing, content));
+    statements =
+        new StatementModel(coder, direct, content, new DeltaModel(coder, direct, mixing, content));
   }
 
   Size getSize() {

@@ -22,7 +22,9 @@ final class WorkBudget {
 
   void startFrame(Effort effort) {
     remainingWork =
-        effort == Effort.MAXIMUM ? MAX_FRAME_WORK : Math.clamp(remainingWork, -3 * PRIORITY_WORK, MAX_FAST_WORK);
+        effort == Effort.MAXIMUM
+            ? MAX_FRAME_WORK
+            : Math.clamp(remainingWork, -3 * PRIORITY_WORK, MAX_FAST_WORK);
   }
 
   /** Accounts for one statement or packet. */

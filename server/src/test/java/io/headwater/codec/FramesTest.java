@@ -10,11 +10,11 @@ import io.headwater.codec.Statement.Kind;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
+import io.headwater.workload.GameData;
 import io.headwater.workload.ValueFormat;
 import io.headwater.workload.WorkloadConfig;
 import io.headwater.workload.WorkloadConfig.Writers;
 import java.nio.charset.StandardCharsets;
-import io.headwater.workload.GameData;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -120,7 +120,9 @@ class FramesTest {
 
     frames.addAll(traffic.buildRepairFrames(distinct));
     int firstMeasured = frames.size() - 10;
-    assertThat(FrameMeasurement.measureFrames(frames, firstMeasured, Effort.MAXIMUM).getBytesPerStatement())
+    assertThat(
+            FrameMeasurement.measureFrames(frames, firstMeasured, Effort.MAXIMUM)
+                .getBytesPerStatement())
         .isLessThan(300);
   }
 
