@@ -1,5 +1,7 @@
 package io.headwater.node;
 
+import io.headwater.link.SiteLink;
+import java.util.function.UnaryOperator;
 import io.headwater.cluster.ControlContext;
 import io.headwater.cluster.ControlPlane;
 import io.headwater.cluster.LocalNode;
@@ -49,6 +51,11 @@ public final class NodeCore implements KeyValueService {
    * run on the control scheduler meanwhile, so outside the simulator call this on that scheduler.
    */
   public NodeCore(NodeConfig config, NodeResources resources) {
+    this(config, resources, UnaryOperator.identity());
+  }
+
+  /** Like the other constructor; {@code decorator} wraps the receiver of other sites' packets. */
+  public NodeCore(NodeConfig config, NodeResources resources, UnaryOperator<SiteLink.Receiver> decorator) {
     this.resources = resources;
     Clock clock = resources.logEnvironment().clock();
     PeerMesh mesh = createMesh(config, resources);
@@ -73,7 +80,7 @@ public final class NodeCore implements KeyValueService {
             clock,
             resources.linkSchedulers(),
             controlPlane::findLeader,
-            this::deliverPacket);
+            decorator.apply(this::deliverPacket));
     startPartitions(config, clock);
     mesh.listen(config.node().listenAddresses().peer().toString());
     links.listen(config.node().listenAddresses().link().toString());

@@ -1,0 +1,31 @@
+package io.headwater.simulation.sites;
+
+import java.time.Duration;
+import io.headwater.partition.PartitionState;
+/** The queue stays within its bound, and an idle node holds no storage snapshot that it leaked. */
+final class BoundedResources {
+  /** A trim is a log entry, so it follows the entries that are already in flight. */
+  private static final int ROWS_BEFORE_TRIM = 6;
+
+  private static final int ROW_OVERHEAD_BYTES = 32;
+
+  private BoundedResources() {}
+
+  static void checkQueue(PartitionLog log, PartitionState state, RunParameters parameters, RunLog runLog) {
+    long maxBytes = parameters.queueMaxBytes();
+    long inFlightBytes = ROWS_BEFORE_TRIM * (log.maxQueueRowBytes + ROW_OVERHEAD_BYTES);
+    if (state.getQueueBytes() > Math.max(maxBytes, maxBytes * 3 / 4 + inFlightBytes)) {
+      runLog.reportViolation(BoundedResources.class, "%s has queueBytes=%d; queueMaxBytes=%d, and the largest row has %d bytes".formatted(log, state.getQueueBytes(), maxBytes, log.maxQueueRowBytes));
+    }
+  }
+
+  /** Only a source replica keeps a snapshot, and it keeps one. */
+  static void checkIdleSnapshots(Deployment deployment, Site source) {
+    for (SiteNode node : deployment.getNodes()) {
+      int maxCount = node.site.equals(source) ? deployment.parameters.partitionCount() : 0;
+      if (!deployment.tryRunUntil(() -> node.engine.getOpenSnapshotCount() <= maxCount, Duration.ofSeconds(10))) {
+        deployment.log.reportViolation(BoundedResources.class, "%s has %d open snapshots; expected at most %d".formatted(node, node.engine.getOpenSnapshotCount(), maxCount));
+      }
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package io.headwater.simulation.sites;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import io.headwater.keyspace.Failure;
+import io.headwater.record.Key;
+import io.headwater.keyspace.Keyspace;
+import java.util.List;
+import io.headwater.keyspace.Operation;
+import io.headwater.record.Records;
+/** An operation that reads its keys and then may change all of them. */
+final class ClientOperation implements Operation {
+  /** What happens to each key after it is read. */
+  enum Kind {
+    READ,
+    /** Increments the record's counter and changes a byte, so the change is a short delta. */
+    UPDATE,
+    REPLACE,
+    /** Like {@link #UPDATE}, with an expiry time. */
+    EXPIRE,
+    DELETE
+  }
+
+  final int writeId;
+  final Kind kind;
+  final PartitionLog partitionLog;
+  final List<KeyHistory> keys;
+
+  /** By key: {@link KeyHistory.Timeline#observedIndex} when the operation was submitted. */
+  final int[] minIndexes;
+
+  final long initialGapBatchCount;
+  final long initialEpoch;
+  final byte[][] readRecords;
+  final byte[][] writtenRecords;
+  long timeMillis;
+  boolean committed;
+  boolean succeeded;
+  Failure failure;
+
+  private final Consumer<ClientOperation> onCompleted;
+
+  ClientOperation(int writeId, Kind kind, PartitionLog partitionLog, List<KeyHistory> keys, Consumer<ClientOperation> onCompleted) {
+    this.writeId = writeId;
+    this.kind = kind;
+    this.partitionLog = partitionLog;
+    this.keys = keys;
+    this.onCompleted = onCompleted;
+    minIndexes = keys.stream().mapToInt(key -> key.getTimeline(partitionLog.site).observedIndex).toArray();
+    initialGapBatchCount = partitionLog.isStreaming() ? partitionLog.gapBatchCount : -1;
+    initialEpoch = partitionLog.position.epoch();
+    readRecords = new byte[keys.size()][];
+    writtenRecords = new byte[keys.size()][];
+  }
+
+  boolean isCompleted() {
+    return succeeded || failure != null;
+  }
+
+  boolean isRefused() {
+    return failure != null && failure != Failure.UNKNOWN_OUTCOME;
+  }
+
+  @Override
+  public List<Key> getKeys() {
+    return keys.stream().map(key -> key.key).toList();
+  }
+
+  @Override
+  public void execute(Keyspace keyspace) {
+    timeMillis = keyspace.getTimeMillis();
+    long expiryMillis = kind == Kind.EXPIRE ? timeMillis + 1 + writeId * 397L % 3000 : Records.NO_EXPIRY;
+    for (int index = 0; index < keys.size(); index++) {
+      Key key = keys.get(index).key;
+      byte[] record = keyspace.getRecord(key);
+      readRecords[index] = record;
+      switch (kind) {
+        case READ -> writtenRecords[index] = record;
+        case DELETE -> keyspace.deleteRecord(key);
+        case UPDATE, REPLACE, EXPIRE -> {
+          writtenRecords[index] = Values.createRecord(kind == Kind.REPLACE ? null : record, writeId, writeId % 4 * 100, expiryMillis);
+          keyspace.putRecord(key, writtenRecords[index]);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void onSuccess() {
+    succeeded = true;
+    onCompleted.accept(this);
+  }
+
+  @Override
+  public void onFailure(Failure cause) {
+    failure = cause;
+    onCompleted.accept(this);
+  }
+
+  @Override
+  public String toString() {
+    return "%s#%d of %s at %s, which read %s".formatted(kind, writeId, keys, partitionLog.site, Arrays.stream(readRecords).map(Values::describeRecord).toList());
+  }
+}

@@ -1,0 +1,180 @@
+package io.headwater.simulation.sites;
+
+import io.headwater.partition.AppliedHeader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.headwater.record.Epochs;
+import java.util.HashMap;
+import io.headwater.record.Key;
+import io.headwater.record.KeyState;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import io.headwater.partition.PartitionState;
+import io.headwater.partition.Role;
+import io.headwater.replication.StoredReplicationState;
+import java.util.TreeMap;
+import io.headwater.record.Version;
+/** Records what each site commits, and passes each new change to the checkers. */
+final class CommitHistory {
+  /** A change of a replica's store; a null {@code next} purges a tombstone. */
+  record KeyChange(Key key, KeyState next) {}
+
+  /** The record of one partition at all sites. */
+  static final class Partition {
+    final List<KeyHistory> keys = new ArrayList<>();
+    final NavigableMap<Long, EpochHistory> epochs = new TreeMap<>();
+    final Map<Version, SourceWrite> writes = new HashMap<>();
+    final List<PartitionLog> logs = new ArrayList<>();
+    boolean tombstoneBoundExceeded;
+
+ /** Whether a site has become the source while its leaves were at different positions. */
+ boolean promotedWithGap;
+  }
+
+  final RunLog log;
+  final List<Partition> partitions = new ArrayList<>();
+  final DurableLinearizableSource durability = new DurableLinearizableSource(this);
+  final MonotonicSinkReads monotonicReads = new MonotonicSinkReads(this);
+  final LossWithinReportedWindow loss = new LossWithinReportedWindow(this);
+  final AtomicTransactions transactions = new AtomicTransactions(this);
+
+  /** A test clears this before it replaces all disks of a site, which rewrites that site's log. */
+  boolean recording = true;
+
+  private final RunParameters parameters;
+  private final Map<Key, KeyHistory> keys = new HashMap<>();
+
+  CommitHistory(RunParameters parameters, List<Site> sites, RunLog log) {
+    this.parameters = parameters;
+    this.log = log;
+    for (int index = 0; index < parameters.partitionCount(); index++) {
+      Partition partition = new Partition();
+      for (Site site : sites) {
+        partition.logs.add(new PartitionLog(site, index));
+      }
+      for (int keyIndex = 0; keyIndex < parameters.keyCount(); keyIndex++) {
+        partition.keys.add(new KeyHistory(index, keyIndex));
+        keys.put(partition.keys.getLast().key, partition.keys.getLast());
+      }
+      partitions.add(partition);
+    }
+  }
+
+  PartitionLog getLog(Site site, int partition) {
+    return partitions.get(partition).logs.get(site.index);
+  }
+
+  /** Returns the site that started the highest epoch, or null before the first. */
+  Site findNewestSource() {
+    return partitions.stream()
+        .map(partition -> partition.epochs.lastEntry())
+        .filter(Objects::nonNull)
+        .max(Map.Entry.comparingByKey())
+        .map(entry -> entry.getValue().source.site)
+        .orElse(null);
+  }
+
+  boolean isOwnEpoch(PartitionLog partitionLog, long epoch) {
+    EpochHistory history = partitions.get(partitionLog.partition).epochs.get(epoch);
+    return history != null && history.source.equals(partitionLog);
+  }
+
+  /** A replica has applied {@code changes}, which follow log index {@code startIndex}. */
+  void recordBatch(PartitionLog partitionLog, long startIndex, List<KeyChange> changes, AppliedHeader header, long tombstoneBytes) {
+    if (!recording) {
+      return;
+    }
+    Partition partition = partitions.get(partitionLog.partition);
+    partition.tombstoneBoundExceeded |= tombstoneBytes > parameters.tombstoneMaxBytes();
+    int recordedCount = durability.checkReplicaAgreement(partitionLog, startIndex, changes, header.index());
+    if (header.index() <= partitionLog.appliedIndex) {
+      return;
+    }
+    Role role = header.state().role();
+    boolean hidden = partitionLog.role == Role.REJOINING || role == Role.REJOINING;
+    List<KeyHistory> changedKeys = new ArrayList<>();
+    for (KeyChange change : changes.subList(recordedCount, changes.size())) {
+      partitionLog.changeHashes.add(DurableLinearizableSource.hashChange(change));
+      log.traceEvent(() -> "commit %s key=%s %s".formatted(partitionLog, change.key, describeState(change.next)));
+      if (change.next != null) {
+        changedKeys.add(keys.get(change.key));
+        recordChange(partitionLog, changedKeys.getLast(), change.next, hidden);
+      }
+    }
+    if (partitionLog.role == Role.REJOINING && role != Role.REJOINING) {
+      log.countEvent("rejoins");
+      monotonicReads.checkRejoinedPartition(partitionLog);
+    }
+    boolean wasStreaming = partitionLog.isStreaming();
+    recordHeader(partitionLog, header);
+    transactions.checkStreamingSink(partitionLog, wasStreaming ? changedKeys : partition.keys);
+    BoundedResources.checkQueue(partitionLog, header.state(), parameters, log);
+  }
+
+  private void recordHeader(PartitionLog partitionLog, AppliedHeader header) {
+    PartitionState state = header.state();
+    if (state.role() == Role.SOURCE) {
+ partitions.get(partitionLog.partition).promotedWithGap |= partitionLog.role != Role.SOURCE && partitionLog.replication.hasGap() && !partitionLog.changeHashes.isEmpty();
+      partitions.get(partitionLog.partition).epochs.computeIfAbsent(state.position().epoch(), _ -> new EpochHistory(partitionLog, state.position()));
+    }
+    var replication = StoredReplicationState.decodeState(header.replicationState());
+    if (state.role() != partitionLog.role || !replication.equals(partitionLog.replication)) {
+      log.traceEvent(() -> "state %s role=%s position=%s epoch=%s gapFree=%b".formatted(partitionLog, state.role(), state.position(), Epochs.formatEpoch(replication.epoch()), replication.gapFree()));
+    }
+    partitionLog.appliedIndex = header.index();
+    partitionLog.role = state.role();
+    partitionLog.position = state.position();
+    partitionLog.replication = replication;
+    partitionLog.gapBatchCount += partitionLog.isStreaming() ? 0 : 1;
+  }
+
+  private void recordChange(PartitionLog partitionLog, KeyHistory key, KeyState next, boolean hidden) {
+    Partition partition = partitions.get(partitionLog.partition);
+    Version version = next.metadata().version();
+    EpochHistory epoch = partition.epochs.get(version.epoch());
+    boolean sourceChange = isOwnEpoch(partitionLog, version.epoch()) && version.sequence() > epoch.getLastSequence();
+    if (sourceChange) {
+      epoch.changeCounts.add(partitionLog.changeHashes.size());
+      if (version.equals(next.metadata().origin())) {
+        SourceWrite write = new SourceWrite(partitionLog.site, version, key, next.record());
+        partition.writes.put(version, write);
+        durability.checkWriteWasSubmitted(write);
+        if (write.record == null) {
+          key.deleteVersions.add(version);
+        }
+      } else {
+        key.changedByTakeover = true;
+        log.countEvent(next.record() == null ? "adopted deletes" : "adopted records");
+      }
+    }
+    SourceWrite write = partition.writes.get(next.metadata().origin());
+    if (write == null || !write.key.equals(key) || !Arrays.equals(write.record, next.record())) {
+      if (next.record() != null) {
+        loss.reportInventedRecord(partitionLog, key, next);
+        return;
+      }
+      write = null;
+    } else if (!write.site.equals(partitionLog.site)) {
+      write.replicated = true;
+    }
+    KeyHistory.State state = new KeyHistory.State(partitionLog.changeHashes.size(), next.record(), write);
+    List<KeyHistory.State> states = key.getTimeline(partitionLog.site).states;
+    KeyHistory.State previous = states.getLast();
+    if (!sourceChange) {
+      loss.recordOverwrite(partitionLog, previous, state);
+    }
+    if (state.record != null || previous.record != null) {
+      states.add(state);
+    }
+    state.hidden = hidden && !sourceChange;
+    if (!state.hidden) {
+      monotonicReads.checkShownState(partitionLog, key, previous.record != null, state);
+    }
+  }
+
+  private static String describeState(KeyState state) {
+    return state == null ? "purge" : "%s version=%s origin=%s".formatted(Values.describeRecord(state.record()), state.metadata().version(), state.metadata().origin());
+  }
+}

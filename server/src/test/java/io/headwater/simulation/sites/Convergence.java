@@ -1,0 +1,185 @@
+package io.headwater.simulation.sites;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import io.headwater.replication.ReplicationControl;
+import java.util.Set;
+import io.headwater.cluster.SiteStatus;
+import io.headwater.replication.ReplicationStatus.State;
+import io.headwater.simulation.sites.ClientOperation.Kind;
+
+/**
+ * Promise 2. Once all faults have ended, the sites agree on one source, every sink streams, and 2 s
+ * after the last write every replica of every site returns the source's record for every key. A
+ * sink may need {@code sink reset} only if some replica's tombstones really exceeded their bound.
+ */
+final class Convergence {
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(300);
+  private static final Duration MAX_LAG = Duration.ofSeconds(2);
+  private static final long RESET_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+
+  private final Deployment deployment;
+  private final CommitHistory history;
+  private final Map<Site, Long> resetTimesNanos = new HashMap<>();
+  private String obstacle = "";
+
+  Convergence(Deployment deployment) {
+    this.deployment = deployment;
+    this.history = deployment.history;
+  }
+
+  /** Runs the final phase, which starts when all faults have ended. */
+  void checkConvergence() {
+    Site source = waitUntilStreaming();
+    deployment.clients.stopLoad();
+    compareReplicas(source);
+    for (Site site : deployment.sites) {
+      List<ReplicationControl.LostWrite> exported = history.partitions.getFirst().epochs.size() > 1 ? deployment.operator.listLostWrites(site) : List.of();
+      history.loss.checkExportedWrites(site, exported);
+      if (!exported.isEmpty() && !site.equals(source) && deployment.random.nextInt(4) == 0) {
+        history.durability.lostWritesApplied = true;
+        boolean overwrite = deployment.random.nextBoolean();
+        deployment.operator.awaitResult(deployment.operator.submitCommand(site, operations -> operations.applyLostWrites(overwrite)))
+            .ifPresent(_ -> deployment.log.countEvent("lost-write applications"));
+        compareReplicas(source);
+      }
+    }
+    BoundedResources.checkIdleSnapshots(deployment, source);
+    deployment.log.throwIfViolated();
+  }
+
+  /** Returns the source once all sites report that every sink streams in its epoch. */
+  Site waitUntilStreaming() {
+    waitUntil(this::isStreaming);
+    return history.findNewestSource();
+  }
+
+  private void waitUntil(BooleanSupplier condition) {
+    long deadlineNanos = deployment.simulator.getNanoTime() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (deployment.simulator.getNanoTime() > deadlineNanos) {
+        deployment.log.reportViolation(Convergence.class, "after " + TIMEOUT + ", " + obstacle);
+      }
+      deployment.runFor(POLL_INTERVAL);
+    }
+  }
+
+  private boolean isStreaming() {
+    Site source = history.findNewestSource();
+    SiteStatus status = source == null ? null : getStatus(source);
+    if (status == null || !status.acceptingWrites() || status.draining() || status.sinks().isEmpty()) {
+      obstacle = source + " accepts no writes: " + status;
+      return false;
+    }
+    for (SiteStatus.Sink report : status.sinks()) {
+      if (!isCurrent(report.progress())) {
+        obstacle = source + " reports " + report;
+        resetRefusedSinks(source, status);
+        return false;
+      }
+    }
+    for (Site site : deployment.sites) {
+      SiteStatus own = site.equals(source) ? status : getStatus(site);
+      if (own == null || !own.epochId().equals(status.epochId()) || (own.upstream() != null && !isCurrent(own.upstream()))
+          || own.nodes().stream().anyMatch(node -> node.report() == null || node.report().recoveringReplicaCount() > 0)) {
+        obstacle = site + " reports " + own;
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isCurrent(SiteStatus.Progress progress) {
+    return progress.state() == State.STREAMING && progress.lagSeconds() < MAX_LAG.toSeconds();
+  }
+
+  private SiteStatus getStatus(Site site) {
+    return deployment.operator.awaitResult(deployment.operator.requestStatus(site)).orElse(null);
+  }
+
+  private void resetRefusedSinks(Site source, SiteStatus status) {
+    for (Site sink : deployment.getOtherSites(source)) {
+      String cause = status.sinks().stream().filter(report -> report.name().equals(sink.name)).findFirst().orElseThrow().progress().cause();
+      long nowNanos = deployment.simulator.getNanoTime();
+      if (!cause.contains("sink reset") || nowNanos - resetTimesNanos.getOrDefault(sink, -RESET_INTERVAL_NANOS) < RESET_INTERVAL_NANOS) {
+        continue;
+      }
+      if (!cause.contains("tombstone_max_bytes") || history.partitions.stream().noneMatch(partition -> partition.tombstoneBoundExceeded)) {
+        deployment.log.reportViolation(Convergence.class, "a reset is needed although no bound was exceeded: " + cause);
+      }
+      resetTimesNanos.put(sink, nowNanos);
+      var _ = deployment.operator.resetSink(source, sink);
+    }
+  }
+
+  private void compareReplicas(Site source) {
+    // A key that expires during the comparison would be a further write.
+    waitUntil(() -> removeExpiryTimes(source));
+    deployment.runFor(MAX_LAG);
+    for (CommitHistory.Partition partition : history.partitions) {
+      for (KeyHistory key : partition.keys) {
+        deployment.sites.forEach(site -> compareRecord(source, site.name, key, key.getRecord(site)));
+      }
+    }
+    Map<SiteNode, Set<CommitHistory.Partition>> unread = new LinkedHashMap<>();
+    deployment.getNodes().forEach(node -> unread.put(node, new LinkedHashSet<>(history.partitions)));
+    waitUntil(() -> readReplicas(source, unread));
+  }
+
+  private boolean removeExpiryTimes(Site source) {
+    List<ClientOperation> writes = new ArrayList<>();
+    deployment.runFor(Duration.ofMillis(100));
+    obstacle = source + " does not accept the last writes";
+    for (CommitHistory.Partition partition : history.partitions) {
+      for (KeyHistory key : partition.keys) {
+        if (Values.hasExpiry(key.getRecord(source))) {
+          SiteNode leader = source.findLeader(key.partition, deployment.random);
+          if (leader == null) {
+            return false;
+          }
+          writes.add(deployment.clients.submitOperation(leader, Kind.UPDATE, List.of(key)));
+        }
+      }
+    }
+    return deployment.tryRunUntil(() -> writes.stream().allMatch(ClientOperation::isCompleted), READ_TIMEOUT) && writes.stream().allMatch(write -> write.succeeded);
+  }
+
+  /** Reads all keys of the {@code unread} replicas, and removes those that answered. */
+  private boolean readReplicas(Site source, Map<SiteNode, Set<CommitHistory.Partition>> unread) {
+    List<ClientOperation> reads = new ArrayList<>();
+    List<SiteNode> readNodes = new ArrayList<>();
+    unread.forEach((node, partitions) -> partitions.forEach(partition -> {
+      reads.add(deployment.clients.submitOperation(node, Kind.READ, partition.keys));
+      readNodes.add(node);
+    }));
+    boolean _ = deployment.tryRunUntil(() -> reads.stream().allMatch(ClientOperation::isCompleted), READ_TIMEOUT);
+    for (int index = 0; index < reads.size(); index++) {
+      ClientOperation read = reads.get(index);
+      SiteNode node = readNodes.get(index);
+      if (!read.succeeded) {
+        obstacle = "a read of %s on %s fails with %s".formatted(read.partitionLog, node, read.failure);
+        continue;
+      }
+      for (int keyIndex = 0; keyIndex < read.keys.size(); keyIndex++) {
+        compareRecord(source, node.name, read.keys.get(keyIndex), read.readRecords[keyIndex]);
+      }
+      unread.get(node).remove(history.partitions.get(read.partitionLog.partition));
+    }
+    return unread.values().stream().allMatch(Set::isEmpty);
+  }
+
+  private void compareRecord(Site source, String holder, KeyHistory key, byte[] record) {
+    if (!Arrays.equals(record, key.getRecord(source))) {
+      deployment.log.reportViolation(Convergence.class, "%s has %s of %s; expected %s".formatted(holder, Values.describeRecord(record), key, Values.describeRecord(key.getRecord(source))));
+    }
+  }
+}

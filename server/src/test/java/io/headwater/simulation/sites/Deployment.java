@@ -1,0 +1,112 @@
+package io.headwater.simulation.sites;
+
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.headwater.storage.PartitionStore;
+import java.util.random.RandomGenerator;
+import io.headwater.simulation.SimulatedNetwork;
+import io.headwater.simulation.SimulatedProcess;
+import io.headwater.simulation.Simulator;
+import java.util.function.UnaryOperator;
+/** Three simulated sites with their clients, operator and checkers. */
+final class Deployment {
+  /** The wall time of a {@link SimulatedProcess} without an offset, when the simulation starts. */
+  final long wallTimeOriginMillis;
+
+  final RunParameters parameters;
+  final Simulator simulator;
+  final RandomGenerator random;
+  final RunLog log;
+  final SimulatedNetwork network;
+  final List<Site> sites = new ArrayList<>();
+  final PacketFaults packets = new PacketFaults(this);
+  final CommitHistory history;
+  final Clients clients;
+  final Operator operator;
+
+  /** Injects a bug into the partition stores of processes that start later. */
+  UnaryOperator<PartitionStore> storeDecorator = UnaryOperator.identity();
+
+  private static final Duration STEP = Duration.ofMillis(20);
+
+  /** Creates stopped sites, whose clocks differ by up to two hours. */
+  Deployment(long seed, RunParameters parameters, boolean traced) {
+    this.parameters = parameters;
+    simulator = new Simulator(seed);
+    random = simulator.splitRandom();
+    log = new RunLog(simulator, traced);
+    network = new SimulatedNetwork(simulator);
+    wallTimeOriginMillis = new SimulatedProcess(simulator, "origin").getClock().getWallTimeMillis();
+    for (int nodeCount : parameters.nodeCounts()) {
+      Site site = new Site(sites.size(), random.nextLong(-3_600_000, 3_600_000));
+      sites.add(site);
+      IntStream.range(0, nodeCount).forEach(nodeId -> site.nodes.add(new SiteNode(this, site, nodeId)));
+    }
+    for (Site site : sites) {
+      getOtherSites(site).forEach(other -> setLatency(site, other, random.nextInt(5, 75)));
+    }
+    history = new CommitHistory(parameters, sites, log);
+    clients = new Clients(this);
+    operator = new Operator(this);
+  }
+
+  List<Site> getOtherSites(Site site) {
+    return sites.stream().filter(other -> !other.equals(site)).toList();
+  }
+
+  List<SiteNode> getNodes() {
+    return sites.stream().flatMap(site -> site.nodes.stream()).toList();
+  }
+
+  void startNodes() {
+    getNodes().forEach(SiteNode::startProcess);
+  }
+
+  void setLatency(Site first, Site second, int oneWayMillis) {
+    forEachHostPair(first, second, (from, to) -> network.setLatency(from, to, Duration.ofMillis(oneWayMillis), Duration.ofMillis(2)));
+  }
+
+  void cutLink(Site first, Site second) {
+    log.traceEvent(() -> "cut " + first + " from " + second);
+    network.partition(first.getHostNames(), second.getHostNames());
+  }
+
+  void healLink(Site first, Site second) {
+    log.traceEvent(() -> "connect " + first + " to " + second);
+    network.heal(first.getHostNames(), second.getHostNames());
+  }
+
+  void isolateSite(Site site) {
+    getOtherSites(site).forEach(other -> cutLink(site, other));
+  }
+
+  void reconnectSite(Site site) {
+    getOtherSites(site).forEach(other -> healLink(site, other));
+  }
+
+  void forEachHostPair(Site from, Site to, BiConsumer<String, String> action) {
+    from.nodes.forEach(fromNode -> to.nodes.forEach(toNode -> action.accept(fromNode.name, toNode.name)));
+  }
+
+  /** Runs the simulation for {@code duration}, and throws the first {@link Violation}. */
+  void runFor(Duration duration) {
+    boolean _ = tryRunUntil(() -> false, duration);
+  }
+
+  /** Like {@link #runFor}, but ends early and returns true once {@code condition} holds. */
+  boolean tryRunUntil(BooleanSupplier condition, Duration timeout) {
+    long deadlineNanos = simulator.getNanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (simulator.getNanoTime() >= deadlineNanos) {
+        return false;
+      }
+      simulator.runFor(STEP);
+      log.throwIfViolated();
+    }
+    return true;
+  }
+}

@@ -1,0 +1,258 @@
+package io.headwater.simulation.sites;
+
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import java.time.Duration;
+import io.headwater.record.Epochs;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import java.util.Set;
+import io.headwater.simulation.SimulatedProcess;
+/** Starts random faults and operator commands, and ends each fault after a random time. */
+final class FaultInjector {
+  /** The kinds of fault. A seed enables a random subset. */
+  enum Fault {
+    KILL,
+    POWER_LOSS,
+    SITE_POWER_LOSS,
+    PAUSE,
+    WIPE,
+    ROLLBACK,
+    LOG_DAMAGE,
+    RECORD_DAMAGE,
+    NODE_PARTITION,
+    CLOCK_JUMP,
+    LINK_CUT,
+    ONE_WAY_LINK_CUT,
+    SITE_ISOLATION,
+    LINK_FLAP,
+    LINK_DELAY,
+    PACKET_FAULTS,
+    PARTITION_STALL,
+    BACKLOG,
+    FULLSYNC,
+    SWITCHOVER,
+    PROMOTION,
+    SIMULTANEOUS_PROMOTIONS,
+    SOURCE_LOSS
+  }
+
+  private static final int BACKLOG_WRITE_COUNT = 4300;
+
+  private final Deployment deployment;
+  private final RandomGenerator random;
+  private final List<Fault> enabledFaults;
+  private final Set<Runnable> repairs = new LinkedHashSet<>();
+  private final Map<SiteNode, SiteNode.DataDirectory> backups = new HashMap<>();
+  private final Set<SiteNode> stoppedNodes = new HashSet<>();
+  private boolean backlogWritten;
+
+  FaultInjector(Deployment deployment, List<Fault> enabledFaults) {
+    this.deployment = deployment;
+    this.random = deployment.random;
+    this.enabledFaults = enabledFaults;
+  }
+
+  static List<Fault> drawFaults(RandomGenerator random) {
+    double share = RunParameters.pickElement(random, List.of(0.15, 0.3, 0.6));
+    List<Fault> faults = new ArrayList<>(List.of(Fault.LINK_CUT));
+    for (Fault fault : Fault.values()) {
+      if (random.nextDouble() < (fault == Fault.BACKLOG ? 0.06 : share)) {
+        faults.add(fault);
+      }
+    }
+    if (random.nextInt(3) == 0) {
+      faults.addAll(List.of(Fault.PROMOTION, Fault.PROMOTION, Fault.SITE_ISOLATION));
+    }
+    return faults;
+  }
+
+  void injectFault() {
+    Fault fault = RunParameters.pickElement(random, enabledFaults);
+    Site source = Objects.requireNonNullElse(deployment.history.findNewestSource(), deployment.sites.getFirst());
+    Site site = random.nextInt(3) == 0 ? source : RunParameters.pickElement(random, deployment.sites);
+    Site other = RunParameters.pickElement(random, deployment.getOtherSites(site));
+    Site sink = RunParameters.pickElement(random, deployment.getOtherSites(source));
+    SiteNode node = RunParameters.pickElement(random, site.nodes);
+    deployment.log.traceEvent(() -> "fault %s node=%s other=%s sink=%s".formatted(fault, node, other, sink));
+    switch (fault) {
+      case KILL -> stopNodes(List.of(node), SiteNode::killProcess);
+      case POWER_LOSS -> stopNodes(List.of(node), SiteNode::losePower);
+      case SITE_POWER_LOSS -> stopNodes(site.nodes, SiteNode::losePower);
+      case PAUSE -> pauseNode(node);
+      case WIPE, ROLLBACK, LOG_DAMAGE, RECORD_DAMAGE -> damageDisk(site, fault);
+      case NODE_PARTITION -> partitionNode(node);
+      case CLOCK_JUMP -> node.jumpClock(random.nextLong(-4000, 4000) >> random.nextInt(6));
+      case LINK_CUT -> {
+        deployment.cutLink(site, other);
+        scheduleRepair(() -> deployment.healLink(site, other));
+      }
+      case ONE_WAY_LINK_CUT -> {
+        deployment.forEachHostPair(site, other, deployment.network::block);
+        scheduleRepair(() -> deployment.healLink(site, other));
+      }
+      case SITE_ISOLATION -> isolateSite(site);
+      case LINK_FLAP -> flapLink(site, other);
+      case LINK_DELAY -> {
+        deployment.setLatency(site, other, random.nextInt(100, 900));
+        scheduleRepair(() -> deployment.setLatency(site, other, 40));
+      }
+      case PACKET_FAULTS -> {
+        deployment.packets.faultProbability = RunParameters.pickElement(random, List.of(0.02, 0.1, 0.3));
+        scheduleRepair(() -> deployment.packets.faultProbability = 0);
+      }
+      case PARTITION_STALL -> {
+        // Only some partitions fall behind, so each sink can be ahead of the other.
+        deployment.packets.filter = (_, toSite, partition, _) -> toSite.equals(sink) && partition % 2 == node.nodeId % 2;
+        scheduleRepair(() -> deployment.packets.filter = (_, _, _, _) -> false);
+      }
+      case BACKLOG -> writeBacklog(source, sink);
+      case FULLSYNC -> {
+        var _ = deployment.operator.submitCommand(source, operations -> operations.runFullsync(null));
+      }
+      case SWITCHOVER -> {
+        var _ = deployment.operator.switchSource(source, sink);
+      }
+      case PROMOTION -> promoteSite(random.nextInt(4) == 0 ? site : sink);
+      case SIMULTANEOUS_PROMOTIONS -> deployment.getOtherSites(source).forEach(this::promoteSite);
+      case SOURCE_LOSS -> {
+        stopNodes(source.nodes, SiteNode::losePower);
+        promoteSite(sink);
+      }
+    }
+  }
+
+  /** Ends all faults now. */
+  void repairFaults() {
+    List.copyOf(repairs).forEach(this::runRepair);
+    deployment.network.healAll();
+  }
+
+  private void scheduleRepair(Runnable repair) {
+    repairs.add(repair);
+    long maxMillis = RunParameters.pickElement(random, List.of(300L, 2000L, 5000L, 12_000L));
+    deployment.simulator.schedule(Duration.ofMillis(random.nextLong(maxMillis)), () -> runRepair(repair));
+  }
+
+  private void runRepair(Runnable repair) {
+    if (repairs.remove(repair)) {
+      repair.run();
+    }
+  }
+
+  private void scheduleSiteRepair(Site site, Runnable repair) {
+    site.activeFaultCount++;
+    scheduleRepair(() -> {
+      repair.run();
+      site.activeFaultCount--;
+      site.lastFaultEndNanos = deployment.simulator.getNanoTime();
+    });
+  }
+
+  private void stopNodes(List<SiteNode> nodes, Consumer<SiteNode> stop) {
+    nodes.forEach(stop);
+    List<SiteNode> stopped = nodes.stream().filter(stoppedNodes::add).toList();
+    scheduleSiteRepair(nodes.getFirst().site, () -> {
+      stopped.forEach(stoppedNodes::remove);
+      stopped.forEach(SiteNode::startProcess);
+    });
+  }
+
+  private void pauseNode(SiteNode node) {
+    SimulatedProcess process = node.process;
+    process.pause();
+    scheduleSiteRepair(node.site, process::resume);
+  }
+
+  /** Damages only nodes of a fixed minority, which is what the product promises to survive. */
+  private void damageDisk(Site site, Fault fault) {
+    if (site.nodes.size() == 1) {
+      return;
+    }
+    int firstNodeId = Math.floorMod(deployment.simulator.getSeed(), site.nodes.size());
+    SiteNode node = site.nodes.get((firstNodeId + random.nextInt(site.nodes.size() / 2)) % site.nodes.size());
+    if (fault == Fault.ROLLBACK && !backups.containsKey(node)) {
+      backups.put(node, node.copyData());
+      scheduleRepair(() -> damageDisk(site, fault, node));
+    } else {
+      damageDisk(site, fault, node);
+    }
+  }
+
+  private void damageDisk(Site site, Fault fault, SiteNode node) {
+    deployment.log.countEvent("disk faults");
+    if (fault == Fault.RECORD_DAMAGE) {
+      KeyHistory key = RunParameters.pickElement(random, RunParameters.pickElement(random, deployment.history.partitions).keys);
+      deployment.log.traceEvent(() -> "damage " + key + " on " + node);
+      node.engine.damageRecord(key.partition, key.key);
+      site.lastFaultEndNanos = deployment.simulator.getNanoTime();
+      return;
+    }
+    stopNodes(List.of(node), random.nextBoolean() ? SiteNode::killProcess : SiteNode::losePower);
+    if (fault == Fault.WIPE) {
+      node.wipeData();
+    } else if (fault == Fault.ROLLBACK) {
+      node.restoreData(backups.get(node));
+    } else if (!node.disk.listFiles().isEmpty()) {
+      String fileName = RunParameters.pickElement(random, node.disk.listFiles());
+      int size = node.disk.getFileSize(fileName);
+      if (size > 0 && random.nextBoolean()) {
+        node.disk.corruptByte(fileName, random.nextInt(size));
+      } else if (size > 0) {
+        node.disk.truncateFile(fileName, random.nextInt(size));
+      }
+    }
+  }
+
+  private void partitionNode(SiteNode node) {
+    int direction = random.nextInt(3);
+    for (SiteNode peer : node.site.nodes) {
+      if (!peer.equals(node) && random.nextInt(4) > 0) {
+        if (direction != 0) {
+          deployment.network.block(node.name, peer.name);
+        }
+        if (direction != 1) {
+          deployment.network.block(peer.name, node.name);
+        }
+      }
+    }
+    scheduleSiteRepair(node.site, () -> deployment.network.heal(List.of(node.name), node.site.getHostNames()));
+  }
+
+  private void isolateSite(Site site) {
+    deployment.isolateSite(site);
+    scheduleRepair(() -> deployment.reconnectSite(site));
+  }
+
+  private void flapLink(Site first, Site second) {
+    Runnable flapping = () -> deployment.healLink(first, second);
+    scheduleRepair(flapping);
+    resetLinkRepeatedly(first, second, flapping);
+  }
+
+  private void resetLinkRepeatedly(Site first, Site second, Runnable flapping) {
+    if (repairs.contains(flapping)) {
+      deployment.forEachHostPair(first, second, deployment.network::resetConnections);
+      deployment.simulator.schedule(Duration.ofMillis(random.nextLong(100, 1500)), () -> resetLinkRepeatedly(first, second, flapping));
+    }
+  }
+
+  private void writeBacklog(Site source, Site sink) {
+    if (!backlogWritten) {
+      backlogWritten = true;
+      isolateSite(sink);
+      deployment.forEachHostPair(source, sink, deployment.network::resetConnections);
+      deployment.clients.submitBurst(source, 0, BACKLOG_WRITE_COUNT, true);
+    }
+  }
+
+  private void promoteSite(Site site) {
+    int highestNumber = deployment.history.partitions.getFirst().epochs.keySet().stream().mapToInt(Epochs::getNumber).max().orElse(0);
+    var _ = deployment.operator.promoteSite(site, random.nextInt(3) == 0 ? highestNumber : 0);
+  }
+}

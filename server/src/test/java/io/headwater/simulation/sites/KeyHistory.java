@@ -1,0 +1,97 @@
+package io.headwater.simulation.sites;
+
+import java.util.ArrayList;
+import io.headwater.record.Key;
+import java.util.List;
+import java.util.NavigableSet;
+import java.nio.charset.StandardCharsets;
+import java.util.TreeSet;
+import io.headwater.record.Version;
+/** Every state that one key has had at each site. */
+final class KeyHistory {
+  /** A committed state of the key at one site. */
+  static final class State {
+    /** The number of changes in the site's {@link PartitionLog} through this one. */
+    final int changeCount;
+
+    /** Null if the key is absent. */
+    final byte[] record;
+
+    /** Null for an absence whose delete the site does not know. */
+    final SourceWrite write;
+
+    /** Whether the site has held this state only while it was rejoining. */
+    boolean hidden;
+
+    State(int changeCount, byte[] record, SourceWrite write) {
+      this.changeCount = changeCount;
+      this.record = record;
+      this.write = write;
+    }
+  }
+
+  /** The key at one site. */
+  static final class Timeline {
+    /** Consecutive absences are one element. */
+    final List<State> states = new ArrayList<>(List.of(new State(0, null, null)));
+
+    /** The index in {@link #states} that completed operations prove the site to have reached. */
+    int observedIndex;
+
+    /** The original version of the newest write that the site has made readable. */
+    Version shownVersion = Version.ZERO;
+
+    State findState(int changeCount) {
+      int index = states.size() - 1;
+      while (states.get(index).changeCount > changeCount) {
+        index--;
+      }
+      return states.get(index);
+    }
+  }
+
+  final Key key;
+  final int partition;
+  final NavigableSet<Version> deleteVersions = new TreeSet<>();
+
+  /** Client deletes that were submitted and have not been matched with a committed delete. */
+  int unmatchedDeleteCount;
+
+  /** Whether an adoption or a repeated lost write has changed this key apart from others. */
+  boolean changedByTakeover;
+
+  private final List<Timeline> timelines = List.of(new Timeline(), new Timeline(), new Timeline());
+
+  KeyHistory(int partition, int index) {
+    this.key = new Key(("p" + partition + "k" + index).getBytes(StandardCharsets.UTF_8));
+    this.partition = partition;
+  }
+
+  Timeline getTimeline(Site site) {
+    return timelines.get(site.index);
+  }
+
+  byte[] getRecord(Site site) {
+    return getTimeline(site).states.getLast().record;
+  }
+
+  /** Returns whether {@code site} has held {@code write} or a state that supersedes it. */
+  boolean hasReceived(Site site, SourceWrite write) {
+    for (State state : getTimeline(site).states.reversed()) {
+      // An absence supersedes the write only if the key was deleted with or after it.
+      Version version = state.record == null ? deleteVersions.ceiling(write.version) : state.write.version;
+      if (version != null && !write.version.isAfter(version)) {
+        return true;
+      }
+      if (state.write != null && state.write.version.epoch() == write.version.epoch() && !site.resetRequested) {
+        return false;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public String toString() {
+    return "key=" + key;
+  }
+}

@@ -1,0 +1,52 @@
+package io.headwater.simulation.sites;
+
+import java.time.Duration;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.random.RandomGenerator;
+/**
+ * The configuration of one run.
+ *
+ * @param nodeCounts by site; the first site is the initial source
+ * @param keyCount the keys of each partition
+ * @param queueMaxBytes the bound of one partition
+ * @param tombstoneMaxBytes the bound of one partition
+ * @param tinyLog whether the log is so short that lagging replicas need snapshots
+ */
+record RunParameters(
+    List<Integer> nodeCounts,
+    int partitionCount,
+    int keyCount,
+    long queueMaxBytes,
+    long tombstoneMaxBytes,
+    Duration fullsyncInterval,
+    boolean tinyLog) {
+  static final long LARGE_BOUND = 1L << 30;
+
+  /** Returns parameters with bounds that no test reaches. */
+  static RunParameters createDefault(int nodeCount, int partitionCount, int keyCount) {
+    return new RunParameters(
+        List.of(nodeCount, nodeCount, nodeCount), partitionCount, keyCount, LARGE_BOUND, LARGE_BOUND, Duration.ofDays(1), false);
+  }
+
+  static RunParameters drawParameters(RandomGenerator random) {
+    int sizeClass = random.nextInt(100);
+    int keyCount = sizeClass == 0 ? 4500 : sizeClass < 8 ? 400 : random.nextInt(8, 40);
+    return new RunParameters(
+        IntStream.range(0, 3).mapToObj(_ -> pickElement(random, List.of(1, 1, 1, 1, 3, 3, 3, 3, 3, 5))).toList(),
+        sizeClass == 0 ? 1 : pickElement(random, List.of(1, 1, 1, 2, 2, 3, 4)),
+        keyCount,
+        pickElement(random, List.of(1L << 10, 4L << 10, 32L << 10, LARGE_BOUND, LARGE_BOUND)),
+        pickElement(random, List.of(1L, 256L, LARGE_BOUND, LARGE_BOUND)),
+        pickElement(random, List.of(Duration.ofSeconds(2), Duration.ofDays(1))),
+        random.nextInt(3) == 0);
+  }
+
+  static <T> T pickElement(RandomGenerator random, List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  RunParameters withBounds(long newQueueMaxBytes, long newTombstoneMaxBytes) {
+    return new RunParameters(nodeCounts, partitionCount, keyCount, newQueueMaxBytes, newTombstoneMaxBytes, fullsyncInterval, tinyLog);
+  }
+}

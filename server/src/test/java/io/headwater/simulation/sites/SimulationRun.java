@@ -1,0 +1,56 @@
+package io.headwater.simulation.sites;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.SplittableRandom;
+/** The run of one seed: random faults under load, then a phase without faults. */
+final class SimulationRun {
+  final Deployment deployment;
+  private final List<FaultInjector.Fault> faults;
+
+  SimulationRun(long seed, boolean traced) {
+    var random = new SplittableRandom(~seed);
+    deployment = new Deployment(seed, RunParameters.drawParameters(random), traced);
+    faults = FaultInjector.drawFaults(random);
+  }
+
+  /** Throws a {@link Violation} if a checker finds one. */
+  void runSimulation() {
+    RandomGenerator random = deployment.random;
+    deployment.log.traceEvent(() -> deployment.parameters + " " + faults);
+    deployment.startNodes();
+    deployment.clients.startLoad(RunParameters.pickElement(random, List.of(5, 15, 40)));
+    if (deployment.parameters.keyCount() > 100) {
+      writeAllKeys();
+    }
+    // Most runs start their faults after the first fullsync; the others disturb it.
+    deployment.runFor(Duration.ofMillis(random.nextInt(5) == 0 ? random.nextInt(1000) : 1800));
+    var injector = new FaultInjector(deployment, faults);
+    int meanGapMillis = RunParameters.pickElement(random, List.of(250, 600, 1200));
+    long endNanos = deployment.simulator.getNanoTime() + Duration.ofSeconds(random.nextInt(4, 14)).toNanos();
+    requestStatusRepeatedly(endNanos + Duration.ofSeconds(3).toNanos());
+    while (deployment.simulator.getNanoTime() < endNanos) {
+      injector.injectFault();
+      deployment.runFor(Duration.ofMillis((long) (Math.min(3, random.nextExponential()) * meanGapMillis)));
+    }
+    injector.repairFaults();
+    deployment.log.traceEvent(() -> "all faults have ended");
+    new Convergence(deployment).checkConvergence();
+  }
+
+  private void writeAllKeys() {
+    Site source = deployment.sites.getFirst();
+    boolean _ = deployment.tryRunUntil(() -> deployment.log.getCount("writes") > 0, Duration.ofSeconds(10));
+    for (int partition = 0; partition < deployment.parameters.partitionCount(); partition++) {
+      deployment.clients.submitBurst(source, partition, deployment.parameters.keyCount(), false);
+    }
+  }
+
+  private void requestStatusRepeatedly(long endNanos) {
+    if (deployment.simulator.getNanoTime() < endNanos) {
+      var _ = deployment.operator.requestStatus(RunParameters.pickElement(deployment.random, deployment.sites));
+      deployment.simulator.schedule(Duration.ofMillis(deployment.random.nextInt(400)), () -> requestStatusRepeatedly(endNanos));
+    }
+  }
+}

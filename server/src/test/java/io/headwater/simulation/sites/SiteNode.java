@@ -1,0 +1,158 @@
+package io.headwater.simulation.sites;
+
+import io.headwater.config.Address;
+import io.headwater.config.Addresses;
+import java.util.function.Consumer;
+import java.time.Duration;
+import io.headwater.storage.EngineNodeStore;
+import io.headwater.wal.HighWaterMark;
+import java.util.List;
+import io.headwater.wal.LogConfig;
+import io.headwater.wal.LogEnvironment;
+import io.headwater.simulation.MemoryEngine;
+import io.headwater.config.NodeConfig;
+import io.headwater.node.NodeCore;
+import io.headwater.node.NodeResources;
+import java.nio.file.Path;
+import io.headwater.raft.RaftConfig;
+import io.headwater.replication.ReplicationConfig;
+import io.headwater.runtime.Scheduler;
+import io.headwater.simulation.SimulatedDisk;
+import io.headwater.simulation.SimulatedHighWaterMark;
+import io.headwater.simulation.SimulatedProcess;
+/** One node across its restarts: a {@link NodeCore} with simulated resources. */
+final class SiteNode {
+  /** The log and the store of a node. */
+  record DataDirectory(SimulatedDisk disk, MemoryEngine.Image image) {}
+
+  private static final RaftConfig TINY_RAFT_CONFIG =
+      RaftConfig.DEFAULT.withLog(new LogConfig(2 << 10, 16 << 10, 4 << 10, Duration.ofMillis(2)));
+  private static final RaftConfig SMALL_RAFT_CONFIG =
+      RaftConfig.DEFAULT.withLog(new LogConfig(32 << 10, 4 << 20, 64 << 10, Duration.ofMillis(2)));
+
+  final Site site;
+  final int nodeId;
+  final String name;
+  SimulatedProcess process;
+  NodeCore core;
+  MemoryEngine engine;
+  SimulatedDisk disk = new SimulatedDisk();
+
+  private final Deployment deployment;
+  private MemoryEngine.Image image = MemoryEngine.Image.EMPTY;
+  private HighWaterMark mark = new SimulatedHighWaterMark();
+  private Scheduler clientScheduler;
+  private long clockOffsetMillis;
+
+  SiteNode(Deployment deployment, Site site, int nodeId) {
+    this.deployment = deployment;
+    this.site = site;
+    this.nodeId = nodeId;
+    this.name = site.name + "-" + nodeId;
+    this.clockOffsetMillis = site.minClockOffsetMillis;
+  }
+
+  boolean isRunning() {
+    return process != null && !process.isCrashed();
+  }
+
+  /** Starts a process on the node's data directory, unless one is running. */
+  void startProcess() {
+    if (isRunning()) {
+      return;
+    }
+    deployment.log.traceEvent(() -> "start " + name);
+    process = new SimulatedProcess(deployment.simulator, name);
+    process.jumpWallClock(Duration.ofMillis(clockOffsetMillis));
+    process.setFatalErrorHandler(
+        failure -> deployment.log.reportViolation("NoFatalError", failure + " on " + name, failure));
+    engine = new MemoryEngine(image, deployment.random.nextLong(), process.createExecutor());
+    process.addCrashListener(() -> image = engine.getDurableImage());
+    clientScheduler = process.createScheduler();
+    SimulatedProcess owner = process;
+    NodeResources resources =
+        new NodeResources(
+            deployment.parameters.tinyLog() ? TINY_RAFT_CONFIG : SMALL_RAFT_CONFIG,
+            new LogEnvironment(disk, mark, process.getClock(), process.createScheduler(), process.createScheduler(), process.createExecutor()),
+            ObservedStores.observeStore(new EngineNodeStore(engine), site, deployment),
+            () -> false,
+            deployment.network.attach(process),
+            deployment.simulator.splitRandom(),
+            process.createScheduler(),
+            List.of(process.createScheduler(), process.createScheduler()),
+            _ -> owner.createScheduler(),
+            process.createExecutor(),
+            process.createBackgroundExecutor());
+    core = new NodeCore(createConfig(), resources, receiver -> deployment.packets.interceptPackets(this, receiver));
+  }
+
+  /** Runs {@code request} on a client thread of the process, so not while it is paused. */
+  void submitRequest(Consumer<NodeCore> request) {
+    NodeCore current = core;
+    clientScheduler.execute(() -> request.accept(current));
+  }
+
+  /** SIGKILL: the page cache and the high-water mark survive. */
+  void killProcess() {
+    deployment.log.traceEvent(() -> "kill " + name);
+    process.crash();
+  }
+
+  void losePower() {
+    deployment.log.traceEvent(() -> "power loss at " + name);
+    deployment.network.powerOff(process);
+    disk.losePower(deployment.random);
+    mark = new SimulatedHighWaterMark();
+  }
+
+  DataDirectory copyData() {
+    return new DataDirectory(disk.copy(), isRunning() ? engine.getDurableImage() : image);
+  }
+
+  /** Replaces the data directory of this stopped node with a copy of {@code data}. */
+  void restoreData(DataDirectory data) {
+    deployment.log.traceEvent(() -> "replace the data of " + name);
+    disk = data.disk().copy();
+    image = data.image();
+  }
+
+  void wipeData() {
+    restoreData(new DataDirectory(new SimulatedDisk(), MemoryEngine.Image.EMPTY));
+  }
+
+  void jumpClock(long offsetMillis) {
+    clockOffsetMillis += offsetMillis;
+    site.minClockOffsetMillis = Math.min(site.minClockOffsetMillis, clockOffsetMillis);
+    site.maxClockOffsetMillis = Math.max(site.maxClockOffsetMillis, clockOffsetMillis);
+    process.jumpWallClock(Duration.ofMillis(offsetMillis));
+  }
+
+  private Addresses getAddresses() {
+    return new Addresses(new Address(name, 1), new Address(name, 2), new Address(name, 3), new Address(name, 4));
+  }
+
+  private NodeConfig createConfig() {
+    RunParameters parameters = deployment.parameters;
+    return new NodeConfig(
+        new NodeConfig.Node(name, Path.of(name), 1L << 30, 1, getAddresses()),
+        new NodeConfig.Cluster(
+            site.name, parameters.partitionCount(), site.nodes.size(),
+            site.nodes.stream().map(node -> new NodeConfig.ClusterNode(node.name, node.getAddresses(), "")).toList()),
+        new NodeConfig.Replication(
+            Site.getName(0),
+            parameters.queueMaxBytes() * parameters.partitionCount(),
+            parameters.tombstoneMaxBytes() * parameters.partitionCount(),
+            parameters.fullsyncInterval(),
+            ReplicationConfig.CatchUp.AUTO,
+            0,
+            deployment.getOtherSites(site).stream()
+                .map(other -> new NodeConfig.RemoteSite(other.name, other.nodes.stream().map(node -> node.getAddresses().link()).toList()))
+                .toList()),
+        new NodeConfig.Storage(1, Duration.ofDays(1), Long.MAX_VALUE));
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}
