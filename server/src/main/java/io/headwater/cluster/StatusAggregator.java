@@ -32,6 +32,9 @@ final class StatusAggregator {
   private final SortedMap<Integer, Sample> samples;
   private final long nowMillis;
 
+  /** The highest epoch that the directive or a partition names. */
+  private final long epoch;
+
   StatusAggregator(
       String siteName,
       SiteDirective directive,
@@ -43,6 +46,10 @@ final class StatusAggregator {
     this.partitionCount = partitionCount;
     this.samples = samples;
     this.nowMillis = nowMillis;
+    this.epoch =
+        samples.values().stream()
+            .mapToLong(sample -> sample.status().epoch())
+            .reduce(directive.epoch(), Math::max);
   }
 
   /** Returns the {@code sink} element of {@code status}, or null if it has none. */
@@ -54,11 +61,9 @@ final class StatusAggregator {
   }
 
   SiteStatus buildStatus(List<SiteStatus.Node> nodes, @Nullable PromotionReport storedPromotion) {
-    long epoch = directive.epoch();
     String source = directive.sourceSite();
     for (Sample sample : samples.values()) {
-      if (sample.status().epoch() > epoch) {
-        epoch = sample.status().epoch();
+      if (sample.status().epoch() == epoch && epoch > directive.epoch()) {
         source = sample.status().sourceSite();
       }
     }
@@ -70,7 +75,7 @@ final class StatusAggregator {
       }
     }
     boolean isSource = source.equals(siteName);
-    PromotionReport promotion = isSource ? combinePromotions(epoch) : null;
+    PromotionReport promotion = isSource ? combinePromotions() : null;
     return new SiteStatus(
         siteName,
         isSource ? SiteStatus.Role.SOURCE : SiteStatus.Role.SINK,
@@ -94,7 +99,7 @@ final class StatusAggregator {
     return samples.values().stream().map(Sample::status).mapToLong(getter).sum();
   }
 
-  private @Nullable PromotionReport combinePromotions(long epoch) {
+  private @Nullable PromotionReport combinePromotions() {
     SortedMap<Integer, ReplicationStatus.Promotion> promotions = new TreeMap<>();
     samples.forEach(
         (partition, sample) -> {
@@ -164,7 +169,9 @@ final class StatusAggregator {
   private ReplicationStatus.Progress ageProgress(
       int partition, Function<ReplicationStatus, ReplicationStatus.@Nullable Progress> getter) {
     Sample sample = samples.get(partition);
-    ReplicationStatus.Progress progress = sample == null ? null : getter.apply(sample.status());
+    // A report from an earlier epoch says nothing about the writes of the current source.
+    ReplicationStatus.Progress progress =
+        sample == null || sample.status().epoch() < epoch ? null : getter.apply(sample.status());
     boolean fresh = sample != null && sample.fresh();
     String localCause =
         "partition %d of %s %s"

@@ -1,7 +1,5 @@
 package io.headwater.node;
 
-import io.headwater.link.SiteLink;
-import java.util.function.UnaryOperator;
 import io.headwater.cluster.ControlContext;
 import io.headwater.cluster.ControlPlane;
 import io.headwater.cluster.LocalNode;
@@ -18,6 +16,7 @@ import io.headwater.keyspace.Topology;
 import io.headwater.link.LinkConfig;
 import io.headwater.link.LinkHub;
 import io.headwater.link.LinkStatistics;
+import io.headwater.link.SiteLink;
 import io.headwater.partition.ReplicaContext;
 import io.headwater.raft.RaftHost;
 import io.headwater.replication.ReplicatedPartition;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +55,8 @@ public final class NodeCore implements KeyValueService {
   }
 
   /** Like the other constructor; {@code decorator} wraps the receiver of other sites' packets. */
-  public NodeCore(NodeConfig config, NodeResources resources, UnaryOperator<SiteLink.Receiver> decorator) {
+  public NodeCore(
+      NodeConfig config, NodeResources resources, UnaryOperator<SiteLink.Receiver> decorator) {
     this.resources = resources;
     Clock clock = resources.logEnvironment().clock();
     PeerMesh mesh = createMesh(config, resources);

@@ -19,6 +19,10 @@ final class EpochTransitions {
       becomeSource(context, epoch);
     } else if (context.leader().getState().role() == Role.SOURCE) {
       fenceSource(context, sourceSite);
+    } else {
+      // The new source may have acknowledged writes while this site still followed the old one.
+      context.state().completeThroughMillis =
+          Math.min(context.state().completeThroughMillis, context.state().agreementMillis);
     }
     context.state().epoch = epoch;
     context.state().sourceSite = sourceSite;
@@ -47,6 +51,9 @@ final class EpochTransitions {
     PartitionState partition = context.leader().getState();
     long nowMillis = context.getClock().getWallTimeMillis();
     boolean takesOver = partition.role() != Role.SOURCE && !state.history.isEmpty();
+    if (state.history.isEmpty()) {
+      state.agreementMillis = nowMillis;
+    }
     state.history =
         state.history.createBranch(
             epoch, state.coverage.getCompletePosition(partition.position()), nowMillis);
@@ -65,7 +72,9 @@ final class EpochTransitions {
         record.awaitingAdoption = true;
         record.resetId = site.resetId();
         record.completeThroughMillis =
-            site.name().equals(state.previousSource) ? nowMillis : state.history.createdMillis();
+            site.name().equals(state.previousSource)
+                ? state.completeThroughMillis
+                : Math.min(state.completeThroughMillis, state.agreementMillis);
         state.sinks.put(site.name(), record);
       }
     } else if (state.previousSource.isEmpty() && Epochs.getNumber(epoch) > 1) {
@@ -94,8 +103,7 @@ final class EpochTransitions {
     PartitionState partition = context.leader().getState();
     SinkRecord successor = state.sinks.get(newSource);
     boolean lossless = successor != null && successor.completePosition.equals(partition.position());
-    // The new source acknowledged nothing before it last confirmed this site's stream.
-    state.completeThroughMillis = successor == null ? 0 : successor.completeThroughMillis;
+    state.completeThroughMillis = state.agreementMillis;
     state.sinks.clear();
     state.previousSource = "";
     context

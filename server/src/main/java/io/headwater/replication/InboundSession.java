@@ -274,6 +274,7 @@ final class InboundSession {
       state.seeded = false;
       state.firstOwnEpoch = Epochs.NONE;
       state.completeThroughMillis = 0;
+      state.agreementMillis = 0;
       state.inheritedHorizon = start.position();
       role.setCompleteThrough(Watermark.convertWallTime(0, context.getClock()));
     }
@@ -302,10 +303,12 @@ final class InboundSession {
       role.setConfirmedByAllSinks(
           new Version(position.epoch(), position.sequence() - (mark.confirmedDistance() - 1)));
     }
+    Watermark time =
+        Watermark.convertNanoTime(
+            openNanos + TimeUnit.MILLISECONDS.toNanos(mark.probeMillis()), context.getClock());
+    // The source measured the age after the probe was sent.
+    state.agreementMillis = Math.max(0, time.wallMillis() - mark.agreementAgeMillis());
     if (!state.coverage.hasGap()) {
-      Watermark time =
-          Watermark.convertNanoTime(
-              openNanos + TimeUnit.MILLISECONDS.toNanos(mark.probeMillis()), context.getClock());
       entryPending = role.proposeCompleteThrough(time, entryPending);
       actionsAfterCommit.add(() -> role.setCompleteThrough(time));
     }

@@ -195,7 +195,7 @@ final class OutboundSession {
       if (resetId != 0) {
         sink.getRecord().resetId = resetId;
       }
-      sink.recordAck(ack);
+      sink.recordAck(ack, window.getConfirmedSendMillis());
       stream.resumeStream();
       fullsync.advanceFullsync();
     }

@@ -33,6 +33,12 @@ final class ReplicationState {
   /** At a sink, every write acknowledged before this time is present. */
   long completeThroughMillis;
 
+  /**
+   * A time on this site's clock at which all sites followed one source and had all its writes. No
+   * later epoch had begun, so it is what a site knows about its lag when the epoch changes.
+   */
+  long agreementMillis;
+
   /** Through this position, tombstones may be missing because another site had purged them. */
   Version inheritedHorizon = Version.ZERO;
 
@@ -77,6 +83,7 @@ final class ReplicationState {
     state.seeded = reader.readBoolean();
     state.completeThroughMillis = reader.readVarint();
     state.inheritedHorizon = Version.readFrom(reader);
+    state.agreementMillis = reader.readVarint();
     state.runId = reader.readLong();
     state.resetId = reader.readVarint();
     state.firstOwnEpoch = reader.readVarint();
@@ -98,6 +105,7 @@ final class ReplicationState {
     coverage.writeTo(writer);
     inheritedHorizon.writeTo(writer.writeBoolean(seeded).writeVarint(completeThroughMillis));
     writer
+        .writeVarint(agreementMillis)
         .writeLong(runId)
         .writeVarint(resetId)
         .writeVarint(firstOwnEpoch)

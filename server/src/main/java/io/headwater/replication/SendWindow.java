@@ -33,6 +33,14 @@ final class SendWindow {
   private long lastSendNanos;
   private boolean closed;
 
+  /**
+   * One packet at a time is timed: the first that was sent after the last timed one's confirmation.
+   */
+  private long timedOffset = -1;
+
+  private long timedSendMillis;
+  private long confirmedSendMillis;
+
   SendWindow(LeaderContext context, SessionChannel channel) {
     this.context = context;
     this.channel = channel;
@@ -65,20 +73,38 @@ final class SendWindow {
 
   /** Sends a small message regardless of capacity, and returns its offset. */
   long sendMessage(SourceMessage message) {
-    lastSendNanos = context.getNanoTime();
-    return closed ? -1 : channel.sendPacket(message, List.of(), SiteLink.Traffic.STREAM).offset();
+    return closed ? -1 : transmitPacket(message, List.of(), SiteLink.Traffic.STREAM).offset();
   }
 
   /** Sends a packet regardless of capacity. The session must be open. */
   Packet sendPacket(SourceMessage message, List<Statement> statements, SiteLink.Traffic traffic) {
-    lastSendNanos = context.getNanoTime();
-    Packet packet = channel.sendPacket(message, statements, traffic);
+    Packet packet = transmitPacket(message, statements, traffic);
     unconfirmedPackets.add(new SentPacket(packet.offset(), packet.estimateBytes()));
     unconfirmedBytes += unconfirmedPackets.getLast().byteCount;
     return packet;
   }
 
+  private Packet transmitPacket(
+      SourceMessage message, List<Statement> statements, SiteLink.Traffic traffic) {
+    lastSendNanos = context.getNanoTime();
+    Packet packet = channel.sendPacket(message, statements, traffic);
+    if (timedOffset < 0) {
+      timedOffset = packet.offset();
+      timedSendMillis = context.getClock().getWallTimeMillis();
+    }
+    return packet;
+  }
+
+  /** Returns when a recently confirmed packet was sent, or 0 before the first confirmation. */
+  long getConfirmedSendMillis() {
+    return confirmedSendMillis;
+  }
+
   void confirmPackets(long endOffset) {
+    if (timedOffset >= 0 && timedOffset < endOffset) {
+      timedOffset = -1;
+      confirmedSendMillis = timedSendMillis;
+    }
     while (!unconfirmedPackets.isEmpty() && unconfirmedPackets.element().offset < endOffset) {
       unconfirmedBytes -= unconfirmedPackets.remove().byteCount;
     }

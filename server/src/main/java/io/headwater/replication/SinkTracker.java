@@ -49,6 +49,10 @@ final class SinkTracker {
   private Duration openTimeout = FIRST_OPEN_TIMEOUT;
   private long nextOpenNanos;
   private long lastConnectedNanos;
+
+  /** The sink has confirmed a packet that was sent at this time or later; 0 if none. */
+  private long followedMillis;
+
   private @Nullable String refusal;
 
   SinkTracker(LeaderContext context, String name, SourceRole source) {
@@ -66,7 +70,11 @@ final class SinkTracker {
 
   private static SinkRecord createRecord(LeaderContext context) {
     SinkRecord record = new SinkRecord();
-    record.completeThroughMillis = context.state().history.createdMillis();
+    ReplicationState state = context.state();
+    // The creation time is on the clock of the first source.
+    record.completeThroughMillis =
+        state.previousSource.isEmpty() ? state.history.createdMillis() : 0;
+    state.agreementMillis = Math.min(state.agreementMillis, record.completeThroughMillis);
     return record;
   }
 
@@ -150,7 +158,14 @@ final class SinkTracker {
     requests.failRequests(cause);
   }
 
-  void recordAck(SinkMessage.Ack ack) {
+  /** Returns a time at which the sink followed this source and had all its writes, or 0. */
+  long getAgreementMillis() {
+    return Math.min(followedMillis, record.completeThroughMillis);
+  }
+
+  /** {@code sentMillis} is not after the time at which the last confirmed packet was sent. */
+  void recordAck(SinkMessage.Ack ack, long sentMillis) {
+    followedMillis = sentMillis;
     refusal = null;
     record.streamPosition = Version.max(record.streamPosition, ack.position());
     record.completePosition = ack.completePosition();

@@ -163,6 +163,11 @@ final class SourceRole implements SiteRole {
   private void requestMark() {
     lastMarkNanos = context.getNanoTime();
     Watermark time = Watermark.readClock(context.getClock());
+    long agreementMillis =
+        sinks.values().stream().mapToLong(SinkTracker::getAgreementMillis).min().orElse(0);
+    if (agreementMillis > 0) {
+      context.state().agreementMillis = agreementMillis;
+    }
     List<Consumer<Version>> receivers =
         sinks.values().stream().map(sink -> sink.prepareMark(time)).toList();
     if (!receivers.isEmpty()) {

@@ -277,6 +277,7 @@ final class StreamSender {
         reached.probeMillis,
         confirmed.epoch() == sentPosition.epoch()
             ? sentPosition.sequence() - confirmed.sequence() + 1
-            : 0);
+            : 0,
+        Math.max(0, context.getClock().getWallTimeMillis() - context.state().agreementMillis));
   }
 }

@@ -79,7 +79,8 @@ public sealed interface SourceMessage extends Message {
       return new Stream(
           reader.readVarint(),
           reader.readBoolean() ? OptionalInt.of(reader.readInt()) : OptionalInt.empty(),
-          reader.readNullable(input -> new Mark(input.readVarint(), input.readVarint())));
+          reader.readNullable(
+              input -> new Mark(input.readVarint(), input.readVarint(), input.readVarint())));
     }
 
     @Override
@@ -89,7 +90,10 @@ public sealed interface SourceMessage extends Message {
       writer.writeNullable(
           mark,
           (value, output) ->
-              output.writeVarint(value.probeMillis).writeVarint(value.confirmedDistance));
+              output
+                  .writeVarint(value.probeMillis)
+                  .writeVarint(value.confirmedDistance)
+                  .writeVarint(value.agreementAgeMillis));
     }
   }
 
@@ -99,8 +103,9 @@ public sealed interface SourceMessage extends Message {
    *
    * @param confirmedDistance how many changes earlier all sinks were complete, plus one; 0 if
    *     unknown
+   * @param agreementAgeMillis how long ago all sites were complete and followed this source
    */
-  record Mark(long probeMillis, long confirmedDistance) {}
+  record Mark(long probeMillis, long confirmedDistance, long agreementAgeMillis) {}
 
   /** Moves the stream to {@code position} without its changes, which opens a gap in every leaf. */
   record Skip(Version position) implements SourceMessage {
