@@ -3,7 +3,6 @@ package io.headwater.replication;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.codec.Statement;
-import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -58,12 +57,12 @@ final class Adoption {
    */
   static List<ReplicationControl.AdoptedKey> listAdoptedKeys(LeaderContext context, int limit) {
     List<ReplicationControl.AdoptedKey> keys = new ArrayList<>();
-    if (context.state().firstOwnEpoch != Epochs.NONE) {
+    if (!context.state().ownEpochs.isEmpty()) {
       context
           .getStore()
           .scanTable(
               Table.ADOPTED_KEYS,
-              new ByteWriter().writeLong(context.state().firstOwnEpoch).toByteArray(),
+              new ByteWriter().writeLong(context.state().ownEpochs.getFirst()).toByteArray(),
               (rowKey, value) ->
                   keys.size() < limit
                       && keys.add(
@@ -194,5 +193,6 @@ final class Adoption {
                 .toByteArray(),
             value.toByteArray());
     context.state().adoptedKeyCount++;
+    context.state().lastForeignPosition = context.leader().getState().position();
   }
 }

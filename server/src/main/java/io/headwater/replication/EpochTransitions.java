@@ -60,7 +60,8 @@ final class EpochTransitions {
     state.coverage.closeGap(LeafRange.ALL);
     state.seeded = true;
     if (partition.role() != Role.SOURCE) {
-      state.firstOwnEpoch = epoch;
+      state.unexportedEpochs.addAll(state.ownEpochs);
+      state.lastForeignPosition = partition.position();
       state.ownEpochs.clear();
       state.adoptedKeyCount = 0;
     }
@@ -104,6 +105,11 @@ final class EpochTransitions {
     SinkRecord successor = state.sinks.get(newSource);
     boolean lossless = successor != null && successor.completePosition.equals(partition.position());
     state.completeThroughMillis = state.agreementMillis;
+    if (lossless) {
+      // It keeps serving reads, so if a third site takes over, it must offer its writes like any
+      // sink.
+      state.forgetOwnEpochs();
+    }
     state.sinks.clear();
     state.previousSource = "";
     context

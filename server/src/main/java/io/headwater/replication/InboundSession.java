@@ -6,7 +6,6 @@ import io.headwater.codec.Statement;
 import io.headwater.link.SiteLink;
 import io.headwater.partition.PartitionState;
 import io.headwater.partition.Role;
-import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
@@ -102,7 +101,7 @@ final class InboundSession {
 
   void applyLostWrites(
       boolean overwrite, CompletableFuture<ReplicationControl.ApplyResult> result) {
-    if (!started || state.firstOwnEpoch != Epochs.NONE) {
+    if (!started || !state.ownEpochs.isEmpty()) {
       throw new RequestRefusedException("this site has not finished rejoining its source");
     }
     if (restore != null && !restore.isDone()) {
@@ -243,9 +242,8 @@ final class InboundSession {
                     state.coverage.createCopy(),
                     state.runId,
                     offers.hasOffer(),
-                    state.firstOwnEpoch == Epochs.NONE
-                        ? context.getTombstoneHorizon()
-                        : Version.ZERO);
+                    state.limitToForeignDeletes(
+                        context.getTombstoneHorizon(), context.getAppliedState().position()));
           }
           channel.sendMessage(hello);
         });
@@ -272,7 +270,9 @@ final class InboundSession {
     if (reset) {
       state.resetId = open.resetId();
       state.seeded = false;
-      state.firstOwnEpoch = Epochs.NONE;
+      if (state.history.getRootEpoch() != open.history().getRootEpoch()) {
+        state.forgetOwnEpochs();
+      }
       state.completeThroughMillis = 0;
       state.agreementMillis = 0;
       state.inheritedHorizon = start.position();
@@ -346,7 +346,7 @@ final class InboundSession {
     }
     if (hadGap && !state.coverage.hasGap()) {
       state.seeded = true;
-      state.firstOwnEpoch = Epochs.NONE;
+      state.forgetOwnEpochs();
       context.leader().setState(partition.withRole(Role.SINK, partition.position()));
     }
     actionsAfterCommit.add(

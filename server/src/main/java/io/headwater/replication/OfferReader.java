@@ -1,7 +1,7 @@
 package io.headwater.replication;
 
 import io.headwater.codec.Statement;
-import io.headwater.record.Epochs;
+import io.headwater.partition.PartitionState;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.LeafRange;
@@ -41,12 +41,13 @@ final class OfferReader {
     this.commonPrefix = state.history.findCommonPrefix(sourceHistory);
     boolean changesEpoch =
         !state.history.isEmpty() && state.history.getLastEpoch() != sourceHistory.getLastEpoch();
-    // The purged deletes of a former source are lost writes, which are never adopted.
+    PartitionState applied = context.getAppliedState();
     this.listsKeys =
         changesEpoch
             && state.seeded
-            && state.firstOwnEpoch == Epochs.NONE
-            && context.getAppliedState().purgedThrough().isAfter(commonPrefix);
+            && state
+                .limitToForeignDeletes(applied.purgedThrough(), applied.position())
+                .isAfter(commonPrefix);
     for (int leaf = 0; changesEpoch && leaf < Key.LEAF_COUNT; leaf++) {
       candidateLeaves.set(
           leaf,

@@ -48,15 +48,19 @@ final class ReplicationState {
   long resetId;
 
   /**
-   * The epochs in which this site is or was the source. A former source keeps them until it has
-   * exported its unreplicated writes; otherwise both are {@link Epochs#NONE} at a sink.
+   * The epochs in which this site is or was the source, ascending. Another site's epoch may lie
+   * between two of them. A former source keeps them until it has exported its unreplicated writes;
+   * otherwise a sink has none.
    */
-  long firstOwnEpoch;
+  final List<Long> ownEpochs = new ArrayList<>();
 
   /**
-   * This site's epochs from {@link #firstOwnEpoch} on. Another site's epoch can lie between two.
+   * Earlier {@link #ownEpochs}, of a site that was promoted again before it had finished rejoining.
    */
-  List<Long> ownEpochs = new ArrayList<>();
+  final List<Long> unexportedEpochs = new ArrayList<>();
+
+  /** At a current or former source, the last position at which it took another site's change. */
+  Version lastForeignPosition = Version.ZERO;
 
   /** At a source that took over, its predecessor and the loss window. */
   String previousSource = "";
@@ -86,8 +90,9 @@ final class ReplicationState {
     state.agreementMillis = reader.readVarint();
     state.runId = reader.readLong();
     state.resetId = reader.readVarint();
-    state.firstOwnEpoch = reader.readVarint();
-    state.ownEpochs = reader.readList(ByteReader::readVarint);
+    state.ownEpochs.addAll(reader.readList(ByteReader::readLong));
+    state.unexportedEpochs.addAll(reader.readList(ByteReader::readLong));
+    state.lastForeignPosition = Version.readFrom(reader);
     state.previousSource = reader.readString();
     state.lossStartMillis = reader.readVarint();
     state.lossEndMillis = reader.readVarint();
@@ -104,12 +109,10 @@ final class ReplicationState {
     history.writeTo(writer.writeLong(epoch).writeString(sourceSite));
     coverage.writeTo(writer);
     inheritedHorizon.writeTo(writer.writeBoolean(seeded).writeVarint(completeThroughMillis));
-    writer
-        .writeVarint(agreementMillis)
-        .writeLong(runId)
-        .writeVarint(resetId)
-        .writeVarint(firstOwnEpoch)
-        .writeList(ownEpochs, (ownEpoch, output) -> output.writeVarint(ownEpoch));
+    writer.writeVarint(agreementMillis).writeLong(runId).writeVarint(resetId);
+    writer.writeList(ownEpochs, (ownEpoch, output) -> output.writeLong(ownEpoch));
+    writer.writeList(unexportedEpochs, (ownEpoch, output) -> output.writeLong(ownEpoch));
+    lastForeignPosition.writeTo(writer);
     writer.writeString(previousSource).writeVarint(lossStartMillis).writeVarint(lossEndMillis);
     writer.writeBoolean(previousSourceFenced).writeVarint(adoptedKeyCount);
     writer.writeList(
@@ -119,7 +122,7 @@ final class ReplicationState {
   }
 
   boolean isOwnEpoch(long candidate) {
-    return firstOwnEpoch != Epochs.NONE && ownEpochs.contains(candidate);
+    return ownEpochs.contains(candidate);
   }
 
   /**
@@ -127,7 +130,22 @@ final class ReplicationState {
    * lacks.
    */
   boolean isLostWrite(KeyMetadata metadata, History sourceHistory) {
-    return isOwnEpoch(metadata.origin().epoch())
+    long originEpoch = metadata.origin().epoch();
+    return (isOwnEpoch(originEpoch) || unexportedEpochs.contains(originEpoch))
         && !sourceHistory.containsVersion(metadata.version());
+  }
+
+  /** Makes this site an ordinary sink, which holds no unreplicated write. */
+  void forgetOwnEpochs() {
+    ownEpochs.clear();
+    unexportedEpochs.clear();
+  }
+
+  /**
+   * Returns the part of {@code horizon}, through which tombstones are missing, that concerns other
+   * sites' deletes. A former source's own deletes are lost writes, which it never offers.
+   */
+  Version limitToForeignDeletes(Version horizon, Version position) {
+    return isOwnEpoch(position.epoch()) ? Version.min(horizon, lastForeignPosition) : horizon;
   }
 }

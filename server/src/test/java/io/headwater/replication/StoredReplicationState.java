@@ -9,6 +9,8 @@ public record StoredReplicationState(long epoch, boolean hasGap, boolean gapFree
   public static StoredReplicationState decodeState(byte[] bytes) {
     ReplicationState state = ReplicationState.decodeState(bytes);
     return new StoredReplicationState(
-        state.epoch, state.coverage.hasGap(), !state.coverage.hasGap() && state.history.getLastEpoch() == state.epoch);
+        state.epoch,
+        state.coverage.hasGap(),
+        !state.coverage.hasGap() && state.history.getLastEpoch() == state.epoch);
   }
 }

@@ -1,9 +1,10 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.partition.Role;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import io.headwater.partition.Role;
+
 /**
  * Promise 5, second half. Whatever happens to links and sinks, each partition of the newest source
  * acknowledges writes, once faults inside its own site and takeovers have ended.
@@ -29,15 +30,24 @@ final class AvailableSource {
   void checkAttempt(PartitionLog log) {
     long nowNanos = deployment.simulator.getNanoTime();
     if (log.site.activeFaultCount > 0
-        || nowNanos - Math.max(log.site.lastFaultEndNanos, deployment.operator.getLastTakeoverNanos()) < RECOVERY_NANOS
+        || nowNanos
+                - Math.max(log.site.lastFaultEndNanos, deployment.operator.getLastTakeoverNanos())
+            < RECOVERY_NANOS
         || !log.site.equals(deployment.history.findNewestSource())
         || log.role != Role.SOURCE) {
       outages.remove(log);
       return;
     }
-    Outage outage = outages.merge(log, new Outage(nowNanos, 1), (first, _) -> new Outage(first.startNanos, first.attemptCount + 1));
-    if (outage.attemptCount > MIN_ATTEMPT_COUNT && nowNanos - outage.startNanos > MAX_OUTAGE_NANOS) {
-      deployment.log.reportViolation(AvailableSource.class, "%s has acknowledged no write since %.3f s".formatted(log, outage.startNanos / 1e9));
+    Outage outage =
+        outages.merge(
+            log,
+            new Outage(nowNanos, 1),
+            (first, _) -> new Outage(first.startNanos, first.attemptCount + 1));
+    if (outage.attemptCount > MIN_ATTEMPT_COUNT
+        && nowNanos - outage.startNanos > MAX_OUTAGE_NANOS) {
+      deployment.log.reportViolation(
+          AvailableSource.class,
+          "%s has acknowledged no write since %.3f s".formatted(log, outage.startNanos / 1e9));
     }
   }
 }

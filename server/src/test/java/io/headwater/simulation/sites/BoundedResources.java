@@ -1,7 +1,8 @@
 package io.headwater.simulation.sites;
 
-import java.time.Duration;
 import io.headwater.partition.PartitionState;
+import java.time.Duration;
+
 /** The queue stays within its bound, and an idle node holds no storage snapshot that it leaked. */
 final class BoundedResources {
   /** A trim is a log entry, so it follows the entries that are already in flight. */
@@ -11,11 +12,15 @@ final class BoundedResources {
 
   private BoundedResources() {}
 
-  static void checkQueue(PartitionLog log, PartitionState state, RunParameters parameters, RunLog runLog) {
+  static void checkQueue(
+      PartitionLog log, PartitionState state, RunParameters parameters, RunLog runLog) {
     long maxBytes = parameters.queueMaxBytes();
     long inFlightBytes = ROWS_BEFORE_TRIM * (log.maxQueueRowBytes + ROW_OVERHEAD_BYTES);
     if (state.getQueueBytes() > Math.max(maxBytes, maxBytes * 3 / 4 + inFlightBytes)) {
-      runLog.reportViolation(BoundedResources.class, "%s has queueBytes=%d; queueMaxBytes=%d, and the largest row has %d bytes".formatted(log, state.getQueueBytes(), maxBytes, log.maxQueueRowBytes));
+      runLog.reportViolation(
+          BoundedResources.class,
+          "%s has queueBytes=%d; queueMaxBytes=%d, and the largest row has %d bytes"
+              .formatted(log, state.getQueueBytes(), maxBytes, log.maxQueueRowBytes));
     }
   }
 
@@ -23,8 +28,12 @@ final class BoundedResources {
   static void checkIdleSnapshots(Deployment deployment, Site source) {
     for (SiteNode node : deployment.getNodes()) {
       int maxCount = node.site.equals(source) ? deployment.parameters.partitionCount() : 0;
-      if (!deployment.tryRunUntil(() -> node.engine.getOpenSnapshotCount() <= maxCount, Duration.ofSeconds(10))) {
-        deployment.log.reportViolation(BoundedResources.class, "%s has %d open snapshots; expected at most %d".formatted(node, node.engine.getOpenSnapshotCount(), maxCount));
+      if (!deployment.tryRunUntil(
+          () -> node.engine.getOpenSnapshotCount() <= maxCount, Duration.ofSeconds(10))) {
+        deployment.log.reportViolation(
+            BoundedResources.class,
+            "%s has %d open snapshots; expected at most %d"
+                .formatted(node, node.engine.getOpenSnapshotCount(), maxCount));
       }
     }
   }

@@ -1,13 +1,14 @@
 package io.headwater.simulation.sites;
 
-import java.util.Arrays;
-import java.util.function.Consumer;
 import io.headwater.keyspace.Failure;
-import io.headwater.record.Key;
 import io.headwater.keyspace.Keyspace;
-import java.util.List;
 import io.headwater.keyspace.Operation;
+import io.headwater.record.Key;
 import io.headwater.record.Records;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
 /** An operation that reads its keys and then may change all of them. */
 final class ClientOperation implements Operation {
   /** What happens to each key after it is read. */
@@ -40,13 +41,19 @@ final class ClientOperation implements Operation {
 
   private final Consumer<ClientOperation> onCompleted;
 
-  ClientOperation(int writeId, Kind kind, PartitionLog partitionLog, List<KeyHistory> keys, Consumer<ClientOperation> onCompleted) {
+  ClientOperation(
+      int writeId,
+      Kind kind,
+      PartitionLog partitionLog,
+      List<KeyHistory> keys,
+      Consumer<ClientOperation> onCompleted) {
     this.writeId = writeId;
     this.kind = kind;
     this.partitionLog = partitionLog;
     this.keys = keys;
     this.onCompleted = onCompleted;
-    minIndexes = keys.stream().mapToInt(key -> key.getTimeline(partitionLog.site).observedIndex).toArray();
+    minIndexes =
+        keys.stream().mapToInt(key -> key.getTimeline(partitionLog.site).observedIndex).toArray();
     initialGapBatchCount = partitionLog.isStreaming() ? partitionLog.gapBatchCount : -1;
     initialEpoch = partitionLog.position.epoch();
     readRecords = new byte[keys.size()][];
@@ -69,7 +76,8 @@ final class ClientOperation implements Operation {
   @Override
   public void execute(Keyspace keyspace) {
     timeMillis = keyspace.getTimeMillis();
-    long expiryMillis = kind == Kind.EXPIRE ? timeMillis + 1 + writeId * 397L % 3000 : Records.NO_EXPIRY;
+    long expiryMillis =
+        kind == Kind.EXPIRE ? timeMillis + 1 + writeId * 397L % 3000 : Records.NO_EXPIRY;
     for (int index = 0; index < keys.size(); index++) {
       Key key = keys.get(index).key;
       byte[] record = keyspace.getRecord(key);
@@ -78,7 +86,9 @@ final class ClientOperation implements Operation {
         case READ -> writtenRecords[index] = record;
         case DELETE -> keyspace.deleteRecord(key);
         case UPDATE, REPLACE, EXPIRE -> {
-          writtenRecords[index] = Values.createRecord(kind == Kind.REPLACE ? null : record, writeId, writeId % 4 * 100, expiryMillis);
+          writtenRecords[index] =
+              Values.createRecord(
+                  kind == Kind.REPLACE ? null : record, writeId, writeId % 4 * 100, expiryMillis);
           keyspace.putRecord(key, writtenRecords[index]);
         }
       }
@@ -99,6 +109,12 @@ final class ClientOperation implements Operation {
 
   @Override
   public String toString() {
-    return "%s#%d of %s at %s, which read %s".formatted(kind, writeId, keys, partitionLog.site, Arrays.stream(readRecords).map(Values::describeRecord).toList());
+    return "%s#%d of %s at %s, which read %s"
+        .formatted(
+            kind,
+            writeId,
+            keys,
+            partitionLog.site,
+            Arrays.stream(readRecords).map(Values::describeRecord).toList());
   }
 }

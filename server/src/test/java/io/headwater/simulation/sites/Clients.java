@@ -1,9 +1,9 @@
 package io.headwater.simulation.sites;
 
-import java.util.List;
-import java.util.random.RandomGenerator;
 import io.headwater.partition.Role;
 import io.headwater.simulation.sites.ClientOperation.Kind;
+import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** Submits operations and passes their results to the checkers. */
 final class Clients {
@@ -12,7 +12,15 @@ final class Clients {
 
   private static final int GROUP_COUNT = 2;
   private static final int HOT_KEY_COUNT = 6;
-  private static final List<Kind> WRITE_KINDS = List.of(Kind.UPDATE, Kind.UPDATE, Kind.UPDATE, Kind.REPLACE, Kind.EXPIRE, Kind.DELETE, Kind.DELETE);
+  private static final List<Kind> WRITE_KINDS =
+      List.of(
+          Kind.UPDATE,
+          Kind.UPDATE,
+          Kind.UPDATE,
+          Kind.REPLACE,
+          Kind.EXPIRE,
+          Kind.DELETE,
+          Kind.DELETE);
 
   private final Deployment deployment;
   private final RandomGenerator random;
@@ -41,22 +49,27 @@ final class Clients {
   ClientOperation submitOperation(SiteNode node, Kind kind, List<KeyHistory> keys) {
     int partition = keys.getFirst().partition;
     List<ClientOperation> submitted = history.durability.operations;
-    var operation = new ClientOperation(submitted.size(), kind, history.getLog(node.site, partition), keys, this::checkResult);
+    var operation =
+        new ClientOperation(
+            submitted.size(), kind, history.getLog(node.site, partition), keys, this::checkResult);
     submitted.add(operation);
     if (kind == Kind.DELETE) {
       keys.forEach(key -> key.unmatchedDeleteCount++);
     }
-    node.submitRequest(core -> {
-      if (kind == Kind.READ) {
-        core.submitReads(partition, true, List.of(operation));
-      } else {
-        core.submitWrites(partition, List.of(operation));
-      }
-    });
+    node.submitRequest(
+        core -> {
+          if (kind == Kind.READ) {
+            core.submitReads(partition, true, List.of(operation));
+          } else {
+            core.submitWrites(partition, List.of(operation));
+          }
+        });
     return operation;
   }
 
-  /** Submits {@code writeCount} updates of {@code partition}: of each key in turn, or of hot keys. */
+  /**
+   * Submits {@code writeCount} updates of {@code partition}: of each key in turn, or of hot keys.
+   */
   void submitBurst(Site site, int partition, int writeCount, boolean hotKeysOnly) {
     SiteNode leader = site.findLeader(partition, random);
     int keyCount = deployment.parameters.keyCount();
@@ -70,21 +83,30 @@ final class Clients {
   List<KeyHistory> getGroup(int partition, int keyIndex) {
     boolean grouped = keyIndex < GROUP_COUNT * GROUP_SIZE;
     int start = grouped ? keyIndex - keyIndex % GROUP_SIZE : keyIndex;
-    return history.partitions.get(partition).keys.subList(start, start + (grouped ? GROUP_SIZE : 1));
+    return history
+        .partitions
+        .get(partition)
+        .keys
+        .subList(start, start + (grouped ? GROUP_SIZE : 1));
   }
 
   private void repeatAction(int ratePerSecond, Runnable action) {
-    deployment.simulator.scheduleAfterNanos((long) (random.nextExponential() * 1e9 / ratePerSecond), () -> {
-      if (loadRunning) {
-        action.run();
-        repeatAction(ratePerSecond, action);
-      }
-    });
+    deployment.simulator.scheduleAfterNanos(
+        (long) (random.nextExponential() * 1e9 / ratePerSecond),
+        () -> {
+          if (loadRunning) {
+            action.run();
+            repeatAction(ratePerSecond, action);
+          }
+        });
   }
 
   private List<KeyHistory> pickKeys(int partition) {
     int keyCount = deployment.parameters.keyCount();
-    int limit = random.nextBoolean() ? keyCount : Math.min(keyCount, GROUP_COUNT * GROUP_SIZE + HOT_KEY_COUNT);
+    int limit =
+        random.nextBoolean()
+            ? keyCount
+            : Math.min(keyCount, GROUP_COUNT * GROUP_SIZE + HOT_KEY_COUNT);
     return getGroup(partition, random.nextInt(limit));
   }
 
@@ -93,7 +115,10 @@ final class Clients {
     for (Site site : deployment.sites) {
       if (history.getLog(site, partition).role == Role.SOURCE || random.nextInt(32) == 0) {
         availability.checkAttempt(history.getLog(site, partition));
-        SiteNode node = random.nextInt(16) == 0 ? site.pickActiveNode(random) : site.findLeader(partition, random);
+        SiteNode node =
+            random.nextInt(16) == 0
+                ? site.pickActiveNode(random)
+                : site.findLeader(partition, random);
         List<KeyHistory> keys = pickKeys(partition);
         Kind kind = RunParameters.pickElement(random, WRITE_KINDS);
         if (node != null) {
@@ -105,14 +130,18 @@ final class Clients {
   }
 
   private void submitRandomRead() {
-    SiteNode node = RunParameters.pickElement(random, RunParameters.pickElement(random, deployment.sites).nodes);
+    SiteNode node =
+        RunParameters.pickElement(
+            random, RunParameters.pickElement(random, deployment.sites).nodes);
     if (node.isRunning()) {
-      submitOperation(node, Kind.READ, pickKeys(random.nextInt(deployment.parameters.partitionCount())));
+      submitOperation(
+          node, Kind.READ, pickKeys(random.nextInt(deployment.parameters.partitionCount())));
     }
   }
 
   private void checkResult(ClientOperation operation) {
-    deployment.log.traceEvent(() -> "client " + operation + ": " + (operation.succeeded ? "ok" : operation.failure));
+    deployment.log.traceEvent(
+        () -> "client " + operation + ": " + (operation.succeeded ? "ok" : operation.failure));
     if (!history.recording) {
       return;
     }

@@ -1,21 +1,22 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.partition.AppliedHeader;
-import java.util.ArrayList;
-import java.util.Arrays;
+import io.headwater.partition.PartitionState;
+import io.headwater.partition.Role;
 import io.headwater.record.Epochs;
-import java.util.HashMap;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
+import io.headwater.record.Version;
+import io.headwater.replication.StoredReplicationState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import io.headwater.partition.PartitionState;
-import io.headwater.partition.Role;
-import io.headwater.replication.StoredReplicationState;
 import java.util.TreeMap;
-import io.headwater.record.Version;
+
 /** Records what each site commits, and passes each new change to the checkers. */
 final class CommitHistory {
   /** A change of a replica's store; a null {@code next} purges a tombstone. */
@@ -29,8 +30,8 @@ final class CommitHistory {
     final List<PartitionLog> logs = new ArrayList<>();
     boolean tombstoneBoundExceeded;
 
- /** Whether a site has become the source while its leaves were at different positions. */
- boolean promotedWithGap;
+    /** Whether a site has become the source while its leaves were at different positions. */
+    boolean promotedWithGap;
   }
 
   final RunLog log;
@@ -82,13 +83,19 @@ final class CommitHistory {
   }
 
   /** A replica has applied {@code changes}, which follow log index {@code startIndex}. */
-  void recordBatch(PartitionLog partitionLog, long startIndex, List<KeyChange> changes, AppliedHeader header, long tombstoneBytes) {
+  void recordBatch(
+      PartitionLog partitionLog,
+      long startIndex,
+      List<KeyChange> changes,
+      AppliedHeader header,
+      long tombstoneBytes) {
     if (!recording) {
       return;
     }
     Partition partition = partitions.get(partitionLog.partition);
     partition.tombstoneBoundExceeded |= tombstoneBytes > parameters.tombstoneMaxBytes();
-    int recordedCount = durability.checkReplicaAgreement(partitionLog, startIndex, changes, header.index());
+    int recordedCount =
+        durability.checkReplicaAgreement(partitionLog, startIndex, changes, header.index());
     if (header.index() <= partitionLog.appliedIndex) {
       return;
     }
@@ -97,7 +104,10 @@ final class CommitHistory {
     List<KeyHistory> changedKeys = new ArrayList<>();
     for (KeyChange change : changes.subList(recordedCount, changes.size())) {
       partitionLog.changeHashes.add(DurableLinearizableSource.hashChange(change));
-      log.traceEvent(() -> "commit %s key=%s %s".formatted(partitionLog, change.key, describeState(change.next)));
+      log.traceEvent(
+          () ->
+              "commit %s key=%s %s"
+                  .formatted(partitionLog, change.key, describeState(change.next)));
       if (change.next != null) {
         changedKeys.add(keys.get(change.key));
         recordChange(partitionLog, changedKeys.getLast(), change.next, hidden);
@@ -116,12 +126,27 @@ final class CommitHistory {
   private void recordHeader(PartitionLog partitionLog, AppliedHeader header) {
     PartitionState state = header.state();
     if (state.role() == Role.SOURCE) {
- partitions.get(partitionLog.partition).promotedWithGap |= partitionLog.role != Role.SOURCE && partitionLog.replication.hasGap() && !partitionLog.changeHashes.isEmpty();
-      partitions.get(partitionLog.partition).epochs.computeIfAbsent(state.position().epoch(), _ -> new EpochHistory(partitionLog, state.position()));
+      partitions.get(partitionLog.partition).promotedWithGap |=
+          partitionLog.role != Role.SOURCE
+              && partitionLog.replication.hasGap()
+              && !partitionLog.changeHashes.isEmpty();
+      partitions
+          .get(partitionLog.partition)
+          .epochs
+          .computeIfAbsent(
+              state.position().epoch(), _ -> new EpochHistory(partitionLog, state.position()));
     }
     var replication = StoredReplicationState.decodeState(header.replicationState());
     if (state.role() != partitionLog.role || !replication.equals(partitionLog.replication)) {
-      log.traceEvent(() -> "state %s role=%s position=%s epoch=%s gapFree=%b".formatted(partitionLog, state.role(), state.position(), Epochs.formatEpoch(replication.epoch()), replication.gapFree()));
+      log.traceEvent(
+          () ->
+              "state %s role=%s position=%s epoch=%s gapFree=%b"
+                  .formatted(
+                      partitionLog,
+                      state.role(),
+                      state.position(),
+                      Epochs.formatEpoch(replication.epoch()),
+                      replication.gapFree()));
     }
     partitionLog.appliedIndex = header.index();
     partitionLog.role = state.role();
@@ -130,11 +155,13 @@ final class CommitHistory {
     partitionLog.gapBatchCount += partitionLog.isStreaming() ? 0 : 1;
   }
 
-  private void recordChange(PartitionLog partitionLog, KeyHistory key, KeyState next, boolean hidden) {
+  private void recordChange(
+      PartitionLog partitionLog, KeyHistory key, KeyState next, boolean hidden) {
     Partition partition = partitions.get(partitionLog.partition);
     Version version = next.metadata().version();
     EpochHistory epoch = partition.epochs.get(version.epoch());
-    boolean sourceChange = isOwnEpoch(partitionLog, version.epoch()) && version.sequence() > epoch.getLastSequence();
+    boolean sourceChange =
+        isOwnEpoch(partitionLog, version.epoch()) && version.sequence() > epoch.getLastSequence();
     if (sourceChange) {
       epoch.changeCounts.add(partitionLog.changeHashes.size());
       if (version.equals(next.metadata().origin())) {
@@ -159,7 +186,8 @@ final class CommitHistory {
     } else if (!write.site.equals(partitionLog.site)) {
       write.replicated = true;
     }
-    KeyHistory.State state = new KeyHistory.State(partitionLog.changeHashes.size(), next.record(), write);
+    KeyHistory.State state =
+        new KeyHistory.State(partitionLog.changeHashes.size(), next.record(), write);
     List<KeyHistory.State> states = key.getTimeline(partitionLog.site).states;
     KeyHistory.State previous = states.getLast();
     if (!sourceChange) {
@@ -175,6 +203,12 @@ final class CommitHistory {
   }
 
   private static String describeState(KeyState state) {
-    return state == null ? "purge" : "%s version=%s origin=%s".formatted(Values.describeRecord(state.record()), state.metadata().version(), state.metadata().origin());
+    return state == null
+        ? "purge"
+        : "%s version=%s origin=%s"
+            .formatted(
+                Values.describeRecord(state.record()),
+                state.metadata().version(),
+                state.metadata().origin());
   }
 }

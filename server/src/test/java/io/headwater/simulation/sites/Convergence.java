@@ -1,19 +1,19 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.cluster.SiteStatus;
+import io.headwater.replication.ReplicationControl;
+import io.headwater.replication.ReplicationStatus.State;
+import io.headwater.simulation.sites.ClientOperation.Kind;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.function.BooleanSupplier;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import io.headwater.replication.ReplicationControl;
 import java.util.Set;
-import io.headwater.cluster.SiteStatus;
-import io.headwater.replication.ReplicationStatus.State;
-import io.headwater.simulation.sites.ClientOperation.Kind;
+import java.util.function.BooleanSupplier;
 
 /**
  * Promise 2. Once all faults have ended, the sites agree on one source, every sink streams, and 2 s
@@ -43,12 +43,19 @@ final class Convergence {
     deployment.clients.stopLoad();
     compareReplicas(source);
     for (Site site : deployment.sites) {
-      List<ReplicationControl.LostWrite> exported = history.partitions.getFirst().epochs.size() > 1 ? deployment.operator.listLostWrites(site) : List.of();
+      List<ReplicationControl.LostWrite> exported =
+          history.partitions.getFirst().epochs.size() > 1
+              ? deployment.operator.listLostWrites(site)
+              : List.of();
       history.loss.checkExportedWrites(site, exported);
       if (!exported.isEmpty() && !site.equals(source) && deployment.random.nextInt(4) == 0) {
         history.durability.lostWritesApplied = true;
         boolean overwrite = deployment.random.nextBoolean();
-        deployment.operator.awaitResult(deployment.operator.submitCommand(site, operations -> operations.applyLostWrites(overwrite)))
+        deployment
+            .operator
+            .awaitResult(
+                deployment.operator.submitCommand(
+                    site, operations -> operations.applyLostWrites(overwrite)))
             .ifPresent(_ -> deployment.log.countEvent("lost-write applications"));
         compareReplicas(source);
       }
@@ -76,7 +83,10 @@ final class Convergence {
   private boolean isStreaming() {
     Site source = history.findNewestSource();
     SiteStatus status = source == null ? null : getStatus(source);
-    if (status == null || !status.acceptingWrites() || status.draining() || status.sinks().isEmpty()) {
+    if (status == null
+        || !status.acceptingWrites()
+        || status.draining()
+        || status.sinks().isEmpty()) {
       obstacle = source + " accepts no writes: " + status;
       return false;
     }
@@ -89,8 +99,12 @@ final class Convergence {
     }
     for (Site site : deployment.sites) {
       SiteStatus own = site.equals(source) ? status : getStatus(site);
-      if (own == null || !own.epochId().equals(status.epochId()) || (own.upstream() != null && !isCurrent(own.upstream()))
-          || own.nodes().stream().anyMatch(node -> node.report() == null || node.report().recoveringReplicaCount() > 0)) {
+      if (own == null
+          || !own.epochId().equals(status.epochId())
+          || (own.upstream() != null && !isCurrent(own.upstream()))
+          || own.nodes().stream()
+              .anyMatch(
+                  node -> node.report() == null || node.report().recoveringReplicaCount() > 0)) {
         obstacle = site + " reports " + own;
         return false;
       }
@@ -108,13 +122,23 @@ final class Convergence {
 
   private void resetRefusedSinks(Site source, SiteStatus status) {
     for (Site sink : deployment.getOtherSites(source)) {
-      String cause = status.sinks().stream().filter(report -> report.name().equals(sink.name)).findFirst().orElseThrow().progress().cause();
+      String cause =
+          status.sinks().stream()
+              .filter(report -> report.name().equals(sink.name))
+              .findFirst()
+              .orElseThrow()
+              .progress()
+              .cause();
       long nowNanos = deployment.simulator.getNanoTime();
-      if (!cause.contains("sink reset") || nowNanos - resetTimesNanos.getOrDefault(sink, -RESET_INTERVAL_NANOS) < RESET_INTERVAL_NANOS) {
+      if (!cause.contains("sink reset")
+          || nowNanos - resetTimesNanos.getOrDefault(sink, -RESET_INTERVAL_NANOS)
+              < RESET_INTERVAL_NANOS) {
         continue;
       }
-      if (!cause.contains("tombstone_max_bytes") || history.partitions.stream().noneMatch(partition -> partition.tombstoneBoundExceeded)) {
-        deployment.log.reportViolation(Convergence.class, "a reset is needed although no bound was exceeded: " + cause);
+      if (!cause.contains("tombstone_max_bytes")
+          || history.partitions.stream().noneMatch(partition -> partition.tombstoneBoundExceeded)) {
+        deployment.log.reportViolation(
+            Convergence.class, "a reset is needed although no bound was exceeded: " + cause);
       }
       resetTimesNanos.put(sink, nowNanos);
       var _ = deployment.operator.resetSink(source, sink);
@@ -127,11 +151,14 @@ final class Convergence {
     deployment.runFor(MAX_LAG);
     for (CommitHistory.Partition partition : history.partitions) {
       for (KeyHistory key : partition.keys) {
-        deployment.sites.forEach(site -> compareRecord(source, site.name, key, key.getRecord(site)));
+        deployment.sites.forEach(
+            site -> compareRecord(source, site.name, key, key.getRecord(site)));
       }
     }
     Map<SiteNode, Set<CommitHistory.Partition>> unread = new LinkedHashMap<>();
-    deployment.getNodes().forEach(node -> unread.put(node, new LinkedHashSet<>(history.partitions)));
+    deployment
+        .getNodes()
+        .forEach(node -> unread.put(node, new LinkedHashSet<>(history.partitions)));
     waitUntil(() -> readReplicas(source, unread));
   }
 
@@ -150,23 +177,31 @@ final class Convergence {
         }
       }
     }
-    return deployment.tryRunUntil(() -> writes.stream().allMatch(ClientOperation::isCompleted), READ_TIMEOUT) && writes.stream().allMatch(write -> write.succeeded);
+    return deployment.tryRunUntil(
+            () -> writes.stream().allMatch(ClientOperation::isCompleted), READ_TIMEOUT)
+        && writes.stream().allMatch(write -> write.succeeded);
   }
 
   /** Reads all keys of the {@code unread} replicas, and removes those that answered. */
   private boolean readReplicas(Site source, Map<SiteNode, Set<CommitHistory.Partition>> unread) {
     List<ClientOperation> reads = new ArrayList<>();
     List<SiteNode> readNodes = new ArrayList<>();
-    unread.forEach((node, partitions) -> partitions.forEach(partition -> {
-      reads.add(deployment.clients.submitOperation(node, Kind.READ, partition.keys));
-      readNodes.add(node);
-    }));
-    boolean _ = deployment.tryRunUntil(() -> reads.stream().allMatch(ClientOperation::isCompleted), READ_TIMEOUT);
+    unread.forEach(
+        (node, partitions) ->
+            partitions.forEach(
+                partition -> {
+                  reads.add(deployment.clients.submitOperation(node, Kind.READ, partition.keys));
+                  readNodes.add(node);
+                }));
+    boolean _ =
+        deployment.tryRunUntil(
+            () -> reads.stream().allMatch(ClientOperation::isCompleted), READ_TIMEOUT);
     for (int index = 0; index < reads.size(); index++) {
       ClientOperation read = reads.get(index);
       SiteNode node = readNodes.get(index);
       if (!read.succeeded) {
-        obstacle = "a read of %s on %s fails with %s".formatted(read.partitionLog, node, read.failure);
+        obstacle =
+            "a read of %s on %s fails with %s".formatted(read.partitionLog, node, read.failure);
         continue;
       }
       for (int keyIndex = 0; keyIndex < read.keys.size(); keyIndex++) {
@@ -179,7 +214,14 @@ final class Convergence {
 
   private void compareRecord(Site source, String holder, KeyHistory key, byte[] record) {
     if (!Arrays.equals(record, key.getRecord(source))) {
-      deployment.log.reportViolation(Convergence.class, "%s has %s of %s; expected %s".formatted(holder, Values.describeRecord(record), key, Values.describeRecord(key.getRecord(source))));
+      deployment.log.reportViolation(
+          Convergence.class,
+          "%s has %s of %s; expected %s"
+              .formatted(
+                  holder,
+                  Values.describeRecord(record),
+                  key,
+                  Values.describeRecord(key.getRecord(source))));
     }
   }
 }

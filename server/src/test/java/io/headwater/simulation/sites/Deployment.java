@@ -1,17 +1,18 @@
 package io.headwater.simulation.sites;
 
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.headwater.storage.PartitionStore;
-import java.util.random.RandomGenerator;
 import io.headwater.simulation.SimulatedNetwork;
 import io.headwater.simulation.SimulatedProcess;
 import io.headwater.simulation.Simulator;
+import io.headwater.storage.PartitionStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
 /** Three simulated sites with their clients, operator and checkers. */
 final class Deployment {
   /** The wall time of a {@link SimulatedProcess} without an offset, when the simulation starts. */
@@ -44,7 +45,8 @@ final class Deployment {
     for (int nodeCount : parameters.nodeCounts()) {
       Site site = new Site(sites.size(), random.nextLong(-3_600_000, 3_600_000));
       sites.add(site);
-      IntStream.range(0, nodeCount).forEach(nodeId -> site.nodes.add(new SiteNode(this, site, nodeId)));
+      IntStream.range(0, nodeCount)
+          .forEach(nodeId -> site.nodes.add(new SiteNode(this, site, nodeId)));
     }
     for (Site site : sites) {
       getOtherSites(site).forEach(other -> setLatency(site, other, random.nextInt(5, 75)));
@@ -67,7 +69,11 @@ final class Deployment {
   }
 
   void setLatency(Site first, Site second, int oneWayMillis) {
-    forEachHostPair(first, second, (from, to) -> network.setLatency(from, to, Duration.ofMillis(oneWayMillis), Duration.ofMillis(2)));
+    forEachHostPair(
+        first,
+        second,
+        (from, to) ->
+            network.setLatency(from, to, Duration.ofMillis(oneWayMillis), Duration.ofMillis(2)));
   }
 
   void cutLink(Site first, Site second) {
@@ -89,7 +95,8 @@ final class Deployment {
   }
 
   void forEachHostPair(Site from, Site to, BiConsumer<String, String> action) {
-    from.nodes.forEach(fromNode -> to.nodes.forEach(toNode -> action.accept(fromNode.name, toNode.name)));
+    from.nodes.forEach(
+        fromNode -> to.nodes.forEach(toNode -> action.accept(fromNode.name, toNode.name)));
   }
 
   /** Runs the simulation for {@code duration}, and throws the first {@link Violation}. */

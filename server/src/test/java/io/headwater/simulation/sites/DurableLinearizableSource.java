@@ -1,10 +1,11 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.partition.Role;
+import io.headwater.record.Records;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import io.headwater.record.Records;
-import io.headwater.partition.Role;
+
 /**
  * Promise 1. The replicas of a site apply one sequence of changes, which never loses an element.
  * Every successful operation takes effect at one point of it, not before the point of any operation
@@ -25,21 +26,29 @@ final class DurableLinearizableSource {
   }
 
   static int hashChange(CommitHistory.KeyChange change) {
-    return 31 * change.key().hashCode() + (change.next() == null ? 0 : change.next().metadata().hashCode());
+    return 31 * change.key().hashCode()
+        + (change.next() == null ? 0 : change.next().metadata().hashCode());
   }
 
   /** Returns how many of {@code changes} another replica has applied already. */
-  int checkReplicaAgreement(PartitionLog log, long startIndex, List<CommitHistory.KeyChange> changes, long endIndex) {
+  int checkReplicaAgreement(
+      PartitionLog log, long startIndex, List<CommitHistory.KeyChange> changes, long endIndex) {
     int startCount = log.changeCountsByIndex.get(startIndex);
     int endCount = startCount + changes.size();
     int recordedCount = Math.min(changes.size(), log.changeHashes.size() - startCount);
-    boolean agrees = log.changeCountsByIndex.getOrDefault(endIndex, endCount) == endCount
-            && (endIndex > log.appliedIndex ? endCount >= log.changeHashes.size() : endCount <= log.changeHashes.size());
+    boolean agrees =
+        log.changeCountsByIndex.getOrDefault(endIndex, endCount) == endCount
+            && (endIndex > log.appliedIndex
+                ? endCount >= log.changeHashes.size()
+                : endCount <= log.changeHashes.size());
     for (int index = 0; index < recordedCount; index++) {
       agrees &= log.changeHashes.getInt(startCount + index) == hashChange(changes.get(index));
     }
     if (!agrees) {
-      reportViolation(log, "a replica of %s applied other changes at indexes (%d, %d] than an earlier one".formatted(log, startIndex, endIndex));
+      reportViolation(
+          log,
+          "a replica of %s applied other changes at indexes (%d, %d] than an earlier one"
+              .formatted(log, startIndex, endIndex));
     }
     log.changeCountsByIndex.put(endIndex, endCount);
     return Math.max(0, recordedCount);
@@ -49,24 +58,34 @@ final class DurableLinearizableSource {
   void checkWriteWasSubmitted(SourceWrite write) {
     boolean submitted;
     if (lostWritesApplied) {
-      submitted = write.record == null || operations.get(Values.getWriteId(write.record)).keys.contains(write.key);
+      submitted =
+          write.record == null
+              || operations.get(Values.getWriteId(write.record)).keys.contains(write.key);
       write.key.changedByTakeover = true;
     } else if (write.record == null) {
-      submitted = Values.hasExpiry(write.key.getRecord(write.site)) || write.key.unmatchedDeleteCount-- > 0;
+      submitted =
+          Values.hasExpiry(write.key.getRecord(write.site)) || write.key.unmatchedDeleteCount-- > 0;
     } else {
       ClientOperation operation = operations.get(Values.getWriteId(write.record));
       int index = operation.keys.indexOf(write.key);
-      submitted = index >= 0 && !operation.isRefused() && Arrays.equals(operation.writtenRecords[index], write.record) && !(index == 0 && operation.committed);
+      submitted =
+          index >= 0
+              && !operation.isRefused()
+              && Arrays.equals(operation.writtenRecords[index], write.record)
+              && !(index == 0 && operation.committed);
       operation.committed = true;
     }
     if (!submitted) {
-      history.log.reportViolation(DurableLinearizableSource.class, "no accepted operation made " + write);
+      history.log.reportViolation(
+          DurableLinearizableSource.class, "no accepted operation made " + write);
     }
   }
 
   void checkResult(ClientOperation operation, long nowNanos) {
     if (operation.isRefused() && operation.committed) {
-      reportViolation(operation.partitionLog, operation + " was committed and failed with " + operation.failure);
+      reportViolation(
+          operation.partitionLog,
+          operation + " was committed and failed with " + operation.failure);
     }
     for (int index = 0; operation.succeeded && index < operation.keys.size(); index++) {
       checkKey(operation, index, nowNanos);
@@ -80,9 +99,15 @@ final class DurableLinearizableSource {
     byte[] read = operation.readRecords[keyIndex];
     byte[] written = operation.writtenRecords[keyIndex];
     boolean changes = !Arrays.equals(read, written);
-    for (int index = operation.minIndexes[keyIndex]; index + (changes ? 1 : 0) < states.size(); index++) {
+    for (int index = operation.minIndexes[keyIndex];
+        index + (changes ? 1 : 0) < states.size();
+        index++) {
       KeyHistory.State state = states.get(index);
-      boolean expired = changes && read == null && state.record != null && Records.getExpiryMillis(state.record) <= operation.timeMillis;
+      boolean expired =
+          changes
+              && read == null
+              && state.record != null
+              && Records.getExpiryMillis(state.record) <= operation.timeMillis;
       if (state.hidden || !(expired || Arrays.equals(state.record, read))) {
         continue;
       }
@@ -100,10 +125,18 @@ final class DurableLinearizableSource {
         return;
       }
     }
-    reportViolation(operation.partitionLog, "%s matches no state of %s since %s".formatted(operation, key, Values.describeRecord(states.get(operation.minIndexes[keyIndex]).record)));
+    reportViolation(
+        operation.partitionLog,
+        "%s matches no state of %s since %s"
+            .formatted(
+                operation,
+                key,
+                Values.describeRecord(states.get(operation.minIndexes[keyIndex]).record)));
   }
 
   private void reportViolation(PartitionLog log, String description) {
-    history.log.reportViolation(log.role == Role.SOURCE ? DurableLinearizableSource.class : MonotonicSinkReads.class, description);
+    history.log.reportViolation(
+        log.role == Role.SOURCE ? DurableLinearizableSource.class : MonotonicSinkReads.class,
+        description);
   }
 }

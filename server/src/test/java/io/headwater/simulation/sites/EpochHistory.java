@@ -1,8 +1,9 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.record.Version;
 import java.util.ArrayList;
 import java.util.List;
-import io.headwater.record.Version;
+
 /** What the source of one epoch did in one partition. */
 final class EpochHistory {
   final PartitionLog source;
@@ -38,7 +39,9 @@ final class EpochHistory {
   SourceWrite findAcknowledgedWrite(KeyHistory key, long timeNanos) {
     for (KeyHistory.State state : key.getTimeline(source.site).states.reversed()) {
       boolean inherited = state.changeCount <= changeCounts.getFirst();
-      if (state.write != null && state.write.acknowledgedNanos < timeNanos && (inherited || state.write.version.epoch() == start.epoch())) {
+      if (state.write != null
+          && state.write.acknowledgedNanos < timeNanos
+          && (inherited || state.write.version.epoch() == start.epoch())) {
         return state.write;
       }
       if (inherited) {

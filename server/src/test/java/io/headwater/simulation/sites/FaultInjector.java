@@ -1,18 +1,19 @@
 package io.headwater.simulation.sites;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.time.Duration;
 import io.headwater.record.Epochs;
+import io.headwater.simulation.SimulatedProcess;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.random.RandomGenerator;
 import java.util.Set;
-import io.headwater.simulation.SimulatedProcess;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
 /** Starts random faults and operator commands, and ends each fault after a random time. */
 final class FaultInjector {
   /** The kinds of fault. A seed enables a random subset. */
@@ -74,12 +75,16 @@ final class FaultInjector {
 
   void injectFault() {
     Fault fault = RunParameters.pickElement(random, enabledFaults);
-    Site source = Objects.requireNonNullElse(deployment.history.findNewestSource(), deployment.sites.getFirst());
-    Site site = random.nextInt(3) == 0 ? source : RunParameters.pickElement(random, deployment.sites);
+    Site source =
+        Objects.requireNonNullElse(
+            deployment.history.findNewestSource(), deployment.sites.getFirst());
+    Site site =
+        random.nextInt(3) == 0 ? source : RunParameters.pickElement(random, deployment.sites);
     Site other = RunParameters.pickElement(random, deployment.getOtherSites(site));
     Site sink = RunParameters.pickElement(random, deployment.getOtherSites(source));
     SiteNode node = RunParameters.pickElement(random, site.nodes);
-    deployment.log.traceEvent(() -> "fault %s node=%s other=%s sink=%s".formatted(fault, node, other, sink));
+    deployment.log.traceEvent(
+        () -> "fault %s node=%s other=%s sink=%s".formatted(fault, node, other, sink));
     switch (fault) {
       case KILL -> stopNodes(List.of(node), SiteNode::killProcess);
       case POWER_LOSS -> stopNodes(List.of(node), SiteNode::losePower);
@@ -103,17 +108,20 @@ final class FaultInjector {
         scheduleRepair(() -> deployment.setLatency(site, other, 40));
       }
       case PACKET_FAULTS -> {
-        deployment.packets.faultProbability = RunParameters.pickElement(random, List.of(0.02, 0.1, 0.3));
+        deployment.packets.faultProbability =
+            RunParameters.pickElement(random, List.of(0.02, 0.1, 0.3));
         scheduleRepair(() -> deployment.packets.faultProbability = 0);
       }
       case PARTITION_STALL -> {
         // Only some partitions fall behind, so each sink can be ahead of the other.
-        deployment.packets.filter = (_, toSite, partition, _) -> toSite.equals(sink) && partition % 2 == node.nodeId % 2;
+        deployment.packets.filter =
+            (_, toSite, partition, _) -> toSite.equals(sink) && partition % 2 == node.nodeId % 2;
         scheduleRepair(() -> deployment.packets.filter = (_, _, _, _) -> false);
       }
       case BACKLOG -> writeBacklog(source, sink);
       case FULLSYNC -> {
-        var _ = deployment.operator.submitCommand(source, operations -> operations.runFullsync(null));
+        var _ =
+            deployment.operator.submitCommand(source, operations -> operations.runFullsync(null));
       }
       case SWITCHOVER -> {
         var _ = deployment.operator.switchSource(source, sink);
@@ -136,7 +144,8 @@ final class FaultInjector {
   private void scheduleRepair(Runnable repair) {
     repairs.add(repair);
     long maxMillis = RunParameters.pickElement(random, List.of(300L, 2000L, 5000L, 12_000L));
-    deployment.simulator.schedule(Duration.ofMillis(random.nextLong(maxMillis)), () -> runRepair(repair));
+    deployment.simulator.schedule(
+        Duration.ofMillis(random.nextLong(maxMillis)), () -> runRepair(repair));
   }
 
   private void runRepair(Runnable repair) {
@@ -147,20 +156,23 @@ final class FaultInjector {
 
   private void scheduleSiteRepair(Site site, Runnable repair) {
     site.activeFaultCount++;
-    scheduleRepair(() -> {
-      repair.run();
-      site.activeFaultCount--;
-      site.lastFaultEndNanos = deployment.simulator.getNanoTime();
-    });
+    scheduleRepair(
+        () -> {
+          repair.run();
+          site.activeFaultCount--;
+          site.lastFaultEndNanos = deployment.simulator.getNanoTime();
+        });
   }
 
   private void stopNodes(List<SiteNode> nodes, Consumer<SiteNode> stop) {
     nodes.forEach(stop);
     List<SiteNode> stopped = nodes.stream().filter(stoppedNodes::add).toList();
-    scheduleSiteRepair(nodes.getFirst().site, () -> {
-      stopped.forEach(stoppedNodes::remove);
-      stopped.forEach(SiteNode::startProcess);
-    });
+    scheduleSiteRepair(
+        nodes.getFirst().site,
+        () -> {
+          stopped.forEach(stoppedNodes::remove);
+          stopped.forEach(SiteNode::startProcess);
+        });
   }
 
   private void pauseNode(SiteNode node) {
@@ -175,7 +187,8 @@ final class FaultInjector {
       return;
     }
     int firstNodeId = Math.floorMod(deployment.simulator.getSeed(), site.nodes.size());
-    SiteNode node = site.nodes.get((firstNodeId + random.nextInt(site.nodes.size() / 2)) % site.nodes.size());
+    SiteNode node =
+        site.nodes.get((firstNodeId + random.nextInt(site.nodes.size() / 2)) % site.nodes.size());
     if (fault == Fault.ROLLBACK && !backups.containsKey(node)) {
       backups.put(node, node.copyData());
       scheduleRepair(() -> damageDisk(site, fault, node));
@@ -187,7 +200,9 @@ final class FaultInjector {
   private void damageDisk(Site site, Fault fault, SiteNode node) {
     deployment.log.countEvent("disk faults");
     if (fault == Fault.RECORD_DAMAGE) {
-      KeyHistory key = RunParameters.pickElement(random, RunParameters.pickElement(random, deployment.history.partitions).keys);
+      KeyHistory key =
+          RunParameters.pickElement(
+              random, RunParameters.pickElement(random, deployment.history.partitions).keys);
       deployment.log.traceEvent(() -> "damage " + key + " on " + node);
       node.engine.damageRecord(key.partition, key.key);
       site.lastFaultEndNanos = deployment.simulator.getNanoTime();
@@ -221,7 +236,8 @@ final class FaultInjector {
         }
       }
     }
-    scheduleSiteRepair(node.site, () -> deployment.network.heal(List.of(node.name), node.site.getHostNames()));
+    scheduleSiteRepair(
+        node.site, () -> deployment.network.heal(List.of(node.name), node.site.getHostNames()));
   }
 
   private void isolateSite(Site site) {
@@ -238,7 +254,9 @@ final class FaultInjector {
   private void resetLinkRepeatedly(Site first, Site second, Runnable flapping) {
     if (repairs.contains(flapping)) {
       deployment.forEachHostPair(first, second, deployment.network::resetConnections);
-      deployment.simulator.schedule(Duration.ofMillis(random.nextLong(100, 1500)), () -> resetLinkRepeatedly(first, second, flapping));
+      deployment.simulator.schedule(
+          Duration.ofMillis(random.nextLong(100, 1500)),
+          () -> resetLinkRepeatedly(first, second, flapping));
     }
   }
 
@@ -252,7 +270,11 @@ final class FaultInjector {
   }
 
   private void promoteSite(Site site) {
-    int highestNumber = deployment.history.partitions.getFirst().epochs.keySet().stream().mapToInt(Epochs::getNumber).max().orElse(0);
+    int highestNumber =
+        deployment.history.partitions.getFirst().epochs.keySet().stream()
+            .mapToInt(Epochs::getNumber)
+            .max()
+            .orElse(0);
     var _ = deployment.operator.promoteSite(site, random.nextInt(3) == 0 ? highestNumber : 0);
   }
 }

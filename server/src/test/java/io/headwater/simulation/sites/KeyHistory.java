@@ -1,12 +1,13 @@
 package io.headwater.simulation.sites;
 
-import java.util.ArrayList;
 import io.headwater.record.Key;
+import io.headwater.record.Version;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
-import java.nio.charset.StandardCharsets;
 import java.util.TreeSet;
-import io.headwater.record.Version;
+
 /** Every state that one key has had at each site. */
 final class KeyHistory {
   /** A committed state of the key at one site. */
@@ -79,11 +80,14 @@ final class KeyHistory {
   boolean hasReceived(Site site, SourceWrite write) {
     for (State state : getTimeline(site).states.reversed()) {
       // An absence supersedes the write only if the key was deleted with or after it.
-      Version version = state.record == null ? deleteVersions.ceiling(write.version) : state.write.version;
+      Version version =
+          state.record == null ? deleteVersions.ceiling(write.version) : state.write.version;
       if (version != null && !write.version.isAfter(version)) {
         return true;
       }
-      if (state.write != null && state.write.version.epoch() == write.version.epoch() && !site.resetRequested) {
+      if (state.write != null
+          && state.write.version.epoch() == write.version.epoch()
+          && !site.resetRequested) {
         return false;
       }
     }

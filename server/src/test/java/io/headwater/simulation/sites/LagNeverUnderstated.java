@@ -1,8 +1,9 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.record.Epochs;
 import io.headwater.cluster.SiteStatus;
+import io.headwater.record.Epochs;
 import java.util.concurrent.TimeUnit;
+
 /**
  * Promise 5, first half. A sink holds every write that the source of the reported epoch had
  * acknowledged at the reported {@code complete_through}, and at the time of the report minus the
@@ -17,16 +18,31 @@ final class LagNeverUnderstated {
       checkProgress(deployment, reporter, reporter, status.epochId(), status.upstream());
     }
     for (SiteStatus.Sink sink : status.sinks()) {
-      deployment.sites.stream().filter(site -> site.name.equals(sink.name()))
-          .forEach(site -> checkProgress(deployment, reporter, site, status.epochId(), sink.progress()));
+      deployment.sites.stream()
+          .filter(site -> site.name.equals(sink.name()))
+          .forEach(
+              site -> checkProgress(deployment, reporter, site, status.epochId(), sink.progress()));
     }
   }
 
-  private static void checkProgress(Deployment deployment, Site reporter, Site sink, String epochId, SiteStatus.Progress progress) {
-    long completeMillis = progress.completeThrough().toEpochMilli() - deployment.wallTimeOriginMillis - reporter.maxClockOffsetMillis;
+  private static void checkProgress(
+      Deployment deployment,
+      Site reporter,
+      Site sink,
+      String epochId,
+      SiteStatus.Progress progress) {
+    long completeMillis =
+        progress.completeThrough().toEpochMilli()
+            - deployment.wallTimeOriginMillis
+            - reporter.maxClockOffsetMillis;
     long toleranceNanos = deployment.sites.stream().mapToLong(Site::getClockSpreadNanos).sum();
     // Wall-clock times are rounded down to milliseconds.
-    long timeNanos = Math.max(TimeUnit.MILLISECONDS.toNanos(completeMillis), deployment.simulator.getNanoTime() - (long) (progress.lagSeconds() * 1e9)) - toleranceNanos - 1_000_000;
+    long timeNanos =
+        Math.max(
+                TimeUnit.MILLISECONDS.toNanos(completeMillis),
+                deployment.simulator.getNanoTime() - (long) (progress.lagSeconds() * 1e9))
+            - toleranceNanos
+            - 1_000_000;
     deployment.log.countEvent("lag reports checked");
     for (CommitHistory.Partition partition : deployment.history.partitions) {
       for (EpochHistory epoch : partition.epochs.values()) {
@@ -36,8 +52,11 @@ final class LagNeverUnderstated {
         for (KeyHistory key : partition.keys) {
           SourceWrite write = epoch.findAcknowledgedWrite(key, timeNanos);
           if (write != null && !key.hasReceived(sink, write)) {
-            deployment.log.reportViolation(LagNeverUnderstated.class,
-                "%s reports %s in epoch=%s for %s, which lacks %s, acknowledged at %.3f s".formatted(reporter, progress, epochId, sink, write, write.acknowledgedNanos / 1e9));
+            deployment.log.reportViolation(
+                LagNeverUnderstated.class,
+                "%s reports %s in epoch=%s for %s, which lacks %s, acknowledged at %.3f s"
+                    .formatted(
+                        reporter, progress, epochId, sink, write, write.acknowledgedNanos / 1e9));
           }
         }
       }

@@ -1,17 +1,18 @@
 package io.headwater.simulation.sites;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import io.headwater.cluster.PromotionReport;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
+import io.headwater.replication.ReplicationControl;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import io.headwater.cluster.PromotionReport;
-import io.headwater.replication.ReplicationControl;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+
 /**
  * Promise 4. A promoted site lacks only writes of its predecessor that were acknowledged inside the
  * reported window, no site holds a record that no source wrote, and a former source exports the
@@ -30,12 +31,30 @@ final class LossWithinReportedWindow {
     for (PromotionReport.Partition window : report.partitions()) {
       CommitHistory.Partition partition = history.partitions.get(window.partition());
       for (EpochHistory promoted : partition.epochs.values()) {
-        if (promoted.source.site.equals(site) && Epochs.getNumber(promoted.start.epoch()) == report.epoch()) {
-          long startNanos = TimeUnit.MILLISECONDS.toNanos(window.start().toEpochMilli() - wallTimeOriginMillis - site.maxClockOffsetMillis);
-          long endNanos = TimeUnit.MILLISECONDS.toNanos(window.end().toEpochMilli() + 1 - wallTimeOriginMillis - site.minClockOffsetMillis);
-          promoted.previousEpochs.stream().map(partition.epochs::get).filter(Objects::nonNull).forEach(previous ->
-              checkWindow(site, previous, startNanos - previous.source.site.getClockSpreadNanos(),
-                  window.sourceFenced() && previous.source.site.name.equals(report.previousSource()) ? endNanos : Long.MAX_VALUE));
+        if (promoted.source.site.equals(site)
+            && Epochs.getNumber(promoted.start.epoch()) == report.epoch()) {
+          long startNanos =
+              TimeUnit.MILLISECONDS.toNanos(
+                  window.start().toEpochMilli() - wallTimeOriginMillis - site.maxClockOffsetMillis);
+          long endNanos =
+              TimeUnit.MILLISECONDS.toNanos(
+                  window.end().toEpochMilli()
+                      + 1
+                      - wallTimeOriginMillis
+                      - site.minClockOffsetMillis);
+          promoted.previousEpochs.stream()
+              .map(partition.epochs::get)
+              .filter(Objects::nonNull)
+              .forEach(
+                  previous ->
+                      checkWindow(
+                          site,
+                          previous,
+                          startNanos - previous.source.site.getClockSpreadNanos(),
+                          window.sourceFenced()
+                                  && previous.source.site.name.equals(report.previousSource())
+                              ? endNanos
+                              : Long.MAX_VALUE));
         }
       }
     }
@@ -46,26 +65,42 @@ final class LossWithinReportedWindow {
     for (KeyHistory key : history.partitions.get(previous.source.partition).keys) {
       SourceWrite before = previous.findAcknowledgedWrite(key, startNanos);
       SourceWrite last = previous.findAcknowledgedWrite(key, Long.MAX_VALUE);
-      for (SourceWrite write : Arrays.asList(before, last != null && last.acknowledgedNanos > endNanos ? last : null)) {
+      for (SourceWrite write :
+          Arrays.asList(before, last != null && last.acknowledgedNanos > endNanos ? last : null)) {
         if (write != null && !key.hasReceived(site, write)) {
-          reportViolation("%s lacks %s, acknowledged at %.3f s; its window is from %.3f s to %.3f s".formatted(site, write, write.acknowledgedNanos / 1e9, startNanos / 1e9, endNanos / 1e9));
+          reportViolation(
+              "%s lacks %s, acknowledged at %.3f s; its window is from %.3f s to %.3f s"
+                  .formatted(
+                      site,
+                      write,
+                      write.acknowledgedNanos / 1e9,
+                      startNanos / 1e9,
+                      endNanos / 1e9));
         }
       }
     }
   }
 
   void reportInventedRecord(PartitionLog log, KeyHistory key, KeyState state) {
-    reportViolation("%s holds a record of %s that no source wrote at origin=%s".formatted(log, key, state.metadata().origin()));
+    reportViolation(
+        "%s holds a record of %s that no source wrote at origin=%s"
+            .formatted(log, key, state.metadata().origin()));
   }
 
   /** Another site's {@code next} has replaced {@code previous} in {@code log}. */
   void recordOverwrite(PartitionLog log, KeyHistory.State previous, KeyHistory.State next) {
     SourceWrite write = previous.write;
-    if (write == null || !write.site.equals(log.site) || write.replicated || write.equals(next.write) || log.site.resetRequested) {
+    if (write == null
+        || !write.site.equals(log.site)
+        || write.replicated
+        || write.equals(next.write)) {
       return;
     }
     // A delete is lost only if an older record returns, and is known only while its tombstone is.
-    if (write.record != null || (next.record != null && write.version.isAfter(next.write.version) && !history.partitions.get(log.partition).tombstoneBoundExceeded)) {
+    if (write.record != null
+        || (next.record != null
+            && write.version.isAfter(next.write.version)
+            && !history.partitions.get(log.partition).tombstoneBoundExceeded)) {
       overwrittenWrites.add(write);
     }
   }
@@ -76,15 +111,31 @@ final class LossWithinReportedWindow {
     missing.removeIf(write -> !write.site.equals(site));
     for (ReplicationControl.LostWrite lost : exported) {
       history.log.countEvent("lost writes exported");
-      SourceWrite write = history.partitions.stream().map(partition -> partition.writes.get(lost.version()))
-          .filter(candidate -> candidate != null && candidate.key.key.equals(new Key(lost.key()))).findFirst().orElse(null);
-      if (write == null || !write.site.equals(site) || !Arrays.equals(write.record, lost.record())) {
-        reportViolation("%s exported key=%s at version=%s, which it never wrote".formatted(site, new Key(lost.key()), lost.version()));
+      SourceWrite write =
+          history.partitions.stream()
+              .map(partition -> partition.writes.get(lost.version()))
+              .filter(
+                  candidate -> candidate != null && candidate.key.key.equals(new Key(lost.key())))
+              .findFirst()
+              .orElse(null);
+      if (write == null
+          || !write.site.equals(site)
+          || !Arrays.equals(write.record, lost.record())) {
+        reportViolation(
+            "%s exported key=%s at version=%s, which it never wrote"
+                .formatted(site, new Key(lost.key()), lost.version()));
       }
       // A later delete of the missing key replaces the tombstone of an earlier one.
-      missing.removeIf(candidate -> candidate.equals(write) || (write != null && write.record == null && candidate.record == null && candidate.key.equals(write.key)));
+      missing.removeIf(
+          candidate ->
+              candidate.equals(write)
+                  || (write != null
+                      && write.record == null
+                      && candidate.record == null
+                      && candidate.key.equals(write.key)));
     }
-    missing.forEach(write -> reportViolation("unreplicated " + write + " was overwritten and not exported"));
+    missing.forEach(
+        write -> reportViolation("unreplicated " + write + " was overwritten and not exported"));
   }
 
   private void reportViolation(String description) {

@@ -1,6 +1,7 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.record.Version;
+
 /**
  * Promise 3. The readable states of a key at one site follow the order in which sources wrote them,
  * across epochs too; a key becomes absent only by a later delete. {@link DurableLinearizableSource}
@@ -17,7 +18,8 @@ final class MonotonicSinkReads {
   }
 
   /** {@code state} has become readable; {@code wasPresent} if it follows a record. */
-  void checkShownState(PartitionLog log, KeyHistory key, boolean wasPresent, KeyHistory.State state) {
+  void checkShownState(
+      PartitionLog log, KeyHistory key, boolean wasPresent, KeyHistory.State state) {
     KeyHistory.Timeline timeline = key.getTimeline(log.site);
     Version shown = timeline.shownVersion;
     Version version = state.write == null ? Version.ZERO : state.write.version;
@@ -26,8 +28,14 @@ final class MonotonicSinkReads {
       version = firstDelete == null ? null : Version.max(version, firstDelete);
     }
     if (version == null || shown.isAfter(version)) {
-      history.log.reportViolation(MonotonicSinkReads.class,
-          "%s at %s went back from version=%s to %s".formatted(key, log.site, shown, state.record == null ? "absence without a later delete" : state.write));
+      history.log.reportViolation(
+          MonotonicSinkReads.class,
+          "%s at %s went back from version=%s to %s"
+              .formatted(
+                  key,
+                  log.site,
+                  shown,
+                  state.record == null ? "absence without a later delete" : state.write));
     } else {
       timeline.shownVersion = version;
     }
@@ -37,7 +45,8 @@ final class MonotonicSinkReads {
   void recordDeleteOfMissingKey(ClientOperation operation, KeyHistory key) {
     if (history.isOwnEpoch(operation.partitionLog, operation.initialEpoch)) {
       KeyHistory.Timeline timeline = key.getTimeline(operation.partitionLog.site);
-      timeline.shownVersion = Version.max(timeline.shownVersion, new Version(operation.initialEpoch, 0));
+      timeline.shownVersion =
+          Version.max(timeline.shownVersion, new Version(operation.initialEpoch, 0));
     }
   }
 
@@ -56,6 +65,9 @@ final class MonotonicSinkReads {
   }
 
   private static KeyHistory.State findLastShownState(KeyHistory.Timeline timeline) {
-    return timeline.states.reversed().stream().filter(state -> !state.hidden).findFirst().orElseThrow();
+    return timeline.states.reversed().stream()
+        .filter(state -> !state.hidden)
+        .findFirst()
+        .orElseThrow();
   }
 }

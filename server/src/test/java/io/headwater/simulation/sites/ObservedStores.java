@@ -1,18 +1,18 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.partition.AppliedHeader;
-import java.util.ArrayList;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
-import java.util.List;
 import io.headwater.storage.NodeStore;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.StoreBatch;
-import java.util.function.Supplier;
 import io.headwater.storage.Table;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** Decorates a node's store, so that {@link CommitHistory} sees every batch that it applies. */
 final class ObservedStores {
@@ -24,48 +24,79 @@ final class ObservedStores {
   private ObservedStores() {}
 
   static NodeStore observeStore(NodeStore store, Site site, Deployment deployment) {
-    return decorate(NodeStore.class, store, (methodName, arguments, proceed) -> {
-      Object result = proceed.get();
-      if (result instanceof PartitionStore opened && (int) arguments[0] < deployment.parameters.partitionCount()) {
-        return observePartition(deployment.storeDecorator.apply(opened), deployment.history.getLog(site, (int) arguments[0]), deployment.history);
-      }
-      return result;
-    });
+    return decorate(
+        NodeStore.class,
+        store,
+        (methodName, arguments, proceed) -> {
+          Object result = proceed.get();
+          if (result instanceof PartitionStore opened
+              && (int) arguments[0] < deployment.parameters.partitionCount()) {
+            return observePartition(
+                deployment.storeDecorator.apply(opened),
+                deployment.history.getLog(site, (int) arguments[0]),
+                deployment.history);
+          }
+          return result;
+        });
   }
 
   /** Returns a {@code type} whose calls {@code interceptor} may pass on to {@code target}. */
   static <T> T decorate(Class<T> type, T target, Interceptor interceptor) {
-    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type},
-        (_, method, arguments) -> interceptor.handleCall(method.getName(), arguments, () -> invokeMethod(method, target, arguments))));
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, arguments) ->
+                interceptor.handleCall(
+                    method.getName(), arguments, () -> invokeMethod(method, target, arguments))));
   }
 
-  private static PartitionStore observePartition(PartitionStore store, PartitionLog log, CommitHistory history) {
-    return decorate(PartitionStore.class, store, (methodName, _, proceed) -> {
-      if (methodName.equals("finishImport")) {
-        history.log.countEvent("Raft snapshots installed");
-      }
-      Object result = proceed.get();
-      return result instanceof StoreBatch batch ? observeBatch(batch, store, log, history) : result;
-    });
+  private static PartitionStore observePartition(
+      PartitionStore store, PartitionLog log, CommitHistory history) {
+    return decorate(
+        PartitionStore.class,
+        store,
+        (methodName, _, proceed) -> {
+          if (methodName.equals("finishImport")) {
+            history.log.countEvent("Raft snapshots installed");
+          }
+          Object result = proceed.get();
+          return result instanceof StoreBatch batch
+              ? observeBatch(batch, store, log, history)
+              : result;
+        });
   }
 
-  private static StoreBatch observeBatch(StoreBatch batch, PartitionStore store, PartitionLog log, CommitHistory history) {
+  private static StoreBatch observeBatch(
+      StoreBatch batch, PartitionStore store, PartitionLog log, CommitHistory history) {
     long startIndex = AppliedHeader.loadHeader(store).index();
     List<CommitHistory.KeyChange> changes = new ArrayList<>();
-    return decorate(StoreBatch.class, batch, (methodName, arguments, proceed) -> {
-      Object result = proceed.get();
-      switch (methodName) {
-        case "changeKey" -> changes.add(new CommitHistory.KeyChange((Key) arguments[0], (KeyState) arguments[2]));
-        case "commit" -> history.recordBatch(log, startIndex, changes, AppliedHeader.loadHeader(store), store.getTombstoneBytes());
-        case "putRow" -> {
-          if (arguments[0] == Table.QUEUE) {
-            log.maxQueueRowBytes = Math.max(log.maxQueueRowBytes, ((byte[]) arguments[2]).length);
+    return decorate(
+        StoreBatch.class,
+        batch,
+        (methodName, arguments, proceed) -> {
+          Object result = proceed.get();
+          switch (methodName) {
+            case "changeKey" ->
+                changes.add(
+                    new CommitHistory.KeyChange((Key) arguments[0], (KeyState) arguments[2]));
+            case "commit" ->
+                history.recordBatch(
+                    log,
+                    startIndex,
+                    changes,
+                    AppliedHeader.loadHeader(store),
+                    store.getTombstoneBytes());
+            case "putRow" -> {
+              if (arguments[0] == Table.QUEUE) {
+                log.maxQueueRowBytes =
+                    Math.max(log.maxQueueRowBytes, ((byte[]) arguments[2]).length);
+              }
+            }
+            default -> {}
           }
-        }
-        default -> {}
-      }
-      return result;
-    });
+          return result;
+        });
   }
 
   private static Object invokeMethod(Method method, Object target, Object[] arguments) {

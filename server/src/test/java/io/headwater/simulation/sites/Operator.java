@@ -1,18 +1,19 @@
 package io.headwater.simulation.sites;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.List;
 import io.headwater.cluster.OperationException;
-import java.util.Optional;
 import io.headwater.cluster.PromotionReport;
-import io.headwater.replication.ReplicationControl;
 import io.headwater.cluster.SiteOperations;
 import io.headwater.cluster.SiteStatus;
 import io.headwater.cluster.TakeoverRecords;
+import io.headwater.replication.ReplicationControl;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
 /** Runs operator commands on random nodes, and passes their reports to the checkers. */
 final class Operator {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
@@ -31,44 +32,61 @@ final class Operator {
   }
 
   /** The result never completes if the node crashes. */
-  <T> CompletableFuture<T> submitCommand(Site site, Function<SiteOperations, CompletableFuture<T>> command) {
+  <T> CompletableFuture<T> submitCommand(
+      Site site, Function<SiteOperations, CompletableFuture<T>> command) {
     SiteNode node = site.pickActiveNode(deployment.random);
     if (node == null) {
-      return CompletableFuture.failedFuture(new OperationException(OperationException.Kind.UNAVAILABLE, site + " is down"));
+      return CompletableFuture.failedFuture(
+          new OperationException(OperationException.Kind.UNAVAILABLE, site + " is down"));
     }
-    return command.apply(node.core.getOperations()).whenComplete((_, wrapped) -> {
-      if (wrapped != null) {
-        Throwable failure = OperationException.unwrapFailure(wrapped);
-        deployment.log.traceEvent(() -> "command at " + node + " failed: " + failure.getMessage());
-        if (!(failure instanceof OperationException)) {
-          deployment.log.reportViolation("NoFatalError", "a command at " + node + " threw " + failure, failure);
-        }
-      }
-    });
+    return command
+        .apply(node.core.getOperations())
+        .whenComplete(
+            (_, wrapped) -> {
+              if (wrapped != null) {
+                Throwable failure = OperationException.unwrapFailure(wrapped);
+                deployment.log.traceEvent(
+                    () -> "command at " + node + " failed: " + failure.getMessage());
+                if (!(failure instanceof OperationException)) {
+                  deployment.log.reportViolation(
+                      "NoFatalError", "a command at " + node + " threw " + failure, failure);
+                }
+              }
+            });
   }
 
   /** Runs the simulation until {@code command} completes; empty if it fails or times out. */
   <T> Optional<T> awaitResult(CompletableFuture<T> command) {
     boolean done = deployment.tryRunUntil(command::isDone, COMMAND_TIMEOUT);
-    return done && !command.isCompletedExceptionally() ? Optional.of(command.resultNow()) : Optional.empty();
+    return done && !command.isCompletedExceptionally()
+        ? Optional.of(command.resultNow())
+        : Optional.empty();
   }
 
   CompletableFuture<SiteStatus> requestStatus(Site site) {
-    return checkResult(submitCommand(site, SiteOperations::getStatus), status -> LagNeverUnderstated.checkStatus(deployment, site, status));
+    return checkResult(
+        submitCommand(site, SiteOperations::getStatus),
+        status -> LagNeverUnderstated.checkStatus(deployment, site, status));
   }
 
   CompletableFuture<PromotionReport> promoteSite(Site site, int aboveEpoch) {
     deployment.log.traceEvent(() -> "promote " + site + " above epoch " + aboveEpoch);
-    return checkResult(trackTakeover(submitCommand(site, operations -> operations.promoteSite(false, aboveEpoch))), report -> {
-      deployment.log.countEvent("promotions");
-      deployment.log.traceEvent(() -> site + " reports " + report);
-      deployment.history.loss.checkReport(site, report, deployment.wallTimeOriginMillis);
-    });
+    return checkResult(
+        trackTakeover(submitCommand(site, operations -> operations.promoteSite(false, aboveEpoch))),
+        report -> {
+          deployment.log.countEvent("promotions");
+          deployment.log.traceEvent(() -> site + " reports " + report);
+          deployment.history.loss.checkReport(site, report, deployment.wallTimeOriginMillis);
+        });
   }
 
   CompletableFuture<SiteOperations.SwitchoverReport> switchSource(Site source, Site target) {
     deployment.log.traceEvent(() -> "switchover from " + source + " to " + target);
-    return checkResult(trackTakeover(submitCommand(source, operations -> operations.switchSource(target.name, DRAIN_TIMEOUT))), _ -> deployment.log.countEvent("switchovers"));
+    return checkResult(
+        trackTakeover(
+            submitCommand(
+                source, operations -> operations.switchSource(target.name, DRAIN_TIMEOUT))),
+        _ -> deployment.log.countEvent("switchovers"));
   }
 
   CompletableFuture<SiteOperations.SinkReport> resetSink(Site source, Site sink) {
@@ -83,7 +101,9 @@ final class Operator {
     String nextCursor = null;
     do {
       String cursor = nextCursor;
-      TakeoverRecords.LostWritePage page = awaitResult(submitCommand(site, operations -> operations.listLostWrites(cursor))).orElseThrow();
+      TakeoverRecords.LostWritePage page =
+          awaitResult(submitCommand(site, operations -> operations.listLostWrites(cursor)))
+              .orElseThrow();
       writes.addAll(page.writes());
       nextCursor = page.nextCursor();
     } while (nextCursor != null);
@@ -96,15 +116,16 @@ final class Operator {
   }
 
   private <T> CompletableFuture<T> checkResult(CompletableFuture<T> command, Consumer<T> checker) {
-    return command.thenApply(result -> {
-      try {
-        if (deployment.history.recording) {
-          checker.accept(result);
-        }
-      } catch (RuntimeException failure) {
-        deployment.log.reportViolation("Simulation", "a checker threw " + failure, failure);
-      }
-      return result;
-    });
+    return command.thenApply(
+        result -> {
+          try {
+            if (deployment.history.recording) {
+              checker.accept(result);
+            }
+          } catch (RuntimeException failure) {
+            deployment.log.reportViolation("Simulation", "a checker threw " + failure, failure);
+          }
+          return result;
+        });
   }
 }

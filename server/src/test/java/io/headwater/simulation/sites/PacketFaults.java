@@ -1,12 +1,13 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.replication.protocol.Message;
 import io.headwater.codec.Packet;
-import java.util.random.RandomGenerator;
-import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.link.SiteLink;
-import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.record.Version;
+import io.headwater.replication.protocol.Message;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
+import java.util.random.RandomGenerator;
+
 /** Loses, duplicates, delays and so reorders the packets that reach a site's partition leaders. */
 final class PacketFaults {
   /** Selects packets that a scripted test drops. */
@@ -50,7 +51,10 @@ final class PacketFaults {
   private void redeliverPacket(String remoteSite, Site site, Packet packet) {
     SiteNode leader = site.findLeader(packet.partition(), deployment.random);
     if (leader != null) {
-      deployment.log.traceEvent(() -> "late packet %s>%s session=%04x offset=%d".formatted(remoteSite, leader, packet.sessionId() & 0xFFFF, packet.offset()));
+      deployment.log.traceEvent(
+          () ->
+              "late packet %s>%s session=%04x offset=%d"
+                  .formatted(remoteSite, leader, packet.sessionId() & 0xFFFF, packet.offset()));
       leader.core.findPartition(packet.partition()).onPacket(remoteSite, packet);
     }
   }
@@ -61,20 +65,31 @@ final class PacketFaults {
       case SourceMessage.Skip _ -> deployment.log.countEvent("skips after an overflow");
       case SourceMessage.Repair _ -> deployment.log.countEvent("repair chunks");
       case SourceMessage.Start start -> countSkippedBacklog(node.site, packet.partition(), start);
-      case SourceMessage.Check check when check.hashes().size() > 1 -> deployment.log.countEvent("tree descents");
-      case SinkMessage.Offer offer -> deployment.log.countEvent(offer.keyHashes() == null ? "offers" : "offers with key lists");
+      case SourceMessage.Check check when check.hashes().size() > 1 ->
+          deployment.log.countEvent("tree descents");
+      case SinkMessage.Offer offer ->
+          deployment.log.countEvent(offer.keyHashes() == null ? "offers" : "offers with key lists");
       default -> {}
     }
     deployment.log.traceEvent(
-        () -> "packet p%d %s>%s session=%04x offset=%d %s statements=%d".formatted(
-            packet.partition(), remoteSite, node, packet.sessionId() & 0xFFFF, packet.offset(), message, packet.statements().size()));
+        () ->
+            "packet p%d %s>%s session=%04x offset=%d %s statements=%d"
+                .formatted(
+                    packet.partition(),
+                    remoteSite,
+                    node,
+                    packet.sessionId() & 0xFFFF,
+                    packet.offset(),
+                    message,
+                    packet.statements().size()));
   }
 
   private void countSkippedBacklog(Site sink, int partition, SourceMessage.Start start) {
     Version position = deployment.history.getLog(sink, partition).position;
     if (position.epoch() == start.position().epoch() && start.position().isAfter(position)) {
       boolean queued = deployment.parameters.queueMaxBytes() == RunParameters.LARGE_BOUND;
-      deployment.log.countEvent(queued ? "skips by the catch-up policy" : "skips after an overflow");
+      deployment.log.countEvent(
+          queued ? "skips by the catch-up policy" : "skips after an overflow");
     }
   }
 }

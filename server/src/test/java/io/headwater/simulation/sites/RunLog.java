@@ -2,8 +2,9 @@ package io.headwater.simulation.sites;
 
 import io.headwater.simulation.Simulator;
 import java.util.SortedMap;
-import java.util.function.Supplier;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+
 /** The first violation of a run, its counts of rare paths, and its optional trace. */
 final class RunLog {
   final SortedMap<String, Long> counts = new TreeMap<>();

@@ -1,9 +1,10 @@
 package io.headwater.simulation.sites;
 
 import java.time.Duration;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
 /**
  * The configuration of one run.
  *
@@ -26,14 +27,22 @@ record RunParameters(
   /** Returns parameters with bounds that no test reaches. */
   static RunParameters createDefault(int nodeCount, int partitionCount, int keyCount) {
     return new RunParameters(
-        List.of(nodeCount, nodeCount, nodeCount), partitionCount, keyCount, LARGE_BOUND, LARGE_BOUND, Duration.ofDays(1), false);
+        List.of(nodeCount, nodeCount, nodeCount),
+        partitionCount,
+        keyCount,
+        LARGE_BOUND,
+        LARGE_BOUND,
+        Duration.ofDays(1),
+        false);
   }
 
   static RunParameters drawParameters(RandomGenerator random) {
     int sizeClass = random.nextInt(100);
     int keyCount = sizeClass == 0 ? 4500 : sizeClass < 8 ? 400 : random.nextInt(8, 40);
     return new RunParameters(
-        IntStream.range(0, 3).mapToObj(_ -> pickElement(random, List.of(1, 1, 1, 1, 3, 3, 3, 3, 3, 5))).toList(),
+        IntStream.range(0, 3)
+            .mapToObj(_ -> pickElement(random, List.of(1, 1, 1, 1, 3, 3, 3, 3, 3, 5)))
+            .toList(),
         sizeClass == 0 ? 1 : pickElement(random, List.of(1, 1, 1, 2, 2, 3, 4)),
         keyCount,
         pickElement(random, List.of(1L << 10, 4L << 10, 32L << 10, LARGE_BOUND, LARGE_BOUND)),
@@ -47,6 +56,13 @@ record RunParameters(
   }
 
   RunParameters withBounds(long newQueueMaxBytes, long newTombstoneMaxBytes) {
-    return new RunParameters(nodeCounts, partitionCount, keyCount, newQueueMaxBytes, newTombstoneMaxBytes, fullsyncInterval, tinyLog);
+    return new RunParameters(
+        nodeCounts,
+        partitionCount,
+        keyCount,
+        newQueueMaxBytes,
+        newTombstoneMaxBytes,
+        fullsyncInterval,
+        tinyLog);
   }
 }

@@ -2,8 +2,9 @@ package io.headwater.simulation.sites;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
 /** The run of one seed: random faults under load, then a phase without faults. */
 final class SimulationRun {
   final Deployment deployment;
@@ -28,11 +29,13 @@ final class SimulationRun {
     deployment.runFor(Duration.ofMillis(random.nextInt(5) == 0 ? random.nextInt(1000) : 1800));
     var injector = new FaultInjector(deployment, faults);
     int meanGapMillis = RunParameters.pickElement(random, List.of(250, 600, 1200));
-    long endNanos = deployment.simulator.getNanoTime() + Duration.ofSeconds(random.nextInt(4, 14)).toNanos();
+    long endNanos =
+        deployment.simulator.getNanoTime() + Duration.ofSeconds(random.nextInt(4, 14)).toNanos();
     requestStatusRepeatedly(endNanos + Duration.ofSeconds(3).toNanos());
     while (deployment.simulator.getNanoTime() < endNanos) {
       injector.injectFault();
-      deployment.runFor(Duration.ofMillis((long) (Math.min(3, random.nextExponential()) * meanGapMillis)));
+      deployment.runFor(
+          Duration.ofMillis((long) (Math.min(3, random.nextExponential()) * meanGapMillis)));
     }
     injector.repairFaults();
     deployment.log.traceEvent(() -> "all faults have ended");
@@ -41,7 +44,8 @@ final class SimulationRun {
 
   private void writeAllKeys() {
     Site source = deployment.sites.getFirst();
-    boolean _ = deployment.tryRunUntil(() -> deployment.log.getCount("writes") > 0, Duration.ofSeconds(10));
+    boolean _ =
+        deployment.tryRunUntil(() -> deployment.log.getCount("writes") > 0, Duration.ofSeconds(10));
     for (int partition = 0; partition < deployment.parameters.partitionCount(); partition++) {
       deployment.clients.submitBurst(source, partition, deployment.parameters.keyCount(), false);
     }
@@ -49,8 +53,12 @@ final class SimulationRun {
 
   private void requestStatusRepeatedly(long endNanos) {
     if (deployment.simulator.getNanoTime() < endNanos) {
-      var _ = deployment.operator.requestStatus(RunParameters.pickElement(deployment.random, deployment.sites));
-      deployment.simulator.schedule(Duration.ofMillis(deployment.random.nextInt(400)), () -> requestStatusRepeatedly(endNanos));
+      var _ =
+          deployment.operator.requestStatus(
+              RunParameters.pickElement(deployment.random, deployment.sites));
+      deployment.simulator.schedule(
+          Duration.ofMillis(deployment.random.nextInt(400)),
+          () -> requestStatusRepeatedly(endNanos));
     }
   }
 }

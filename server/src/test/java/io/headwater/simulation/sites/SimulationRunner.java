@@ -1,15 +1,16 @@
 package io.headwater.simulation.sites;
 
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.LongStream;
 
 /** The program behind scripts/simulate. */
 public final class SimulationRunner {
-  private static final String USAGE = "usage: scripts/simulate FIRST_SEED [SEED_COUNT [THREAD_COUNT]] | scripts/simulate --trace SEED";
+  private static final String USAGE =
+      "usage: scripts/simulate FIRST_SEED [SEED_COUNT [THREAD_COUNT]] | scripts/simulate --trace SEED";
 
   private final SortedMap<String, Long> counts = new TreeMap<>();
   private int failureCount;
@@ -19,24 +20,34 @@ public final class SimulationRunner {
   public static void main(String[] arguments) {
     boolean traced = arguments.length == 2 && arguments[0].equals("--trace");
     List<String> numbers = List.of(arguments).subList(traced ? 1 : 0, arguments.length);
-    if (numbers.isEmpty() || numbers.size() > 3 || !numbers.stream().allMatch(number -> number.matches("[0-9]{1,9}"))) {
+    if (numbers.isEmpty()
+        || numbers.size() > 3
+        || !numbers.stream().allMatch(number -> number.matches("[0-9]{1,9}"))) {
       System.err.println(USAGE);
       System.exit(2);
     }
     int seedCount = numbers.size() > 1 ? Integer.parseInt(numbers.get(1)) : 1;
-    int threadCount = numbers.size() > 2 ? Integer.parseInt(numbers.get(2)) : Runtime.getRuntime().availableProcessors();
+    int threadCount =
+        numbers.size() > 2
+            ? Integer.parseInt(numbers.get(2))
+            : Runtime.getRuntime().availableProcessors();
     var runner = new SimulationRunner();
-    runner.runSeeds(Long.parseLong(numbers.getFirst()), seedCount, Math.max(1, threadCount), traced);
+    runner.runSeeds(
+        Long.parseLong(numbers.getFirst()), seedCount, Math.max(1, threadCount), traced);
     System.exit(runner.failureCount == 0 ? 0 : 1);
   }
 
   private void runSeeds(long firstSeed, int seedCount, int threadCount, boolean traced) {
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
-      LongStream.range(firstSeed, firstSeed + seedCount).forEach(seed -> executor.execute(() -> runSeed(seed, traced)));
+      LongStream.range(firstSeed, firstSeed + seedCount)
+          .forEach(seed -> executor.execute(() -> runSeed(seed, traced)));
     }
     counts.forEach((name, count) -> System.out.printf("%12d %s%n", count, name));
-    double cpuSeconds = ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
-    System.out.printf("%d of %d seeds failed; %.1f CPU-seconds, %.1f seeds per CPU-second%n", failureCount, seedCount, cpuSeconds, seedCount / cpuSeconds);
+    double cpuSeconds =
+        ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
+    System.out.printf(
+        "%d of %d seeds failed; %.1f CPU-seconds, %.1f seeds per CPU-second%n",
+        failureCount, seedCount, cpuSeconds, seedCount / cpuSeconds);
   }
 
   private void runSeed(long seed, boolean traced) {
@@ -53,11 +64,14 @@ public final class SimulationRunner {
   private synchronized void recordResult(Deployment deployment, Throwable failure) {
     deployment.log.counts.forEach((name, count) -> counts.merge(name, count, Long::sum));
     counts.merge("events", deployment.simulator.getEventCount(), Long::sum);
-    counts.merge("simulated seconds", deployment.simulator.getNanoTime() / 1_000_000_000, Long::sum);
+    counts.merge(
+        "simulated seconds", deployment.simulator.getNanoTime() / 1_000_000_000, Long::sum);
     if (failure != null) {
       failureCount++;
       long seed = deployment.simulator.getSeed();
-      System.out.printf("seed %d failed: %s%n  replay: scripts/simulate --trace %d%n", seed, failure instanceof Violation ? failure.getMessage() : failure, seed);
+      System.out.printf(
+          "seed %d failed: %s%n  replay: scripts/simulate --trace %d%n",
+          seed, failure instanceof Violation ? failure.getMessage() : failure, seed);
       if (deployment.log.traced) {
         failure.printStackTrace(System.out);
       }

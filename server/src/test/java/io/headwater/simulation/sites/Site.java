@@ -1,10 +1,11 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.keyspace.Topology;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import java.util.concurrent.TimeUnit;
-import io.headwater.keyspace.Topology;
+import java.util.random.RandomGenerator;
+
 /** The nodes of one site, and what the checkers must know about its clocks and faults. */
 final class Site {
   final int index;
@@ -58,8 +59,11 @@ final class Site {
   /** Returns the running node that a random node believes to lead {@code partition}, or null. */
   SiteNode findLeader(int partition, RandomGenerator random) {
     SiteNode asked = pickActiveNode(random);
-    Topology.Node leader = asked == null ? null : asked.core.getTopology().partitions().get(partition).leader();
-    return leader != null && nodes.get(leader.nodeId()).isRunning() ? nodes.get(leader.nodeId()) : null;
+    Topology.Node leader =
+        asked == null ? null : asked.core.getTopology().partitions().get(partition).leader();
+    return leader != null && nodes.get(leader.nodeId()).isRunning()
+        ? nodes.get(leader.nodeId())
+        : null;
   }
 
   @Override

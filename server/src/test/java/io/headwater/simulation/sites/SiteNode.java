@@ -2,24 +2,25 @@ package io.headwater.simulation.sites;
 
 import io.headwater.config.Address;
 import io.headwater.config.Addresses;
-import java.util.function.Consumer;
-import java.time.Duration;
-import io.headwater.storage.EngineNodeStore;
-import io.headwater.wal.HighWaterMark;
-import java.util.List;
-import io.headwater.wal.LogConfig;
-import io.headwater.wal.LogEnvironment;
-import io.headwater.simulation.MemoryEngine;
 import io.headwater.config.NodeConfig;
 import io.headwater.node.NodeCore;
 import io.headwater.node.NodeResources;
-import java.nio.file.Path;
 import io.headwater.raft.RaftConfig;
 import io.headwater.replication.ReplicationConfig;
 import io.headwater.runtime.Scheduler;
+import io.headwater.simulation.MemoryEngine;
 import io.headwater.simulation.SimulatedDisk;
 import io.headwater.simulation.SimulatedHighWaterMark;
 import io.headwater.simulation.SimulatedProcess;
+import io.headwater.storage.EngineNodeStore;
+import io.headwater.wal.HighWaterMark;
+import io.headwater.wal.LogConfig;
+import io.headwater.wal.LogEnvironment;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
 /** One node across its restarts: a {@link NodeCore} with simulated resources. */
 final class SiteNode {
   /** The log and the store of a node. */
@@ -65,7 +66,8 @@ final class SiteNode {
     process = new SimulatedProcess(deployment.simulator, name);
     process.jumpWallClock(Duration.ofMillis(clockOffsetMillis));
     process.setFatalErrorHandler(
-        failure -> deployment.log.reportViolation("NoFatalError", failure + " on " + name, failure));
+        failure ->
+            deployment.log.reportViolation("NoFatalError", failure + " on " + name, failure));
     engine = new MemoryEngine(image, deployment.random.nextLong(), process.createExecutor());
     process.addCrashListener(() -> image = engine.getDurableImage());
     clientScheduler = process.createScheduler();
@@ -73,7 +75,13 @@ final class SiteNode {
     NodeResources resources =
         new NodeResources(
             deployment.parameters.tinyLog() ? TINY_RAFT_CONFIG : SMALL_RAFT_CONFIG,
-            new LogEnvironment(disk, mark, process.getClock(), process.createScheduler(), process.createScheduler(), process.createExecutor()),
+            new LogEnvironment(
+                disk,
+                mark,
+                process.getClock(),
+                process.createScheduler(),
+                process.createScheduler(),
+                process.createExecutor()),
             ObservedStores.observeStore(new EngineNodeStore(engine), site, deployment),
             () -> false,
             deployment.network.attach(process),
@@ -83,7 +91,11 @@ final class SiteNode {
             _ -> owner.createScheduler(),
             process.createExecutor(),
             process.createBackgroundExecutor());
-    core = new NodeCore(createConfig(), resources, receiver -> deployment.packets.interceptPackets(this, receiver));
+    core =
+        new NodeCore(
+            createConfig(),
+            resources,
+            receiver -> deployment.packets.interceptPackets(this, receiver));
   }
 
   /** Runs {@code request} on a client thread of the process, so not while it is paused. */
@@ -128,7 +140,8 @@ final class SiteNode {
   }
 
   private Addresses getAddresses() {
-    return new Addresses(new Address(name, 1), new Address(name, 2), new Address(name, 3), new Address(name, 4));
+    return new Addresses(
+        new Address(name, 1), new Address(name, 2), new Address(name, 3), new Address(name, 4));
   }
 
   private NodeConfig createConfig() {
@@ -136,8 +149,12 @@ final class SiteNode {
     return new NodeConfig(
         new NodeConfig.Node(name, Path.of(name), 1L << 30, 1, getAddresses()),
         new NodeConfig.Cluster(
-            site.name, parameters.partitionCount(), site.nodes.size(),
-            site.nodes.stream().map(node -> new NodeConfig.ClusterNode(node.name, node.getAddresses(), "")).toList()),
+            site.name,
+            parameters.partitionCount(),
+            site.nodes.size(),
+            site.nodes.stream()
+                .map(node -> new NodeConfig.ClusterNode(node.name, node.getAddresses(), ""))
+                .toList()),
         new NodeConfig.Replication(
             Site.getName(0),
             parameters.queueMaxBytes() * parameters.partitionCount(),
@@ -146,7 +163,11 @@ final class SiteNode {
             ReplicationConfig.CatchUp.AUTO,
             0,
             deployment.getOtherSites(site).stream()
-                .map(other -> new NodeConfig.RemoteSite(other.name, other.nodes.stream().map(node -> node.getAddresses().link()).toList()))
+                .map(
+                    other ->
+                        new NodeConfig.RemoteSite(
+                            other.name,
+                            other.nodes.stream().map(node -> node.getAddresses().link()).toList()))
                 .toList()),
         new NodeConfig.Storage(1, Duration.ofDays(1), Long.MAX_VALUE));
   }

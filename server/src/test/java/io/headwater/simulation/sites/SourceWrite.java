@@ -1,6 +1,7 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.record.Version;
+
 /** A put or delete that a source committed for a client. Adopted changes refer to one. */
 final class SourceWrite {
   final Site site;
@@ -24,6 +25,7 @@ final class SourceWrite {
 
   @Override
   public String toString() {
-    return "%s of %s at version=%s by %s".formatted(Values.describeRecord(record), key, version, site);
+    return "%s of %s at version=%s by %s"
+        .formatted(Values.describeRecord(record), key, version, site);
   }
 }

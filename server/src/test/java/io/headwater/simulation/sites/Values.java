@@ -1,9 +1,10 @@
 package io.headwater.simulation.sites;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import io.headwater.record.Records;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.SplittableRandom;
+
 /** The records that clients write: a unique write identifier, a counter, and a body. */
 final class Values {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
