@@ -20,7 +20,7 @@ No inner nodes exist. They would be sums of leaves, and `summarizeLeaves` comput
 
 | Option | Cost per write | Why not, or result |
 |---|---|---|
-| Rebuild at start | none | A metadata scan takes 0.5 to 1.2 µs per key: minutes for 250 million keys. |
+| Rebuild at start | none | A metadata scan takes 0.5 to 1.3 µs per key: minutes for 250 million keys. |
 | Write the tree at each flush | none | RocksDB also flushes by itself, so a crash could leave records newer than the tree. |
 | One row per leaf | one more random memtable insertion | Not built. Skip-list insertion was already the largest item of the write profile (29%). |
 | **Checkpoint, log and tail** | a ninth of an insertion with small batches | Chosen. |
@@ -32,7 +32,7 @@ never deleted, which avoids range tombstones. Loading reads the checkpoint, at m
 and the tail, whatever the partition's size.
 
 Measured with `StorageBenchmark` (3 million writes, batches of 2): the state family, headers included,
-writes 62 bytes per write to the device, a tenth of the total.
+writes 62 bytes per write to the device, about a tenth of the total.
 
 ## Scrub and `tree rebuild`
 
