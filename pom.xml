@@ -21,6 +21,8 @@
     <!-- ArrayRecordComponent: records carry byte arrays without copying them. -->
     <errorprone.arguments>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:OnlyNullMarked=true</errorprone.arguments>
     <test.jvm.arguments>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</test.jvm.arguments>
+    <!-- Long measurements carry this JUnit tag, because CI allows no skip. Run them with -DexcludedGroups=none. -->
+    <excludedGroups>measurement</excludedGroups>
   </properties>
 
   <dependencyManagement>

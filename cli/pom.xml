@@ -16,6 +16,20 @@
     <dependency><groupId>redis.clients</groupId><artifactId>jedis</artifactId><version>8.0.2</version><scope>test</scope></dependency>
   </dependencies>
 
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <environmentVariables>
+            <!-- The tests' nodes are short-lived; without the optimizing compiler they start with a third less CPU time. -->
+            <HEADWATER_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</HEADWATER_JAVA_OPTIONS>
+          </environmentVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+
   <profiles>
     <!-- Collects the runtime jars in target/lib, for bin/headwater. -->
     <profile>

@@ -22,7 +22,7 @@ by `1 + (target - queue delay) ÷ round trip`, four times per round trip.
 
 ## Method
 
-`mvn -pl server -am test -Dtest=LinkPacingTest -Dlink.fullScale=true` runs the production classes in
+`mvn -pl server -am test -Dtest=LinkPacingTest -DexcludedGroups=none` runs the production classes in
 virtual time over one FIFO bottleneck, with incompressible packets and one seed. Fairness is the
 slowest connection's bytes ÷ the fastest one's. Delay runs from `send` to delivery, without
 propagation. Alternatives were temporary edits of one rule each. Unless stated, sites have 3 nodes

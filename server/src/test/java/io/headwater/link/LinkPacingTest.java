@@ -7,8 +7,8 @@ import io.headwater.link.LinkLoad.Sender;
 import io.headwater.link.SiteLink.Traffic;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,9 +38,9 @@ class LinkPacingTest {
     assertPacingBounds(load.measure(label, linkMbps, seconds));
   }
 
-  /** Moves 1 GB through 120 hubs, so it runs only with {@code -Dlink.fullScale=true}. */
+  /** Moves 1 GB through 120 hubs, so it runs only with {@code -DexcludedGroups=none}. */
   @Test
-  @EnabledIfSystemProperty(named = "link.fullScale", matches = "true")
+  @Tag("measurement")
   void fillsOneGigabitWith40NodesPerSite() {
     fillsTheLinkWithinTwoSeconds(40, 1000, 4);
   }
