@@ -19,8 +19,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import java.util.zip.CRC32;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,6 +154,31 @@ class FramesTest {
     assertThat(rejectedCount).isGreaterThan(trialCount * 3 / 4);
   }
 
+  /** Sites with different builds must agree. If this fails, raise the format version. */
+  @Test
+  void keepsFormatVersionOneUnchanged() {
+    Random random = new Random(1);
+    CRC32 checksum = new CRC32();
+    byte[] previous = new byte[0];
+    for (int index = 0; index < 400; index++) {
+      byte[] text =
+          "{name: %s, id: %016x, count: %d, time: %d}"
+              .formatted(
+                  "abc".repeat(random.nextInt(3)),
+                  random.nextLong(),
+                  random.nextInt(),
+                  1000 + index)
+              .getBytes(StandardCharsets.US_ASCII);
+      byte[] delta = Deltas.encodeDelta(previous, text);
+      checksum.update(encoder.encodeFrame(createPackets(Kind.PUT, text), Effort.MAXIMUM));
+      checksum.update(encoder.encodeFrame(createPackets(Kind.DELTA, delta), Effort.FAST));
+      checksum.update(
+          encoder.encodeFrame(createPackets(new byte[] {0, (byte) index}), Effort.FAST));
+      previous = text;
+    }
+    assertThat(checksum.getValue()).isEqualTo(3854349805L);
+  }
+
   @Test
   void rejectsFrameAfterLostFrame() {
     encoder.encodeFrame(createPackets(new byte[] {1}), Effort.FAST);
@@ -198,10 +225,14 @@ class FramesTest {
   }
 
   private static List<Packet> createPackets(byte[] payload) {
+    return createPackets(Kind.PUT, payload);
+  }
+
+  private static List<Packet> createPackets(Kind kind, byte[] payload) {
     Version version = new Version(1, 1);
     Key key = new Key(new byte[] {'k'});
     Statement statement =
-        new Statement(Kind.PUT, key, version, version, null, OptionalInt.empty(), payload);
+        new Statement(kind, key, version, version, null, OptionalInt.empty(), payload);
     return List.of(new Packet(0, 1, 0, new byte[0], List.of(statement)));
   }
 }
