@@ -24,6 +24,8 @@ final class Procedures {
       new Procedure<>("run_fullsync", String.class, FullsyncResult.class);
   static final Procedure<String, Boolean> VERIFY_SINK =
       new Procedure<>("verify_sink", String.class, Boolean.class);
+  static final Procedure<Long, Boolean> RECORD_DRAIN =
+      new Procedure<>("record_drain", Long.class, Boolean.class);
   static final Procedure<String, NodeReport> GET_NODE_REPORT =
       new Procedure<>("get_node_report", String.class, NodeReport.class);
   static final Procedure<String, ScrubTotals> SCRUB_REPLICAS =
@@ -70,6 +72,8 @@ final class Procedures {
             getControl(partition)
                 .listAdoptedKeys(limit)
                 .thenApply(TakeoverRecords.AdoptedKeys::new));
+    server.registerProcedure(
+        RECORD_DRAIN, (partition, revision) -> getControl(partition).recordDrain(revision));
     server.registerProcedure(OVERRIDE_RECOVERY, (_, _) -> node.overrideRecovery());
     server.registerProcedure(SCRUB_REPLICAS, (_, _) -> scrubs.scrubAllReplicas());
   }

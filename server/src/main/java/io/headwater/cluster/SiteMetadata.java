@@ -60,7 +60,7 @@ public record SiteMetadata(
   }
 
   SiteDirective toDirective() {
-    return new SiteDirective(epoch, sourceSite, drain != null, remoteSites);
+    return new SiteDirective(revision, epoch, sourceSite, drain != null, remoteSites);
   }
 
   List<Integer> getNodeIds() {
@@ -82,12 +82,22 @@ public record SiteMetadata(
         value, members, placement, epoch, sourceSite, remoteSites, drain, promotion);
   }
 
-  /** Returns this document unless {@code newEpoch} is higher. A new epoch ends any drain. */
+  /**
+   * Returns this document unless {@code newEpoch} is higher. A new epoch ends any drain, and a new
+   * source withdraws all resets.
+   */
   SiteMetadata raiseEpoch(long newEpoch, String newSource) {
-    return newEpoch <= epoch
-        ? this
-        : new SiteMetadata(
-            revision, members, placement, newEpoch, newSource, remoteSites, null, promotion);
+    if (newEpoch <= epoch) {
+      return this;
+    }
+    List<RemoteSite> sites =
+        newSource.equals(sourceSite)
+            ? remoteSites
+            : remoteSites.stream()
+                .map(site -> new RemoteSite(site.name(), site.paused(), 0))
+                .toList();
+    return new SiteMetadata(
+        revision, members, placement, newEpoch, newSource, sites, null, promotion);
   }
 
   SiteMetadata withRemoteSites(List<RemoteSite> value) {

@@ -135,10 +135,21 @@ public final class SiteOperations {
   /** Permits one overwrite of the data of {@code sink}, whatever its history. */
   public CompletableFuture<SinkReport> resetSink(String sink) {
     return context.runOperation(
-        () -> {
-          long resetId = context.random().nextLong(1, Long.MAX_VALUE);
-          return changeSink(sink, site -> new RemoteSite(sink, site.paused(), resetId));
-        });
+        () ->
+            metadata
+                .readDocument()
+                .thenCompose(
+                    document -> {
+                      // The revision orders this site's resets; the random bits tell them from
+                      // other sites'.
+                      long resetId =
+                          (document.revision() << 24) + context.random().nextLong(1, 1 << 24);
+                      return changeSink(
+                          sink,
+                          site ->
+                              new RemoteSite(
+                                  sink, site.paused(), Math.max(site.resetId(), resetId)));
+                    }));
   }
 
   /**

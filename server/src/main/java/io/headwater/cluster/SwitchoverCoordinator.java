@@ -18,14 +18,14 @@ import java.util.function.Predicate;
  *
  * <ol>
  *   <li>Commit a {@link Drain}, which makes partitions refuse writes.
- *   <li>Wait until every node has stored it. A node that has not could win an election and accept a
- *       write after the next step.
+ *   <li>Record it in every partition's log. Otherwise a node that has missed it could win an
+ *       election and accept a write after the next step.
  *   <li>Wait until every confirmed leader has no write in progress and none pending for the target.
  *   <li>Commit the new epoch, provided that the same drain is still in force.
  * </ol>
  */
 final class SwitchoverCoordinator {
-  private static final Duration NODE_TIMEOUT = Duration.ofSeconds(2);
+
   private static final Duration ROLE_CHANGE_TIMEOUT = Duration.ofMinutes(2);
 
   private final ControlContext context;
@@ -55,7 +55,6 @@ final class SwitchoverCoordinator {
             context.random().nextLong(), target, context.getLocalNodeId(), drainTimeout.toMillis());
     long newEpoch = Epochs.createSuccessor(document.epoch(), context.random());
     return requireStreaming(target)
-        .thenCompose(_ -> awaitRevision(document, context.computeDeadline(NODE_TIMEOUT)))
         .thenCompose(_ -> drainAndCommit(document.epoch(), newEpoch, drain))
         .thenCompose(_ -> awaitNewSource(newEpoch, target))
         .thenApply(
@@ -89,7 +88,7 @@ final class SwitchoverCoordinator {
     long deadlineNanos = context.computeDeadline(Duration.ofMillis(drain.timeoutMillis()));
     return metadata
         .updateDocument(current -> startDrain(current, epoch, drain))
-        .thenCompose(draining -> awaitRevision(draining, deadlineNanos))
+        .thenCompose(draining -> recordDrain(draining, drain))
         .thenCompose(
             _ ->
                 awaitPartitions(
@@ -134,30 +133,14 @@ final class SwitchoverCoordinator {
         && sink.progress().state() == State.STREAMING;
   }
 
-  private CompletableFuture<Void> awaitRevision(SiteMetadata document, long deadlineNanos) {
-    Predicate<CallResults<SiteStatus.NodeReport>> isStored =
-        results ->
-            results.errors().isEmpty()
-                && results.values().values().stream()
-                    .allMatch(report -> report.metadataRevision() >= document.revision());
-    return context
-        .pollUntil(
-            () ->
-                calls.callNodes(
-                    Procedures.GET_NODE_REPORT, "", document.getNodeIds(), NODE_TIMEOUT),
-            isStored,
-            deadlineNanos)
-        .thenAccept(
-            results -> {
-              if (!isStored.test(results)) {
-                throw new OperationException(
-                    UNAVAILABLE,
-                    "a switchover requires every node of the source site: "
-                        + results.errors().values().stream()
-                            .findFirst()
-                            .orElse("a node has not stored revision " + document.revision()));
-              }
-            });
+  private CompletableFuture<List<Boolean>> recordDrain(SiteMetadata draining, Drain drain) {
+    return calls
+        .callLeaders(
+            Procedures.RECORD_DRAIN,
+            draining.revision(),
+            draining.placement().getPartitions(),
+            Duration.ofMillis(drain.timeoutMillis()))
+        .thenApply(CallResults::requireAll);
   }
 
   private CompletableFuture<Void> awaitNewSource(long newEpoch, String target) {

@@ -24,6 +24,7 @@ final class EpochTransitions {
       context.state().completeThroughMillis =
           Math.min(context.state().completeThroughMillis, context.state().agreementMillis);
     }
+    context.state().drainRevision = 0;
     context.state().epoch = epoch;
     context.state().sourceSite = sourceSite;
   }
@@ -72,6 +73,7 @@ final class EpochTransitions {
         SinkRecord record = new SinkRecord();
         record.awaitingAdoption = true;
         record.resetId = site.resetId();
+
         record.completeThroughMillis =
             site.name().equals(state.previousSource)
                 ? state.completeThroughMillis

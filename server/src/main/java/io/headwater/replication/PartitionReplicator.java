@@ -99,6 +99,11 @@ final class PartitionReplicator implements LeaderListener {
     }
   }
 
+  void recordDrain(long revision, CompletableFuture<Boolean> result) {
+    state.drainRevision = Math.max(state.drainRevision, revision);
+    context.commitState(() -> result.complete(true));
+  }
+
   SinkTracker getSink(String name) {
     if (role instanceof SourceRole source) {
       return source.getSink(name);
@@ -142,7 +147,9 @@ final class PartitionReplicator implements LeaderListener {
     boolean writeInProgress =
         applied.role() == Role.SOURCE
             && !context.leader().getState().position().equals(applied.position())
-            && context.getDirective().draining();
+            && (role instanceof SourceRole source
+                ? source.isDraining()
+                : context.getDirective().draining());
     return new ReplicationStatus(
         durable.epoch,
         durable.sourceSite,

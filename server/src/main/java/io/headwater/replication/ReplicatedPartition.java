@@ -97,6 +97,11 @@ public final class ReplicatedPartition implements ReplicationControl {
             result.complete(Adoption.listAdoptedKeys(leading.getContext(), limit)));
   }
 
+  @Override
+  public CompletableFuture<Boolean> recordDrain(long revision) {
+    return submitRequest((leading, result) -> leading.recordDrain(revision, result));
+  }
+
   private <T> CompletableFuture<T> submitRequest(
       BiConsumer<PartitionReplicator, CompletableFuture<T>> request) {
     CompletableFuture<T> result = new CompletableFuture<>();

@@ -61,4 +61,10 @@ public interface ReplicationControl {
 
   /** Returns whether {@code sink} equals the source at one stream position. Repairs nothing. */
   CompletableFuture<Boolean> verifySink(String sink);
+
+  /**
+   * Commits to the partition's log that a drain began in the directive of {@code revision}. In this
+   * epoch, no leader with an older directive accepts writes afterwards.
+   */
+  CompletableFuture<Boolean> recordDrain(long revision);
 }

@@ -70,6 +70,9 @@ final class ReplicationState {
   boolean previousSourceFenced;
   long adoptedKeyCount;
 
+  /** At the source, a leader whose directive has a lower revision may have missed a drain. */
+  long drainRevision;
+
   /** At the source, its sinks by name. */
   final Map<String, SinkRecord> sinks = new TreeMap<>();
 
@@ -101,6 +104,7 @@ final class ReplicationState {
     reader
         .readList(input -> Map.entry(input.readString(), SinkRecord.readFrom(input)))
         .forEach(sink -> state.sinks.put(sink.getKey(), sink.getValue()));
+    state.drainRevision = reader.readVarint();
     return state;
   }
 
@@ -118,7 +122,7 @@ final class ReplicationState {
     writer.writeList(
         sinks.entrySet(),
         (sink, output) -> sink.getValue().writeTo(output.writeString(sink.getKey())));
-    return writer.toByteArray();
+    return writer.writeVarint(drainRevision).toByteArray();
   }
 
   boolean isOwnEpoch(long candidate) {

@@ -105,8 +105,11 @@ final class SinkTracker {
       openTimeout = Collections.min(List.of(openTimeout.multipliedBy(2), MAX_OPEN_TIMEOUT));
     }
     if (session == null && site != null && enabled && context.getNanoTime() - nextOpenNanos >= 0) {
-      session =
-          new OutboundSession(context, this, site.resetId() == record.resetId ? 0 : site.resetId());
+      // A leader whose directive is stale must not repeat a reset.
+      boolean resetPending =
+          site.resetId() > record.resetId
+              && context.getDirective().epoch() >= context.state().epoch;
+      session = new OutboundSession(context, this, resetPending ? site.resetId() : 0);
     }
     if (session != null) {
       session.runTick();

@@ -7,19 +7,19 @@ import org.jspecify.annotations.Nullable;
  * What the site's metadata group has decided about replication. Partition leaders converge on it.
  * Each partition also keeps its own epoch, and ignores a directive with a lower one.
  *
+ * @param revision rises with each decision, so a lower one is stale
  * @param epoch the highest epoch that the site knows, or {@code Epochs.NONE}
  * @param sourceSite the source of {@code epoch}; this site promotes its partitions if it is named
  * @param draining whether the source refuses writes to prepare a switchover
  * @param remoteSites all other sites of the deployment
  */
 public record SiteDirective(
-    long epoch, String sourceSite, boolean draining, List<RemoteSite> remoteSites) {
+    long revision, long epoch, String sourceSite, boolean draining, List<RemoteSite> remoteSites) {
   /**
    * Another site.
    *
    * @param paused whether the source sends it nothing
-   * @param resetId a new non-zero value permits one overwrite of that site's data, whatever its
-   *     history
+   * @param resetId a higher value permits one overwrite of that site's data, whatever its history
    */
   public record RemoteSite(String name, boolean paused, long resetId) {}
 

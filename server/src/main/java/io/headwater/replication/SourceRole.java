@@ -73,7 +73,12 @@ final class SourceRole implements SiteRole {
   }
 
   boolean isAcceptingWrites() {
-    return !pulling && !context.getDirective().draining();
+    return !pulling && !isDraining();
+  }
+
+  boolean isDraining() {
+    SiteDirective directive = context.getDirective();
+    return directive.draining() || directive.revision() < context.state().drainRevision;
   }
 
   boolean isAwaitingAdoption() {

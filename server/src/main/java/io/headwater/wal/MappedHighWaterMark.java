@@ -9,8 +9,10 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -29,7 +31,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The file holds three native longs: a hash of the format version and the boot identifier, the
  * run identifier, and the location. It is never synced, so a file from another boot may be stale
- * and is ignored.
+ * and is ignored. The log directory's path follows in UTF-8. Opening a mark deletes those whose
+ * directory is gone, which is safe: a missing mark proves nothing.
  */
 public final class MappedHighWaterMark implements HighWaterMark {
   private static final Logger LOGGER = LoggerFactory.getLogger(MappedHighWaterMark.class);
@@ -65,9 +68,11 @@ public final class MappedHighWaterMark implements HighWaterMark {
   public static HighWaterMark openForDirectory(Path logDirectory, Path markRoot) {
     try {
       long bootHash = hashText(FORMAT_VERSION + ":" + readBootId());
-      String name = "%016x".formatted(hashText(logDirectory.toAbsolutePath().normalize() + ""));
-      return new MappedHighWaterMark(
-          mapFile(createPrivateDirectory(markRoot).resolve(name + ".mark")), bootHash);
+      String logPath = logDirectory.toAbsolutePath().normalize().toString();
+      Path directory = createPrivateDirectory(markRoot);
+      deleteOrphanedMarks(directory);
+      Path file = directory.resolve("%016x.mark".formatted(hashText(logPath)));
+      return new MappedHighWaterMark(mapFile(file, logPath), bootHash);
     } catch (IOException | UnsupportedOperationException exception) {
       LOGGER.warn(
           "Cannot keep the log's high-water mark under {}; after each restart, replicas will"
@@ -78,7 +83,25 @@ public final class MappedHighWaterMark implements HighWaterMark {
     }
   }
 
-  private static MemorySegment mapFile(Path path) throws IOException {
+  private static void deleteOrphanedMarks(Path directory) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.mark")) {
+      for (Path file : files) {
+        try {
+          byte[] content = Files.readAllBytes(file);
+          if (content.length > FILE_BYTES
+              && Files.notExists(
+                  Path.of(new String(content, FILE_BYTES, content.length - FILE_BYTES, UTF_8)))) {
+            Files.delete(file);
+          }
+        } catch (IOException | InvalidPathException exception) {
+          // Another node may be deleting the same file.
+          LOGGER.debug("cannot check the mark {}: {}", file, exception.toString());
+        }
+      }
+    }
+  }
+
+  private static MemorySegment mapFile(Path path, String logPath) throws IOException {
     try (FileChannel channel =
         FileChannel.open(
             path,
@@ -88,6 +111,7 @@ public final class MappedHighWaterMark implements HighWaterMark {
         // A store to a sparse mapping of a full file system would raise SIGBUS.
         Files.write(path, new byte[FILE_BYTES]);
       }
+      channel.write(UTF_8.encode(logPath), FILE_BYTES);
       return channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES, Arena.ofAuto());
     }
   }

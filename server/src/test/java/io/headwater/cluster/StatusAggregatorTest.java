@@ -53,7 +53,7 @@ class StatusAggregatorTest {
       byPartition.put(byPartition.size(), sample);
     }
     var directive =
-        new SiteDirective(1, "a", false, List.of(new SiteDirective.RemoteSite("b", false, 0)));
+        new SiteDirective(1, 1, "a", false, List.of(new SiteDirective.RemoteSite("b", false, 0)));
     SiteStatus status =
         new StatusAggregator("a", directive, 2, byPartition, NOW_MILLIS)
             .buildStatus(List.of(), null);

@@ -146,7 +146,7 @@ class RoleChangeTest {
   }
 
   @Test
-  void switchoverRequiresStreamingTargetAndAllNodes() {
+  void switchoverRequiresStreamingTargetButNotAllNodes() {
     var deployment = CoreDeployment.startThreeSites(7);
     deployment.cutSite("b");
     deployment.crashNode("a-3");
@@ -155,9 +155,26 @@ class RoleChangeTest {
 
     assertThatThrownBy(() -> deployment.awaitResult(operations.switchSource("b", DRAIN_TIMEOUT)))
         .hasMessageContaining("requires b to be streaming");
-    assertThatThrownBy(() -> deployment.awaitResult(operations.switchSource("c", DRAIN_TIMEOUT)))
-        .hasMessageContaining("node a-3 did not answer");
     deployment.writeKey("a-1", "key");
+    assertThat(deployment.awaitResult(operations.switchSource("c", DRAIN_TIMEOUT)).epoch())
+        .isEqualTo(2);
+    assertThat(deployment.hasKey("c-1", "key")).isTrue();
+  }
+
+  @Test
+  void leaderThatMissedTheDrainRefusesWrites() {
+    var deployment = CoreDeployment.startThreeSites(8);
+    int partition = deployment.getPartition("key");
+    String leader =
+        deployment.getCore("a-1").getTopology().partitions().get(partition).leader().name();
+    // No node knows this revision, so each is in the state of a node that has missed the drain.
+    deployment.awaitResult(deployment.getCore(leader).findPartition(partition).recordDrain(1000));
+    deployment.crashNode(leader);
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+
+    String survivor = leader.equals("a-1") ? "a-2" : "a-1";
+    assertThat(deployment.awaitResult(deployment.submitWrite(survivor, "key")))
+        .isEqualTo(Failure.UNAVAILABLE);
   }
 
   @ParameterizedTest

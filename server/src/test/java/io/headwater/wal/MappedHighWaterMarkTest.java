@@ -1,7 +1,9 @@
 package io.headwater.wal;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.headwater.wal.HighWaterMark.Mark;
 import java.io.IOException;
@@ -20,6 +22,7 @@ class MappedHighWaterMarkTest {
 
   @BeforeEach
   void storeMark() throws IOException {
+    Files.createDirectory(markRoot.resolve("first"));
     openMark("first").storeMark(new Mark(5, 77));
     try (Stream<Path> paths = Files.walk(markRoot)) {
       markFile = paths.filter(Files::isRegularFile).findFirst().orElseThrow();
@@ -47,6 +50,16 @@ class MappedHighWaterMarkTest {
         markFile.getParent(), PosixFilePermissions.fromString("rwxrwxrwx"));
 
     assertNull(openMark("first").loadMark());
+  }
+
+  @Test
+  void deletesMarkOnlyWhenItsDirectoryIsGone() throws IOException {
+    openMark("second");
+    assertTrue(Files.exists(markFile));
+
+    Files.delete(markRoot.resolve("first"));
+    openMark("second");
+    assertFalse(Files.exists(markFile));
   }
 
   private HighWaterMark openMark(String directoryName) {
