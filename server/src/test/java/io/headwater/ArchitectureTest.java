@@ -32,7 +32,8 @@ class ArchitectureTest {
               "io.headwater.wal..")
           .and(
               DescribedPredicate.not(
-                  nameMatching(".*\\.(Netty|Rocks|FileDisk|MappedHighWaterMark|FlushCoalescer).*")))
+                  nameMatching(
+                      ".*\\.(Netty|Rocks|FileDisk|MappedHighWaterMark|FlushCoalescer|ParallelReader).*")))
           .or(nameMatching("io\\.headwater\\.node\\.(NodeCore|HostedPartition).*"))
           .as("run in the simulator");
 

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.headwater.bench.recording.BenchmarkPlan;
 import io.headwater.bench.recording.BenchmarkPlan.Mode;
 import io.headwater.bench.recording.BenchmarkPlan.Recovery;
+import io.headwater.config.NodeConfig;
 import io.headwater.config.Units;
 import io.headwater.workload.ValueFormat;
 import io.headwater.workload.WorkloadConfig;
@@ -38,9 +39,11 @@ final class PlanOptions {
   private static final int REQUESTS_PER_THREAD = 25_000;
   private static final double OVERFLOW_QUEUE_FRACTION = 0.05;
 
-  /** The default bounds, 8 GiB, per write that one of 40 nodes with 5 replicas gets in the cut. */
-  private static final double DEFAULT_BOUND_BYTES_PER_WRITE =
-      (8L << 30) / (PEAK_WRITES_PER_SECOND * 5 / 40.0 * PEAK_CUT_SECONDS);
+  /**
+   * What one of 40 nodes with 5 replicas gets in the cut, for which the default bounds are sized.
+   */
+  private static final double PEAK_NODE_WRITE_COUNT =
+      PEAK_WRITES_PER_SECOND * 5 / 40.0 * PEAK_CUT_SECONDS;
 
   /** Sets of defaults. */
   enum Profile {
@@ -262,11 +265,17 @@ final class PlanOptions {
             : nodeCount >= 5 ? 5 : Math.min(3, nodeCount);
     if (machine != null) {
       double nodeWriteCount = cutWriteCount * replicationFactor / nodeCount;
-      double defaultBound = DEFAULT_BOUND_BYTES_PER_WRITE * nodeWriteCount;
+      double boundScale = nodeWriteCount / PEAK_NODE_WRITE_COUNT;
       double overflowBound = OVERFLOW_QUEUE_FRACTION * QUEUE_BYTES_PER_WRITE * nodeWriteCount;
       resolved.putIfAbsent(
-          QUEUE_KEY, formatBytes(recovery == Recovery.OVERFLOW ? overflowBound : defaultBound));
-      resolved.putIfAbsent(TOMBSTONE_KEY, formatBytes(defaultBound));
+          QUEUE_KEY,
+          formatBytes(
+              recovery == Recovery.OVERFLOW
+                  ? overflowBound
+                  : boundScale * NodeConfig.Replication.DEFAULT_QUEUE_MAX_BYTES));
+      resolved.putIfAbsent(
+          TOMBSTONE_KEY,
+          formatBytes(boundScale * NodeConfig.Replication.DEFAULT_TOMBSTONE_MAX_BYTES));
       // The other half of the machine is for the page cache and the generator.
       long share = machine.memoryBytes() / 2 / ((long) siteCount * nodeCount);
       resolved.putIfAbsent(

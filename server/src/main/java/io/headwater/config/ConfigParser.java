@@ -30,12 +30,6 @@ final class ConfigParser {
   /** Gives each of 40 nodes about six leaders. All sites must agree, so no node count enters it. */
   private static final int DEFAULT_PARTITION_COUNT = 256;
 
-  /** Holds a 20-minute outage at 7,500 writes/s per node with five replicas. */
-  private static final long DEFAULT_QUEUE_MAX_BYTES = 8L << 30;
-
-  /** Holds about a day of deletes at 375 deletes/s per node with five replicas. */
-  private static final long DEFAULT_TOMBSTONE_MAX_BYTES = 8L << 30;
-
   /** A fullsync of equal sites exchanges a few hashes per partition, so it can run often. */
   private static final Duration DEFAULT_FULLSYNC_INTERVAL = Duration.ofMinutes(10);
 
@@ -225,8 +219,8 @@ final class ConfigParser {
     }
     return new NodeConfig.Replication(
         initialSource,
-        table.getSize("queue_max_bytes", DEFAULT_QUEUE_MAX_BYTES, 1 << 10),
-        table.getSize("tombstone_max_bytes", DEFAULT_TOMBSTONE_MAX_BYTES, 0),
+        table.getSize("queue_max_bytes", NodeConfig.Replication.DEFAULT_QUEUE_MAX_BYTES, 1 << 10),
+        table.getSize("tombstone_max_bytes", NodeConfig.Replication.DEFAULT_TOMBSTONE_MAX_BYTES, 0),
         table.getDuration("fullsync_interval", DEFAULT_FULLSYNC_INTERVAL, MIN_INTERVAL),
         parseCatchUp(table),
         table.getNonNegativeNumber("link_max_mbps", 0),

@@ -38,7 +38,16 @@ public record NodeConfig(Node node, Cluster cluster, Replication replication, St
       Duration fullsyncInterval,
       CatchUp catchUp,
       double linkMaxMbps,
-      List<RemoteSite> sites) {}
+      List<RemoteSite> sites) {
+    /**
+     * A 20-minute outage at 7,500 writes/s per node with five replicas takes about 10 GiB for the
+     * changes and 9 GiB for the records that they replaced, both before compression.
+     */
+    public static final long DEFAULT_QUEUE_MAX_BYTES = 32L << 30;
+
+    /** Holds about a day of deletes at 375 deletes/s per node with five replicas. */
+    public static final long DEFAULT_TOMBSTONE_MAX_BYTES = 8L << 30;
+  }
 
   /** One {@code [[replication.sites]]} table. */
   public record RemoteSite(String name, List<Address> linkAddresses) {}

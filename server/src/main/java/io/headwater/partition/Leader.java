@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ public final class Leader {
   private final Replica replica;
   private final long term;
   private final Deque<Proposal> proposals = new ArrayDeque<>();
-  private final Map<Key, Mutation> unappliedMutations = new HashMap<>();
+  private final Map<Key, Mutation> unappliedMutations = new ConcurrentHashMap<>();
   private Map<Key, @Nullable KeyState> prefetchedStates = new HashMap<>();
   private PartitionState state;
   private boolean stopped;
@@ -233,6 +234,11 @@ public final class Leader {
 
   long getTerm() {
     return term;
+  }
+
+  /** Returns whether an entry that is not applied yet changes {@code key}. Thread-safe. */
+  boolean hasUnappliedChange(Key key) {
+    return unappliedMutations.containsKey(key);
   }
 
   Proposal takeProposal() {

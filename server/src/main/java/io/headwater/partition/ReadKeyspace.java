@@ -17,13 +17,23 @@ final class ReadKeyspace implements Keyspace {
   private static final int CURSOR_BITS = 32;
 
   private final PartitionView view;
+  private final byte @Nullable [] cachedRecord;
   private final long keyCount;
   private final PartitionState state;
   private final long timeMillis;
   private boolean expiredKeyRead;
   private boolean scanned;
 
-  ReadKeyspace(PartitionView view, long keyCount, PartitionState state, long timeMillis) {
+  /**
+   * If {@code cachedRecord} is not null, it is the record of the only key that the operation reads.
+   */
+  ReadKeyspace(
+      PartitionView view,
+      byte @Nullable [] cachedRecord,
+      long keyCount,
+      PartitionState state,
+      long timeMillis) {
+    this.cachedRecord = cachedRecord;
     this.view = view;
     this.keyCount = keyCount;
     this.state = state;
@@ -41,7 +51,7 @@ final class ReadKeyspace implements Keyspace {
 
   @Override
   public byte @Nullable [] getRecord(Key key) {
-    byte[] record = view.getRecord(key);
+    byte[] record = cachedRecord != null ? cachedRecord : view.getRecord(key);
     if (record != null) {
       checkExpiry(Records.getExpiryMillis(record));
     }

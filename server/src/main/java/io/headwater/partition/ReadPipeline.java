@@ -2,16 +2,30 @@ package io.headwater.partition;
 
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Operation;
+import io.headwater.raft.RaftGroup;
+import io.headwater.record.Key;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionSnapshot;
 import io.headwater.storage.PartitionStore;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs linearizable read operations on a replica, off the partition's scheduler. Thread-safe. */
 final class ReadPipeline {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReadPipeline.class);
+
+  /** A larger record would delay the other connections of the caller's event loop. */
+  private static final int MAX_INLINE_RECORD_BYTES = 32 << 10;
+
+  private enum Outcome {
+    SUCCEEDED,
+    EXPIRED_KEY_READ,
+    NOT_READABLE,
+    FAILED
+  }
 
   private final Replica replica;
 
@@ -32,6 +46,9 @@ final class ReadPipeline {
     }
   }
 
+  /**
+   * Runs {@code operations} once this replica has applied everything committed before this call.
+   */
   void submitOperations(List<? extends Operation> operations) {
     if (!replica.isServing()) {
       WritePipeline.failOperations(operations, Failure.LOADING);
@@ -40,66 +57,104 @@ final class ReadPipeline {
     replica
         .getReadBarrier()
         .awaitCurrentState(
-            () ->
-                replica
-                    .getContext()
-                    .readExecutor()
-                    .execute(() -> operations.forEach(this::runOperation)),
+            () -> runOnReadPool(operations),
             () -> WritePipeline.failOperations(operations, Failure.UNAVAILABLE));
+  }
+
+  /**
+   * Runs {@code operations} on the leader. It knows which keys its unapplied entries change, so a
+   * read of other keys needs only the confirmation that it still leads, and never waits behind a
+   * large entry. A cached record is read on the caller's thread meanwhile (journal/read-path.md).
+   */
+  void submitToLeader(Leader leader, List<? extends Operation> operations) {
+    List<Operation> contended = new ArrayList<>(0);
+    List<Operation> uncached = new ArrayList<>(0);
+    List<Operation> executed = new ArrayList<>(operations.size());
+    for (Operation operation : operations) {
+      List<Key> keys = operation.getKeys();
+      if (keys.size() != 1 || leader.hasUnappliedChange(keys.getFirst()) || !replica.isServing()) {
+        contended.add(operation);
+        continue;
+      }
+      int initialAccessNumber = accessNumber;
+      byte[] record = replica.getStore().findCachedRecord(keys.getFirst());
+      boolean finished =
+          record != null
+              && record.length <= MAX_INLINE_RECORD_BYTES
+              && executeOperation(operation, record, initialAccessNumber) == Outcome.SUCCEEDED;
+      (finished ? executed : uncached).add(operation);
+    }
+    if (!contended.isEmpty()) {
+      submitOperations(contended);
+    }
+    if (contended.size() < operations.size()) {
+      RaftGroup group = replica.getRaftGroup();
+      group.requestReadIndex(
+          index -> {
+            if (index != RaftGroup.READ_FAILED && group.getStatus().term() == leader.getTerm()) {
+              executed.forEach(Operation::onSuccess);
+              runOnReadPool(uncached);
+            } else {
+              WritePipeline.failOperations(executed, Failure.UNAVAILABLE);
+              WritePipeline.failOperations(uncached, Failure.UNAVAILABLE);
+            }
+          });
+    }
   }
 
   private static boolean isReadable(int accessNumber) {
     return accessNumber % 2 == 0;
   }
 
-  private void runOperation(Operation operation) {
-    int initialAccessNumber = accessNumber;
-    if (!isReadable(initialAccessNumber)) {
-      operation.onFailure(Failure.LOADING);
-      return;
-    }
-    boolean expiredKeyRead;
-    try {
-      expiredKeyRead = executeOperation(operation).isExpiredKeyRead();
-    } catch (RuntimeException exception) {
-      if (exception instanceof DamagedDataException damage) {
-        replica
-            .getScheduler()
-            .execute(
-                () -> {
-                  // A read that overlaps the replacement of the store proves nothing about the new
-                  // one.
-                  if (accessNumber == initialAccessNumber) {
-                    replica.handleDamage(damage);
-                  }
-                });
-      } else {
-        LOGGER.error("a read operation failed", exception);
-      }
-      operation.onFailure(Failure.UNAVAILABLE);
-      return;
-    }
-    if (accessNumber != initialAccessNumber) {
-      operation.onFailure(Failure.UNAVAILABLE);
-    } else if (expiredKeyRead) {
-      replica.submitWrites(List.of(operation));
-    } else {
-      operation.onSuccess();
+  private void runOnReadPool(List<? extends Operation> operations) {
+    if (!operations.isEmpty()) {
+      replica.getContext().readExecutor().execute(() -> operations.forEach(this::runOperation));
     }
   }
 
-  private ReadKeyspace executeOperation(Operation operation) {
+  private void runOperation(Operation operation) {
+    switch (executeOperation(operation, null, accessNumber)) {
+      case SUCCEEDED -> operation.onSuccess();
+      case EXPIRED_KEY_READ -> replica.submitWrites(List.of(operation));
+      case NOT_READABLE -> operation.onFailure(Failure.LOADING);
+      case FAILED -> operation.onFailure(Failure.UNAVAILABLE);
+    }
+  }
+
+  private Outcome executeOperation(
+      Operation operation, byte @Nullable [] cachedRecord, int initialAccessNumber) {
+    if (!isReadable(initialAccessNumber)) {
+      return Outcome.NOT_READABLE;
+    }
     PartitionStore store = replica.getStore();
     try (PartitionSnapshot snapshot =
         operation.getKeys().size() > 1 ? store.openSnapshot() : null) {
       ReadKeyspace keyspace =
           new ReadKeyspace(
               snapshot != null ? snapshot : store,
+              cachedRecord,
               store.getKeyCount(),
               replica.getAppliedState(),
               replica.getContext().clock().getWallTimeMillis());
       operation.execute(keyspace);
-      return keyspace;
+      if (accessNumber != initialAccessNumber) {
+        return Outcome.FAILED;
+      }
+      return keyspace.isExpiredKeyRead() ? Outcome.EXPIRED_KEY_READ : Outcome.SUCCEEDED;
+    } catch (DamagedDataException damage) {
+      replica
+          .getScheduler()
+          .execute(
+              () -> {
+                // A read that overlaps the replacement of the store proves nothing about the new
+                // one.
+                if (accessNumber == initialAccessNumber) {
+                  replica.handleDamage(damage);
+                }
+              });
+    } catch (RuntimeException exception) {
+      LOGGER.error("a read operation failed", exception);
     }
+    return Outcome.FAILED;
   }
 }

@@ -81,7 +81,10 @@ public final class Replica {
 
   /** See {@link KeyValueService#submitReads}. Thread-safe. */
   public void submitReads(boolean followerAllowed, List<? extends Operation> operations) {
-    if (followerAllowed || leadership != null) {
+    Leadership current = leadership;
+    if (current != null) {
+      reads.submitToLeader(current.leader, operations);
+    } else if (followerAllowed) {
       reads.submitOperations(operations);
     } else {
       WritePipeline.failOperations(operations, Failure.NOT_LEADER);

@@ -48,5 +48,9 @@ public interface RaftGroup {
    */
   void requestSnapshot();
 
+  /**
+   * Inside a {@link #requestReadIndex} callback, the term is the one in which the index was
+   * confirmed.
+   */
   Status getStatus();
 }

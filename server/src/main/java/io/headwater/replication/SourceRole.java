@@ -25,6 +25,8 @@ final class SourceRole implements SiteRole {
   private static final Duration IDLE_MARK_INTERVAL = Duration.ofMillis(250);
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
 
+  private static final long MAX_QUEUE_MARGIN_BYTES = 8 << 20;
+
   private final LeaderContext context;
   private final Map<String, SinkTracker> sinks = new TreeMap<>();
   private final TombstonePurger purger;
@@ -115,8 +117,10 @@ final class SourceRole implements SiteRole {
    */
   void enforceQueueBound() {
     // The margin is for entries that are proposed before the trim is.
+    long bound = context.getConfig().queueMaxBytes();
     long maxBytes =
-        context.getConfig().queueMaxBytes() * 3 / 4
+        bound
+            - Math.min(bound / 4, MAX_QUEUE_MARGIN_BYTES)
             - context.getReplica().getRetainedSnapshot().getRetainedBytes();
     PartitionState evaluated = context.leader().getState();
     PartitionState applied = context.getAppliedState();

@@ -98,6 +98,11 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   }
 
   @Override
+  public byte @Nullable [] findCachedRecord(Key key) {
+    return keyRows.findCachedRecord(key);
+  }
+
+  @Override
   public @Nullable KeyMetadata getMetadata(Key key) {
     return keyRows.getMetadata(key);
   }

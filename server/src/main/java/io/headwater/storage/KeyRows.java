@@ -57,8 +57,12 @@ final class KeyRows {
         : new KeyState(decodeCachedMetadata(entry.row()), entry.record());
   }
 
+  byte @Nullable [] findCachedRecord(Key key) {
+    return getShard(key).getRecord(cacheOwner, key);
+  }
+
   byte @Nullable [] getRecord(Key key) {
-    byte[] record = getShard(key).getRecord(cacheOwner, key);
+    byte[] record = findCachedRecord(key);
     if (record != null) {
       return record;
     }

@@ -1,5 +1,6 @@
 package io.headwater.storage;
 
+import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
@@ -35,6 +36,12 @@ public interface PartitionStore extends PartitionView {
   byte @Nullable [] getHeader();
 
   StoreBatch beginBatch();
+
+  /**
+   * Returns the record of {@code key} if it is in memory, and otherwise null. Thread-safe; never
+   * blocks.
+   */
+  byte @Nullable [] findCachedRecord(Key key);
 
   /** Returns the totals of {@code range} from memory. */
   TreeSummary summarizeLeaves(LeafRange range);
