@@ -97,12 +97,14 @@ public final class BenchCommand implements Callable<Integer> {
       boolean remote = !remoteOptions.sites.isEmpty();
       if (remote) {
         planOptions.siteCount = remoteOptions.sites.size();
-        remoteSites = new RemoteSites(remoteOptions, planOptions.nodeCount);
       }
       plan =
           planOptions.createPlan(
               planOptions.getProfileName(), remote ? null : Machine.inspectMachine());
       remoteOptions.validateOptions(plan);
+      if (remote) {
+        remoteSites = new RemoteSites(remoteOptions, plan.cluster());
+      }
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }

@@ -99,6 +99,7 @@ final class BenchmarkRun {
     var clock = new RunClock(Instant.now());
     long keyCount = plan.countInitialKeys() / plan.load().processCount();
     output.accept(String.format(Locale.ROOT, "Preloading %,d keys", keyCount));
+    sites.setLinkCapped(false);
     generator.preloadKeys(count -> printKeyCount(count, clock));
     if (!waitForSinks(PRELOAD_SYNC_TIMEOUT)) {
       throw new IOException(

@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A local deployment that exists for one run. It is destroyed on close and on JVM shutdown. */
 final class LocalSites implements Sites {
-  private static final double UNCAPPED_MBPS = 100_000;
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;
 

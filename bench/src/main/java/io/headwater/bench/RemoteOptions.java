@@ -35,6 +35,13 @@ final class RemoteOptions {
   @Nullable String healCommand;
 
   @Option(
+      names = "--cap-command",
+      paramLabel = "COMMAND",
+      description =
+          "Shell command that caps the link at $1 Mbit/s, to lift the cap for the preload.")
+  @Nullable String capCommand;
+
+  @Option(
       names = "--restart-command",
       paramLabel = "COMMAND",
       description = "Shell command that restarts the node $1, such as site-a-2, and waits for it.")
@@ -74,6 +81,7 @@ final class RemoteOptions {
     if (sites.isEmpty()) {
       if (!adminAddresses.isEmpty()
           || cutCommand != null
+          || capCommand != null
           || restartCommand != null
           || linkBytesCommand != null) {
         throw new IllegalArgumentException("--admin and the command options require --site");

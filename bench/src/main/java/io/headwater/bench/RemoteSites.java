@@ -1,11 +1,13 @@
 package io.headwater.bench;
 
 import io.headwater.bench.load.SiteAddresses;
+import io.headwater.bench.recording.BenchmarkPlan;
 import io.headwater.bench.recording.ResourceSample;
 import io.headwater.bench.recording.ResourceSample.LinkCounters;
 import io.headwater.client.ClusterClient;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -18,13 +20,13 @@ final class RemoteSites implements Sites {
   private static final Pattern LINK_BYTES = Pattern.compile("(\\d{1,18})\\s+(\\d{1,18})");
 
   private final RemoteOptions options;
-  private final int nodeCount;
+  private final BenchmarkPlan.Cluster cluster;
   private final List<SiteAddresses> addresses;
   private boolean linkCut;
 
-  RemoteSites(RemoteOptions options, int nodeCount) {
+  RemoteSites(RemoteOptions options, BenchmarkPlan.Cluster cluster) {
     this.options = options;
-    this.nodeCount = nodeCount;
+    this.cluster = cluster;
     addresses = options.sites.stream().map(RemoteSites::parseSite).toList();
   }
 
@@ -45,21 +47,30 @@ final class RemoteSites implements Sites {
   }
 
   @Override
-  public void setLinkCapped(boolean capped) {
-    // The capacity of a real link is fixed.
+  public void setLinkCapped(boolean capped) throws IOException, InterruptedException {
+    runCommand(options.capCommand, Double.toString(capped ? cluster.linkMbps() : UNCAPPED_MBPS));
   }
 
   @Override
   public List<String> listNodeNames(int siteIndex) {
-    return IntStream.rangeClosed(1, nodeCount)
+    return IntStream.rangeClosed(1, cluster.nodeCount())
         .mapToObj(number -> addresses.get(siteIndex).name() + "-" + number)
         .toList();
   }
 
   @Override
   public void restartNodes(List<String> names) throws IOException, InterruptedException {
+    String command = options.restartCommand;
+    if (command == null || options.processIndex != 0) {
+      return;
+    }
+    // The commands run concurrently, so that the nodes are down at the same time.
+    List<Process> processes = new ArrayList<>();
     for (String name : names) {
-      runCommand(options.restartCommand, name);
+      processes.add(startCommand(command, name));
+    }
+    for (Process process : processes) {
+      readOutput(command, process);
     }
   }
 
@@ -96,11 +107,20 @@ final class RemoteSites implements Sites {
     if (command == null || options.processIndex != 0) {
       return null;
     }
+    return readOutput(command, startCommand(command, argument));
+  }
+
+  private static Process startCommand(String command, String argument) throws IOException {
     Process process =
         new ProcessBuilder("sh", "-c", command, "sh", argument)
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     process.getOutputStream().close();
+    return process;
+  }
+
+  private static String readOutput(String command, Process process)
+      throws IOException, InterruptedException {
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     if (process.waitFor() != 0) {
       throw new IOException("'%s' exited with code %d".formatted(command, process.exitValue()));

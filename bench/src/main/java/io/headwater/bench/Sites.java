@@ -7,6 +7,9 @@ import java.util.List;
 
 /** The sites under test, and the faults that a run injects into them. Thread-safe. */
 interface Sites extends AutoCloseable {
+  /** The cap of the link during the preload and the final comparison. */
+  double UNCAPPED_MBPS = 100_000;
+
   /** Returns the source, then the sinks. */
   List<SiteAddresses> getAddresses();
 
@@ -17,7 +20,7 @@ interface Sites extends AutoCloseable {
   void setLinkCut(boolean cut) throws IOException, InterruptedException;
 
   /** Applies or lifts the cap of the link, where the run controls it. */
-  void setLinkCapped(boolean capped) throws IOException;
+  void setLinkCapped(boolean capped) throws IOException, InterruptedException;
 
   /** Returns the names of the nodes of a site that {@link #restartNodes} accepts. */
   List<String> listNodeNames(int siteIndex) throws IOException;

@@ -2,6 +2,7 @@ package io.headwater.cli;
 
 import io.headwater.bench.BenchCommand;
 import io.headwater.bench.DemoCommand;
+import io.headwater.local.LinkEmulatorCommand;
 import io.headwater.local.LocalCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -34,6 +35,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       LocalCommand.class,
       BenchCommand.class,
+      LinkEmulatorCommand.class,
       ServerCommand.class,
       StatusCommand.class,
       FullsyncCommand.class,

@@ -6,20 +6,11 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/**
- * The link emulator's process, and both ends of its control protocol.
- *
- * <p>The control port takes no input. On each connection the emulator applies the link conditions
- * in {@code deployment.json}, replies with its byte counters as a JSON matrix indexed by sending
- * and receiving site, and closes. Only those who can write that file can change the link.
- */
+/** The link emulator's process in a local deployment. Its state file is {@code deployment.json}. */
 final class EmulatorProcess {
-  private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(60);
-
   private final Path directory;
   private final DeploymentLayout layout;
 
@@ -53,15 +44,7 @@ final class EmulatorProcess {
     if (!getProcess().isAlive()) {
       return new long[layout.siteCount()][layout.siteCount()];
     }
-    try (var socket = new Socket(NetUtil.LOCALHOST4, layout.getControlPort())) {
-      socket.setSoTimeout((int) CONTROL_TIMEOUT.toMillis());
-      return Json.MAPPER.readValue(socket.getInputStream(), long[][].class);
-    } catch (IOException e) {
-      throw new IOException(
-          "the link emulator does not answer on port %d: %s"
-              .formatted(layout.getControlPort(), e.getMessage()),
-          e);
-    }
+    return EmulatorControl.synchronizeEmulator(layout.getControlPort());
   }
 
   /** Waits until the emulator has bound its ports, or throws its error. */
@@ -76,7 +59,7 @@ final class EmulatorProcess {
             return false;
           }
         };
-    if (!Polling.waitUntil(CONTROL_TIMEOUT, listening)) {
+    if (!Polling.waitUntil(EmulatorControl.TIMEOUT, listening)) {
       throw new IOException("the link emulator did not start; see " + getProcess().getLogFile());
     }
   }
@@ -87,15 +70,8 @@ final class EmulatorProcess {
     try (var emulator =
             new LinkEmulator(layout.siteCount(), layout.getRoutes(directory), settings.link());
         var server = new ServerSocket(layout.getControlPort(), 0, NetUtil.LOCALHOST4)) {
-      while (true) {
-        Socket socket = server.accept();
-        try (socket) {
-          emulator.setConditions(DeploymentSettings.load(directory).link());
-          Json.MAPPER.writeValue(socket.getOutputStream(), emulator.getDeliveredBytes());
-        } catch (IOException e) {
-          System.err.println("control request failed: " + e.getMessage());
-        }
-      }
+      EmulatorControl.serveRequests(
+          server, emulator, () -> DeploymentSettings.load(directory).link());
     }
   }
 }

@@ -17,7 +17,6 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
-import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.LinkedHashSet;
@@ -122,6 +121,6 @@ public final class LinkEmulator implements AutoCloseable {
     if (epoll) {
       server.option(TCP_MAXSEG, ETHERNET_SEGMENT_BYTES);
     }
-    return server.bind(NetUtil.LOCALHOST4, route.listenPort());
+    return server.bind(route.listenAddress());
   }
 }

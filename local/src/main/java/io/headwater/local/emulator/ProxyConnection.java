@@ -8,7 +8,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +91,7 @@ final class ProxyConnection {
         bootstrap
             .clone()
             .handler(new InputHandler(targetFlow, clientFlow))
-            .connect(NetUtil.LOCALHOST4, route.targetPort());
+            .connect(route.targetAddress());
     var _ = future.addListener(_ -> finishHandshake(future));
   }
 
