@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -56,6 +57,16 @@ final class AdminApi {
     addRoleOperations(operations);
     addSinkOperations(operations);
     addLostWriteOperations(operations);
+  }
+
+  /** Adds the dashboard, and starts to record its history on {@code scheduler}. */
+  void addDashboard(SiteOperations operations, ScheduledExecutorService scheduler) {
+    var history = new StatusHistory();
+    history.startSampling(operations, scheduler);
+    addQuery("/", () -> CompletableFuture.completedFuture(Dashboard.createPage()));
+    addQuery(
+        "/v1/history",
+        () -> CompletableFuture.completedFuture(AdminResponse.createJson(history.getSamples())));
   }
 
   /** Returns a future that never fails. */

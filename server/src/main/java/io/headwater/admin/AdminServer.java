@@ -67,6 +67,7 @@ public final class AdminServer implements AutoCloseable {
     api =
         new AdminApi(
             operations, readiness, new MetricsExporter(config.node().name(), clientMetrics));
+    api.addDashboard(operations, eventLoop);
     guard = new BrowserGuard(List.of(advertised.host(), address.host()));
     ChannelFuture binding =
         new ServerBootstrap()

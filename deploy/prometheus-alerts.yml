@@ -1,0 +1,93 @@
+# Alert rules for Headwater. Scrape /metrics of every node in a job named "headwater".
+# Every node exports the figures of its whole site, so the rules aggregate them with max or min.
+# docs/monitoring.md explains the thresholds.
+groups:
+  - name: headwater-replication
+    rules:
+      - alert: HeadwaterSinkLagging
+        expr: max by (sink) (headwater_sink_lag_seconds) > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.sink }} is {{ $value | humanizeDuration }} behind; a promotion could lose these writes."
+          runbook: docs/runbooks.md#link-outage
+      - alert: HeadwaterSinkDisconnected
+        expr: max by (sink) (headwater_sink_state{state="disconnected"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.sink }} is not connected to its source."
+          runbook: docs/runbooks.md#link-outage
+      - alert: HeadwaterSinkPaused
+        expr: max by (sink) (headwater_sink_state{state="paused"}) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Replication to {{ $labels.sink }} has been paused for an hour."
+      - alert: HeadwaterFullsyncStalled
+        expr: >-
+          max by (sink) (headwater_sink_state{state="fullsync"}) == 1
+          and max by (sink) (delta(headwater_sink_fullsync_progress_ratio[10m])) <= 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The fullsync of {{ $labels.sink }} makes no progress; live traffic may exceed the link."
+          runbook: docs/runbooks.md#link-outage
+      - alert: HeadwaterQueueOverflowed
+        expr: max by (sink) (delta(headwater_sink_queue_overflows[15m])) > 0
+        labels: {severity: info}
+        annotations:
+          summary: "The queue dropped the backlog of {{ $labels.sink }}, which will catch up by fullsync."
+      - alert: HeadwaterMultipleSources
+        expr: sum(max by (site) (headwater_accepting_writes)) > 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} sites accept writes. Stop the clients of the site with the lower epoch."
+          runbook: docs/runbooks.md#failover
+      - alert: HeadwaterNoWritableSource
+        expr: sum(max by (site) (headwater_accepting_writes)) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No site accepts writes in all its partitions."
+          runbook: docs/runbooks.md#failover
+  - name: headwater-sites
+    rules:
+      - alert: HeadwaterPartitionsUnavailable
+        expr: min by (site) (headwater_unavailable_partitions) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} partitions of {{ $labels.site }} have no leader that answers."
+      - alert: HeadwaterNodesUnreachable
+        expr: min by (site) (headwater_unreachable_nodes) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes of {{ $labels.site }} do not answer their peers."
+          runbook: docs/runbooks.md#lost-disk
+      - alert: HeadwaterScrapeFailing
+        expr: up{job="headwater"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Prometheus cannot scrape {{ $labels.instance }}."
+      - alert: HeadwaterDiskFull
+        expr: headwater_node_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is full."
+      - alert: HeadwaterReplicasRecovering
+        expr: headwater_node_recovering_replicas > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.node }} count toward no quorum."
+          runbook: docs/runbooks.md#lost-disk
+      - alert: HeadwaterReadLatencyHigh
+        expr: headwater_client_read_p99_seconds > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The read p99 of {{ $labels.node }} is {{ $value | humanizeDuration }}."

@@ -1,0 +1,104 @@
+package io.headwater.admin;
+
+import io.headwater.cluster.SiteOperations;
+import io.headwater.cluster.SiteStatus;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The site's lag and link use during the last 30 minutes, as this node saw them. Thread-safe. */
+final class StatusHistory {
+  /** Each map is by site name. A lag that is unknown is omitted. */
+  record Sample(
+      long timeMillis,
+      Map<String, Double> lagSeconds,
+      Map<String, Long> sentBitsPerSecond,
+      Map<String, Long> receivedBitsPerSecond) {}
+
+  /** The response to {@code /v1/history}, oldest sample first. */
+  record Samples(List<Sample> samples) {}
+
+  private record LinkId(String node, String remoteSite) {}
+
+  private static final long SAMPLE_PERIOD_SECONDS = 2;
+  private static final int MAX_SAMPLES = 900;
+
+  private final Deque<Sample> samples = new ArrayDeque<>();
+  private Map<LinkId, SiteStatus.Link> previousLinks = Map.of();
+  private long previousNanos;
+
+  /** Samples until {@code scheduler} stops. A request that fails leaves a gap. */
+  void startSampling(SiteOperations operations, ScheduledExecutorService scheduler) {
+    var _ =
+        scheduler.scheduleWithFixedDelay(
+            () -> {
+              var _ =
+                  operations
+                      .getStatus()
+                      .thenAccept(
+                          status ->
+                              addSample(status, System.currentTimeMillis(), System.nanoTime()));
+            },
+            SAMPLE_PERIOD_SECONDS,
+            SAMPLE_PERIOD_SECONDS,
+            TimeUnit.SECONDS);
+  }
+
+  synchronized Samples getSamples() {
+    return new Samples(List.copyOf(samples));
+  }
+
+  private synchronized void addSample(SiteStatus status, long timeMillis, long nanos) {
+    var sample = new Sample(timeMillis, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+    addLag(sample, status.site(), status.upstream());
+    status.sinks().forEach(sink -> addLag(sample, sink.name(), sink.progress()));
+    Map<LinkId, SiteStatus.Link> links = new HashMap<>();
+    for (SiteStatus.Node node : status.nodes()) {
+      if (node.report() != null) {
+        node.report()
+            .links()
+            .forEach(link -> links.put(new LinkId(node.name(), link.site()), link));
+      }
+    }
+    double elapsedSeconds = Math.max(1, nanos - previousNanos) / 1e9;
+    links.forEach((id, link) -> addRates(sample, previousLinks.get(id), link, elapsedSeconds));
+    previousLinks = links;
+    previousNanos = nanos;
+    samples.add(sample);
+    if (samples.size() > MAX_SAMPLES) {
+      samples.remove();
+    }
+  }
+
+  private static void addLag(Sample sample, String sink, SiteStatus.@Nullable Progress progress) {
+    if (progress != null && progress.completeThrough().isAfter(Instant.EPOCH)) {
+      sample.lagSeconds().put(sink, progress.lagSeconds());
+    }
+  }
+
+  private static void addRates(
+      Sample sample,
+      SiteStatus.@Nullable Link previous,
+      SiteStatus.Link link,
+      double elapsedSeconds) {
+    if (previous != null) {
+      long sent = computeBitRate(link.bytesSent() - previous.bytesSent(), elapsedSeconds);
+      long received =
+          computeBitRate(link.bytesReceived() - previous.bytesReceived(), elapsedSeconds);
+      sample.sentBitsPerSecond().merge(link.site(), sent, Long::sum);
+      sample.receivedBitsPerSecond().merge(link.site(), received, Long::sum);
+    }
+  }
+
+  /** {@code byteCount} is negative if the node has restarted. */
+  private static long computeBitRate(long byteCount, double elapsedSeconds) {
+    return Math.round(Math.max(0, byteCount) * Byte.SIZE / elapsedSeconds);
+  }
+}
