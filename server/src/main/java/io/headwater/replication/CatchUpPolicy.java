@@ -23,7 +23,7 @@ final class CatchUpPolicy {
    */
   private static final double MIN_REWRITE_SHARE_WITH_SNAPSHOT = 0.3;
 
-  private static final double MIN_REWRITE_SHARE_WITHOUT_SNAPSHOT = 0.65;
+  private static final double MIN_REWRITE_SHARE_WITHOUT_SNAPSHOT = 0.8;
 
   private static final int SAMPLE_COUNT = 8;
   private static final int SAMPLE_BYTES = 4096;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.headwater.cluster.SiteOperations;
 import io.headwater.cluster.SiteStatus;
+import io.headwater.config.NodeConfig;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
@@ -54,7 +55,20 @@ final class CoreDeployment {
   final TestConfigs configs;
   final Map<String, Host> hosts = new LinkedHashMap<>();
 
+  private final String replicationSettings;
+
   CoreDeployment(long seed, List<String> siteNames, int nodeCount, int partitionCount) {
+    this(seed, siteNames, nodeCount, partitionCount, "");
+  }
+
+  /** {@code replicationSettings} are further lines of the {@code [replication]} table. */
+  CoreDeployment(
+      long seed,
+      List<String> siteNames,
+      int nodeCount,
+      int partitionCount,
+      String replicationSettings) {
+    this.replicationSettings = replicationSettings;
     simulator = new Simulator(seed);
     network = new SimulatedNetwork(simulator);
     Map<String, String> addresses = new HashMap<>();
@@ -86,7 +100,11 @@ final class CoreDeployment {
             process.createExecutor());
     host.core =
         new NodeCore(
-            configs.createConfig(getSite(name), name, Path.of("/simulated")),
+            NodeConfig.parse(
+                configs
+                    .formatConfig(getSite(name), name)
+                    .replace("[replication]", "[replication]\n" + replicationSettings),
+                Path.of("/simulated", name + ".toml")),
             new NodeResources(
                 RAFT_CONFIG,
                 new LogEnvironment(
@@ -206,7 +224,7 @@ final class CoreDeployment {
     return found[0];
   }
 
-  private CompletableFuture<Failure> submitOperation(
+  CompletableFuture<Failure> submitOperation(
       String entryNode, String key, boolean write, Consumer<Keyspace> action) {
     int partition = getPartition(key);
     Topology.Node leader = getCore(entryNode).getTopology().partitions().get(partition).leader();
