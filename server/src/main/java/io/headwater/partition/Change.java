@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param baseVersion the version of the record that it replaces; null if the key had no record
  * @param checksum the low 32 bits of the new record's hash; 0 without a new record
+ * @param recordBytes the length of the new record; 0 without one
  * @param payload the record for {@code PUT}, a delta for {@code DELTA}, and otherwise empty
  */
 public record Change(
@@ -26,6 +27,7 @@ public record Change(
     Version origin,
     @Nullable Version baseVersion,
     int checksum,
+    int recordBytes,
     byte[] payload) {
   private static final byte[] NO_PAYLOAD = {};
 
@@ -57,7 +59,7 @@ public record Change(
     KeyState next = mutation.next();
     if (next == null) {
       return new Change(
-          Kind.PURGE, mutation.key(), Version.ZERO, Version.ZERO, baseVersion, 0, NO_PAYLOAD);
+          Kind.PURGE, mutation.key(), Version.ZERO, Version.ZERO, baseVersion, 0, 0, NO_PAYLOAD);
     }
     byte[] record = next.record();
     byte[] delta = mutation.delta();
@@ -71,6 +73,7 @@ public record Change(
         metadata.origin(),
         baseVersion,
         metadata.hash().getChecksum(),
+        metadata.recordBytes(),
         payload);
   }
 
@@ -96,7 +99,14 @@ public record Change(
     Version origin = reader.readBoolean() ? Version.readFrom(reader) : version;
     Version baseVersion = reader.readBoolean() ? Version.readRelative(reader, epoch) : null;
     return new Change(
-        kind, key, version, origin, baseVersion, reader.readInt(), reader.readSizedBytes());
+        kind,
+        key,
+        version,
+        origin,
+        baseVersion,
+        reader.readInt(),
+        reader.readVarintAsInt(),
+        reader.readSizedBytes());
   }
 
   private void writeTo(ByteWriter writer, long epoch) {
@@ -104,6 +114,6 @@ public record Change(
     version.writeRelative(writer, epoch);
     writer.writeNullable(origin.equals(version) ? null : origin, Version::writeTo);
     writer.writeNullable(baseVersion, (base, output) -> base.writeRelative(output, epoch));
-    writer.writeInt(checksum).writeSizedBytes(payload);
+    writer.writeInt(checksum).writeVarint(recordBytes).writeSizedBytes(payload);
   }
 }

@@ -43,12 +43,15 @@ final class ChangeResolver {
         keys.add(change.key());
       }
     }
-    store.loadStates(keys, states);
+    store.loadStates(keys, states, Leader.MAX_PREFETCHED_BYTES);
   }
 
   private Mutation resolveChange(Change change) {
     Key key = change.key();
-    KeyState base = states.get(key);
+    KeyState base =
+        change.kind() == Change.Kind.DELTA && !states.containsKey(key)
+            ? store.getState(key)
+            : states.get(key);
     KeyMetadata previous =
         base != null ? base.metadata() : states.containsKey(key) ? null : store.getMetadata(key);
     Version heldVersion = previous == null || previous.isTombstone() ? null : previous.version();

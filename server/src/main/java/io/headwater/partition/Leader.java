@@ -30,11 +30,14 @@ public final class Leader {
   /** An entry of this leader that is not applied yet. */
   record Proposal(LogEntry entry, List<Mutation> mutations, Runnable onApplied) {}
 
+  static final long MAX_PREFETCHED_BYTES = 4 << 20;
+
   private final Replica replica;
   private final long term;
   private final Deque<Proposal> proposals = new ArrayDeque<>();
   private final Map<Key, Mutation> unappliedMutations = new ConcurrentHashMap<>();
   private Map<Key, @Nullable KeyState> prefetchedStates = new HashMap<>();
+  private long prefetchedBytes;
   private PartitionState state;
   private boolean stopped;
 
@@ -73,7 +76,7 @@ public final class Leader {
       return mutation.next();
     }
     if (!prefetchedStates.containsKey(key)) {
-      prefetchedStates.put(key, replica.getStore().getState(key));
+      loadStates(List.of(key));
     }
     return prefetchedStates.get(key);
   }
@@ -86,7 +89,7 @@ public final class Leader {
         unknownKeys.add(key);
       }
     }
-    replica.getStore().loadStates(unknownKeys, prefetchedStates);
+    loadStates(unknownKeys);
   }
 
   /**
@@ -260,7 +263,15 @@ public final class Leader {
     stopped = true;
   }
 
+  private void loadStates(List<Key> keys) {
+    if (prefetchedBytes > MAX_PREFETCHED_BYTES) {
+      clearPrefetchedStates();
+    }
+    prefetchedBytes += replica.getStore().loadStates(keys, prefetchedStates, MAX_PREFETCHED_BYTES);
+  }
+
   private void clearPrefetchedStates() {
+    prefetchedBytes = 0;
     if (!prefetchedStates.isEmpty()) {
       prefetchedStates = new HashMap<>();
     }

@@ -23,8 +23,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,12 @@ import org.jspecify.annotations.Nullable;
 final class RepairReader {
   /** Below this size, a record costs no more than its signatures and a delta. */
   private static final int MIN_SIGNED_RECORD_BYTES = 96;
+
+  /**
+   * Records may be far larger than when their keys were listed. The keys past this size are left
+   * out, and the next comparison finds them again.
+   */
+  private static final int MAX_REPAIR_BYTES = 4 << 20;
 
   /** The statements for the keys at the indexes {@code repairedKeys}. */
   record Repairs(BitSet repairedKeys, List<Statement> statements) {}
@@ -165,9 +173,12 @@ final class RepairReader {
       List<SinkMessage.Holding> holdings,
       RepairSender.Method method) {
     Repairs repairs = new Repairs(new BitSet(), new ArrayList<>());
-    List<@Nullable KeyState> states = view.getStates(keys);
-    for (int index = 0; index < keys.size(); index++) {
-      KeyState state = states.get(index);
+    Map<Key, @Nullable KeyState> states = new HashMap<>();
+    view.loadStates(keys, states, MAX_REPAIR_BYTES);
+    long recordBytes = 0;
+    for (int index = 0; index < keys.size() && recordBytes < MAX_REPAIR_BYTES; index++) {
+      Key key = keys.get(index);
+      KeyState state = states.containsKey(key) ? states.get(key) : view.getState(key);
       SinkMessage.Holding holding = holdings.get(index);
       if (state == null) {
         repairs.statements.add(
@@ -178,7 +189,8 @@ final class RepairReader {
         byte[] delta =
             record == null || method == RepairSender.Method.WHOLE
                 ? null
-                : encodeDelta(retained, keys.get(index), holding, record);
+                : encodeDelta(retained, key, holding, record);
+        recordBytes += state.metadata().recordBytes();
         repairs.statements.add(createStatement(state, delta));
       } else {
         continue;

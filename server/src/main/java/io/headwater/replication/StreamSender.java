@@ -29,6 +29,10 @@ final class StreamSender {
   private static final Duration BATCH_INTERVAL = Duration.ofMillis(45);
 
   private static final int MAX_PACKET_CHANGES = 64;
+
+  /** The sink holds all records that a packet's deltas produce until it has committed them. */
+  private static final int MAX_PACKET_RECORD_BYTES = 256 << 10;
+
   private static final int MAX_BUFFER_BYTES = 256 << 10;
   private static final int MAX_MARKS = 64;
 
@@ -209,9 +213,11 @@ final class StreamSender {
     long firstSequence = sentPosition.sequence();
     List<Statement> statements = new ArrayList<>();
     int checksum = 0;
+    long recordBytes = 0;
     while (!buffer.isEmpty()
         && limit.isAfter(sentPosition)
-        && statements.size() < MAX_PACKET_CHANGES) {
+        && statements.size() < MAX_PACKET_CHANGES
+        && recordBytes < MAX_PACKET_RECORD_BYTES) {
       ChangeQueue.Row row = buffer.remove();
       bufferBytes -= row.byteCount();
       sentPosition = row.getEndPosition();
@@ -219,6 +225,7 @@ final class StreamSender {
         boolean withheld = hasGap && gaps.withholdChange(change);
         if (!withheld) {
           statements.add(createStatement(change, hasGap));
+          recordBytes += change.recordBytes();
           checksum = SourceMessage.Stream.extendChecksum(checksum, change.key(), change.checksum());
         }
         sentVersions.set(

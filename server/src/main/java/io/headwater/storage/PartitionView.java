@@ -21,16 +21,26 @@ public interface PartitionView {
   /** Returns {@link #getState} for each of {@code keys}. */
   List<@Nullable KeyState> getStates(List<Key> keys);
 
-  /** Puts {@link #getState} of each of {@code keys} into {@code states}. */
-  default void loadStates(List<Key> keys, Map<Key, @Nullable KeyState> states) {
-    if (keys.size() == 1) {
-      states.put(keys.getFirst(), getState(keys.getFirst()));
-    } else if (!keys.isEmpty()) {
-      List<@Nullable KeyState> loaded = getStates(keys);
-      for (int index = 0; index < keys.size(); index++) {
-        states.put(keys.get(index), loaded.get(index));
+  /**
+   * Puts {@link #getState} of a prefix of {@code keys} into {@code states}, and returns the size of
+   * their records. It stops before about {@code maxBytes}, because a few large records can fill the
+   * heap.
+   */
+  default long loadStates(List<Key> keys, Map<Key, @Nullable KeyState> states, long maxBytes) {
+    long byteCount = 0;
+    for (int start = 0; start < keys.size() && byteCount < maxBytes / 4; ) {
+      // Each group is a few times what has been read, so its size follows from records already
+      // seen.
+      List<Key> group = keys.subList(start, Math.min(keys.size(), 4 + 4 * start));
+      List<@Nullable KeyState> loaded = getStates(group);
+      for (int index = 0; index < group.size(); index++) {
+        KeyState state = loaded.get(index);
+        states.put(group.get(index), state);
+        byteCount += state == null ? 0 : state.metadata().recordBytes();
       }
+      start += group.size();
     }
+    return byteCount;
   }
 
   /**

@@ -11,6 +11,7 @@ import io.headwater.replication.ReplicationStatus.State;
 import io.headwater.simulation.SimulatedBottleneck;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +78,22 @@ class FullsyncCostTest {
     long automaticBytes = measureRewrites("");
 
     assertThat(automaticBytes).isLessThan(replayBytes / 2);
+  }
+
+  @Test
+  void repairsRecordsThatAreFarLargerThanWhenTheyWereListed() {
+    Sites sites = new Sites(SMALL_QUEUE, 0);
+    sites.runCut(() -> sites.writeKeys(0, 200, FullsyncCostTest::createValue));
+    sites.deployment.waitForStatus(
+        "a-1", status -> status.sinks().getFirst().progress().state() == State.FULLSYNC);
+    byte[] largeRecord = new byte[1 << 20];
+
+    sites.writeKeys(0, 200, _ -> largeRecord);
+    sites.deployment.waitUntilStreaming("a-1");
+
+    for (int index = 0; index < 200; index++) {
+      assertThat(Arrays.equals(sites.readAtSink(index), largeRecord)).isTrue();
+    }
   }
 
   /** Returns the bytes, in both directions, that repair 500 edits, 500 deletes and 500 new keys. */
