@@ -1,5 +1,6 @@
 package io.headwater.cli;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.headwater.bench.BenchCommand;
 import io.headwater.bench.DemoCommand;
 import io.headwater.local.LinkEmulatorCommand;
@@ -21,8 +22,9 @@ import picocli.CommandLine.ScopeType;
  * usage error.
  *
  * <p>A subcommand reports a usage error by throwing {@link ParameterException} and a failure by
- * throwing any other exception; both are printed as one line. It writes to {@code
- * spec.commandLine().getOut()} and {@code getErr()}, so that tests can capture its output.
+ * throwing any other exception; both are printed as one line, and with {@code --json} a failure is
+ * also printed as a JSON object. It writes to {@code spec.commandLine().getOut()} and {@code
+ * getErr()}, so that tests can capture its output.
  */
 @Command(
     name = "headwater",
@@ -80,6 +82,13 @@ public final class Main {
 
   private static int handleFailure(Exception error, CommandLine command, ParseResult parseResult) {
     printError(command, describeError(error));
+    ParseResult options = command.getParseResult();
+    if (options != null && options.hasMatchedOption("--json")) {
+      command
+          .getOut()
+          .println(JsonNodeFactory.instance.objectNode().put("error", describeError(error)));
+      command.getOut().flush();
+    }
     if (System.getenv(DEBUG_VARIABLE) != null) {
       error.printStackTrace(command.getErr());
       command.getErr().flush();
