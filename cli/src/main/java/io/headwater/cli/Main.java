@@ -3,6 +3,7 @@ package io.headwater.cli;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.headwater.bench.BenchCommand;
 import io.headwater.bench.DemoCommand;
+import io.headwater.checker.CheckCommand;
 import io.headwater.local.LinkEmulatorCommand;
 import io.headwater.local.LocalCommand;
 import java.io.UncheckedIOException;
@@ -38,6 +39,7 @@ import picocli.CommandLine.ScopeType;
       LocalCommand.class,
       BenchCommand.class,
       LinkEmulatorCommand.class,
+      CheckCommand.class,
       ServerCommand.class,
       StatusCommand.class,
       FullsyncCommand.class,

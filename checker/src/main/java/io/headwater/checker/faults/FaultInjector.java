@@ -1,0 +1,94 @@
+package io.headwater.checker.faults;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.headwater.checker.history.Event;
+import io.headwater.checker.load.Site;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Runs faults one after another, and waits for all sites to recover from each. */
+public final class FaultInjector {
+  private final FaultContext context;
+  private Site source;
+
+  public FaultInjector(FaultContext context) {
+    this.context = context;
+    source = context.sites().getFirst();
+  }
+
+  /**
+   * Runs {@code kinds} in random order, each at least once, until {@code duration} has passed.
+   * Returns the final source.
+   */
+  public Site injectFaults(List<FaultKind> kinds, Duration duration)
+      throws IOException, InterruptedException {
+    long endMicros = context.recorder().getTimeMicros() + duration.toNanos() / 1000;
+    List<FaultKind> round = new ArrayList<>();
+    for (int count = 0;
+        count < kinds.size() || context.recorder().getTimeMicros() < endMicros;
+        count++) {
+      if (round.isEmpty()) {
+        round = context.shuffleList(kinds);
+      }
+      context.sleepRandomly(0.5);
+      FaultKind kind = round.removeLast();
+      context.printProgress("Fault " + (count + 1) + ": " + kind);
+      long startMicros = context.recorder().getTimeMicros();
+      injectFault(kind);
+      context.awaitRecovery(source);
+      context
+          .recorder()
+          .recordEvent(
+              new Event.Fault(kind.toString(), startMicros, context.recorder().getTimeMicros()));
+      // A cold key may otherwise be overwritten before anything reads it.
+      context
+          .workload()
+          .readAllKeys(context.shuffleList(context.sites()).getFirst(), false, context.timeout());
+      JsonNode report = context.runCommand(source, "/v1/verify", Map.of());
+      if (report.required("differing_partitions").asInt() > 0) {
+        throw new IOException("verify found differences between streaming sites: " + report);
+      }
+    }
+    return source;
+  }
+
+  private void injectFault(FaultKind kind) throws IOException, InterruptedException {
+    switch (kind) {
+      case KILL -> new NodeFaults(context).killNodes();
+      case RESTART -> new NodeFaults(context).restartNodes();
+      case PAUSE -> new NodeFaults(context).pauseNodes();
+      case ISOLATE -> new NodeFaults(context).isolateNodes();
+      case SITE_KILL -> killSites();
+      case EMPTY_DISK -> new NodeFaults(context).emptyDisks();
+      case OLD_DISK -> new NodeFaults(context).rollBackDisks(source);
+      case TRUNCATED_LOG -> new NodeFaults(context).truncateLogs();
+      case CORRUPT_LOG -> new NodeFaults(context).corruptLogs();
+      case CORRUPT_DATA -> new NodeFaults(context).corruptDataFiles(source);
+      case SILENT_CUT -> new LinkFaults(context, source).cutLink(false);
+      case RESET_CUT -> new LinkFaults(context, source).cutLink(true);
+      case FLAPPING -> new LinkFaults(context, source).flapLink();
+      case CATCH_UP_KILL -> new LinkFaults(context, source).killDuringCatchUp();
+      case PROMOTE -> source = new SourceFaults(context, source).promoteInSteadyState();
+      case PROMOTE_CATCH_UP -> source = new SourceFaults(context, source).promoteDuringCatchUp();
+      case PROMOTE_SINK_AHEAD ->
+          source = new SourceFaults(context, source).promoteLaggingSink(true);
+      case PROMOTE_SINK_UNREACHABLE ->
+          source = new SourceFaults(context, source).promoteLaggingSink(false);
+      case SWITCHOVER -> source = new SourceFaults(context, source).switchSource();
+    }
+  }
+
+  /** Kills all nodes of the source and of one sink, in either order. */
+  private void killSites() throws IOException, InterruptedException {
+    for (Site site :
+        context.shuffleList(List.of(source, context.shuffleSinks(source).getFirst()))) {
+      context.printProgress("  site " + site.name());
+      context.deployment().killNodes(context.listNodeNames(site));
+      context.sleepRandomly(0.3);
+      context.deployment().startNodes(context.listNodeNames(site));
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.headwater.checker.faults;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** The faults of {@code check --faults}. docs/guarantees.md describes each. */
+public enum FaultKind {
+  KILL,
+  RESTART,
+  PAUSE,
+  ISOLATE,
+  SITE_KILL,
+  EMPTY_DISK,
+  OLD_DISK,
+  TRUNCATED_LOG,
+  CORRUPT_LOG,
+  CORRUPT_DATA,
+  SILENT_CUT,
+  RESET_CUT,
+  FLAPPING,
+  CATCH_UP_KILL,
+  PROMOTE,
+  PROMOTE_CATCH_UP,
+  PROMOTE_SINK_AHEAD,
+  PROMOTE_SINK_UNREACHABLE,
+  SWITCHOVER;
+
+  /** Returns the kind that {@link #toString} calls {@code name}. */
+  public static FaultKind parseName(String name) {
+    return Stream.of(values())
+        .filter(kind -> kind.toString().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "unknown fault '%s'; expected one of %s".formatted(name, List.of(values()))));
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

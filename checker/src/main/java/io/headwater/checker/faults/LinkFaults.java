@@ -1,0 +1,57 @@
+package io.headwater.checker.faults;
+
+import io.headwater.checker.history.Event;
+import io.headwater.checker.load.Site;
+import io.headwater.local.LocalDeployment;
+import java.io.IOException;
+
+/** Cuts of the source or of one sink. */
+final class LinkFaults {
+  private static final int FLAP_COUNT = 8;
+
+  private final FaultContext context;
+  private final LocalDeployment deployment;
+  private final Site source;
+  private final String site;
+
+  LinkFaults(FaultContext context, Site source) {
+    this.context = context;
+    this.source = source;
+    deployment = context.deployment();
+    site =
+        (context.random().nextBoolean() ? source : context.shuffleSinks(source).getFirst()).name();
+    context.printProgress("  link of " + site);
+  }
+
+  void cutLink(boolean reset) throws IOException, InterruptedException {
+    deployment.cutLink(site, reset);
+    long startMicros = context.recorder().getTimeMicros();
+    context.sleepRandomly(2);
+    context
+        .recorder()
+        .recordEvent(
+            new Event.Cut(site, source.name(), startMicros, context.recorder().getTimeMicros()));
+    deployment.healLink(site);
+  }
+
+  void flapLink() throws IOException, InterruptedException {
+    for (int flap = 0; flap < FLAP_COUNT; flap++) {
+      deployment.cutLink(site, context.random().nextBoolean());
+      context.sleepRandomly(flap == 0 ? 1 : 0.2);
+      deployment.healLink(site);
+      context.sleepRandomly(0.2);
+    }
+  }
+
+  /** Kills nodes during a cut, and again during the slow catch-up after it. */
+  void killDuringCatchUp() throws IOException, InterruptedException {
+    deployment.cutLink(site, context.random().nextBoolean());
+    new NodeFaults(context).killNodes();
+    context.sleepRandomly(1);
+    deployment.setLink(FaultContext.SLOW_LINK_MBPS, null);
+    deployment.healLink(site);
+    context.sleepRandomly(0.4);
+    new NodeFaults(context).killNodes();
+    deployment.setLink(FaultContext.LINK_MBPS, null);
+  }
+}

@@ -1,0 +1,120 @@
+package io.headwater.checker.faults;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.headwater.checker.load.Site;
+import io.headwater.local.LocalDeployment;
+import io.headwater.local.LocalNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Faults of processes and disks. They hit a random minority of every site at once. */
+final class NodeFaults {
+  private interface NodeAction {
+    void applyAction(LocalNode node) throws IOException, InterruptedException;
+  }
+
+  private final FaultContext context;
+  private final LocalDeployment deployment;
+  private final List<LocalNode> nodes = new ArrayList<>();
+  private final List<String> names;
+
+  NodeFaults(FaultContext context) throws IOException {
+    this.context = context;
+    deployment = context.deployment();
+    for (Site site : context.sites()) {
+      // Above five nodes the replication factor stays 5, so two nodes are the largest safe
+      // minority.
+      int maxCount = site.clientAddresses().size() >= 5 ? 2 : 1;
+      int count = context.random().nextInt(4) == 0 ? 1 : maxCount;
+      nodes.addAll(context.shuffleList(deployment.getNodes(site.name())).subList(0, count));
+    }
+    names = nodes.stream().map(LocalNode::name).toList();
+    context.printProgress("  nodes " + names);
+  }
+
+  void killNodes() throws IOException, InterruptedException {
+    deployment.killNodes(names);
+    startAfterDelay();
+  }
+
+  void restartNodes() throws IOException, InterruptedException {
+    applyToNodes(node -> DiskDamage.stopNode(deployment, node));
+    startAfterDelay();
+  }
+
+  void pauseNodes() throws IOException, InterruptedException {
+    applyToNodes(node -> deployment.pauseNode(node.name()));
+    context.sleepRandomly(1);
+    applyToNodes(node -> deployment.resumeNode(node.name()));
+  }
+
+  void isolateNodes() throws IOException, InterruptedException {
+    applyToNodes(node -> deployment.isolateNode(node.name()));
+    context.sleepRandomly(1);
+    applyToNodes(node -> deployment.reconnectNode(node.name()));
+  }
+
+  void emptyDisks() throws IOException, InterruptedException {
+    damageDisks(DiskDamage::deleteData);
+  }
+
+  void rollBackDisks(Site source) throws IOException, InterruptedException {
+    damageDisks(DiskDamage::saveCopy);
+    context.awaitRecovery(source);
+    context.sleepRandomly(0.5);
+    damageDisks(DiskDamage::restoreCopy);
+  }
+
+  void truncateLogs() throws IOException, InterruptedException {
+    damageDisks(node -> DiskDamage.truncateLog(node, context.random()));
+  }
+
+  void corruptLogs() throws IOException, InterruptedException {
+    damageDisks(node -> DiskDamage.corruptLog(node, context.random()));
+  }
+
+  /**
+   * A read or a compaction may find the damage first, so only a second rebuild's result is certain.
+   */
+  void corruptDataFiles(Site source) throws IOException, InterruptedException {
+    applyToNodes(node -> DiskDamage.stopNode(deployment, node));
+    applyToNodes(node -> DiskDamage.corruptDataFile(node, context.random()));
+    deployment.startNodes(names);
+    context.awaitRecovery(source);
+    for (Site site : context.sites()) {
+      context.printProgress("  tree rebuild at " + site.name() + ": " + rebuildTrees(site));
+    }
+    context.awaitRecovery(source);
+    for (Site site : context.sites()) {
+      JsonNode report = rebuildTrees(site);
+      if (report.required("damaged_replica_count").asInt() > 0) {
+        throw new IOException(
+            "a second tree rebuild at " + site.name() + " found damage: " + report);
+      }
+    }
+  }
+
+  private JsonNode rebuildTrees(Site site) throws IOException, InterruptedException {
+    return context.runCommand(site, "/v1/tree/rebuild", Map.of("wait", true));
+  }
+
+  /** The nodes return at once, while their peers may still believe them to be current. */
+  private void damageDisks(NodeAction damage) throws IOException, InterruptedException {
+    deployment.killNodes(names);
+    applyToNodes(damage);
+    deployment.startNodes(names);
+  }
+
+  private void startAfterDelay() throws IOException, InterruptedException {
+    context.sleepRandomly(context.random().nextBoolean() ? 1 : 0);
+    deployment.startNodes(names);
+  }
+
+  private void applyToNodes(NodeAction action) throws IOException, InterruptedException {
+    for (LocalNode node : nodes) {
+      action.applyAction(node);
+    }
+  }
+}

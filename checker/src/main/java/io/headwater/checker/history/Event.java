@@ -1,0 +1,90 @@
+package io.headwater.checker.history;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One line of a history. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+@JsonSubTypes({
+  @JsonSubTypes.Type(Event.Header.class), @JsonSubTypes.Type(Operation.class),
+      @JsonSubTypes.Type(Event.StatusSample.class),
+  @JsonSubTypes.Type(Event.Fault.class), @JsonSubTypes.Type(Event.Cut.class),
+      @JsonSubTypes.Type(Event.SourceChange.class),
+  @JsonSubTypes.Type(Event.Rejoin.class), @JsonSubTypes.Type(Event.FinalPhase.class),
+      @JsonSubTypes.Type(Event.KeyListing.class),
+  @JsonSubTypes.Type(Event.Failure.class)
+})
+public interface Event {
+  /**
+   * The first event.
+   *
+   * @param sites the initial source, then the sinks
+   * @param clockToleranceMicros the assumed bound on the offset between the recording process's
+   *     clock and any node's clock
+   */
+  record Header(
+      int formatVersion, long seed, List<String> sites, long startMicros, long clockToleranceMicros)
+      implements Event {}
+
+  /**
+   * One node's answer to {@code status}.
+   *
+   * @param sinks at the source, all sinks; at a sink, that sink
+   * @param lossWindow the window of the promotion that began {@code epoch}, if any
+   */
+  record StatusSample(
+      String site,
+      long startMicros,
+      long endMicros,
+      int epoch,
+      int unavailablePartitionCount,
+      List<SinkProgress> sinks,
+      @Nullable LossWindow lossWindow)
+      implements Event {}
+
+  /** The reported progress of a sink. Only the source reports {@code pendingWrites}. */
+  record SinkProgress(
+      String name, String state, long lagMicros, long completeThroughMicros, long pendingWrites) {}
+
+  /** A reported loss window. */
+  record LossWindow(long startMicros, long endMicros, boolean sourceFenced) {}
+
+  /** An injected fault, from its start until all sites had recovered. */
+  record Fault(String kind, long startMicros, long endMicros) implements Event {}
+
+  /** An interval in which {@code site} was cut off and all nodes of {@code source} were healthy. */
+  record Cut(String site, String source, long startMicros, long endMicros) implements Event {}
+
+  /**
+   * A successful {@code promote} or {@code switchover} to {@code site}, with the command's times.
+   *
+   * @param lossWindow null for a switchover
+   * @param partitionWindowStartsMicros the start of each partition's loss window
+   * @param sourceLossMicros when the former source was killed or cut off
+   * @param steadyState whether {@code site} was streaming until then
+   */
+  record SourceChange(
+      String site,
+      int epoch,
+      long startMicros,
+      long endMicros,
+      @Nullable LossWindow lossWindow,
+      List<Long> partitionWindowStartsMicros,
+      long sourceLossMicros,
+      boolean steadyState)
+      implements Event {}
+
+  /** The former source {@code site} has reported that it streams from the promoted site. */
+  record Rejoin(String site, long timeMicros) implements Event {}
+
+  /** Writes have ended and all sinks have reported completeness; later reads must be equal. */
+  record FinalPhase(long startMicros) implements Event {}
+
+  /** The run's keys that {@code SCAN} returned at {@code site} in the final phase. */
+  record KeyListing(String site, List<String> keys) implements Event {}
+
+  /** A node exited by itself, a site did not recover in time, or an operator command failed. */
+  record Failure(long timeMicros, String message) implements Event {}
+}

@@ -1,0 +1,153 @@
+package io.headwater.checker.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.headwater.checker.history.Event;
+import io.headwater.checker.history.Recorder;
+import io.headwater.client.AdminClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Records the status that every node reports, and waits for sites to recover. */
+public final class StatusMonitor implements AutoCloseable {
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Recorder recorder;
+  private final List<Thread> threads = new ArrayList<>();
+  private volatile boolean closed;
+
+  /** Starts sampling each admin address of {@code sites}. */
+  public StatusMonitor(List<Site> sites, Recorder recorder) {
+    this.recorder = recorder;
+    for (Site site : sites) {
+      for (String address : site.adminAddresses()) {
+        threads.add(Thread.ofVirtual().start(() -> sampleNode(address)));
+      }
+    }
+  }
+
+  public static long parseTimeMicros(JsonNode time) {
+    return Recorder.convertToMicros(Instant.parse(time.asText()));
+  }
+
+  public static Event.LossWindow parseLossWindow(JsonNode window) {
+    return new Event.LossWindow(
+        parseTimeMicros(window.required("start")),
+        parseTimeMicros(window.required("end")),
+        window.required("source_fenced").asBoolean());
+  }
+
+  /**
+   * Waits until all nodes of {@code sites} are up, current and follow {@code source}, and each sink
+   * among them streams and reports that it has all writes acknowledged before this call.
+   */
+  public void awaitRecovery(List<Site> sites, String source, Duration timeout)
+      throws IOException, InterruptedException {
+    long startMicros = recorder.getTimeMicros();
+    for (Site site : sites) {
+      Polling.retryUntilSuccess(
+          "the recovery of " + site.name(),
+          timeout,
+          () -> {
+            JsonNode status = recordStatus(site.adminAddresses().getFirst());
+            if (!status.path("source").asText().equals(source)
+                || !isRecovered(status, startMicros)) {
+              throw new IOException(status.toString());
+            }
+            return status;
+          });
+    }
+  }
+
+  /** Returns the status that the node at the admin address {@code address} reports now. */
+  public JsonNode recordStatus(String address) throws IOException {
+    long startMicros = recorder.getTimeMicros();
+    JsonNode status = new AdminClient(address, STATUS_TIMEOUT).getStatus();
+    long endMicros = recorder.getTimeMicros();
+    String site = status.required("site").asText();
+    int epoch = status.required("epoch").asInt();
+    JsonNode promotion = status.path("promotion");
+    recorder.recordEvent(
+        new Event.StatusSample(
+            site,
+            startMicros,
+            endMicros,
+            epoch,
+            status.path("unavailable_partitions").size(),
+            isSink(status)
+                ? List.of(parseProgress(site, status))
+                : status
+                    .required("sinks")
+                    .valueStream()
+                    .map(sink -> parseProgress(sink.required("name").asText(), sink))
+                    .toList(),
+            promotion.path("epoch").asInt() == epoch && promotion.has("loss_window")
+                ? parseLossWindow(promotion.required("loss_window"))
+                : null));
+    return status;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    threads.forEach(Thread::interrupt);
+    try {
+      for (Thread thread : threads) {
+        thread.join();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static boolean isSink(JsonNode status) {
+    return status.required("role").asText().equals("sink");
+  }
+
+  private static boolean isRecovered(JsonNode status, long startMicros) {
+    return status.path("unavailable_partitions").isEmpty()
+        && status
+            .required("nodes")
+            .valueStream()
+            .allMatch(
+                node ->
+                    node.path("reachable").asBoolean()
+                        && node.path("recovering_replica_count").asInt() == 0)
+        && (isSink(status)
+            ? status.path("state").asText().equals("streaming")
+                && parseTimeMicros(status.required("complete_through")) > startMicros
+            : status.path("accepting_writes").asBoolean());
+  }
+
+  private static Event.SinkProgress parseProgress(String name, JsonNode progress) {
+    return new Event.SinkProgress(
+        name,
+        progress.required("state").asText(),
+        Math.round(progress.required("lag_seconds").asDouble() * 1e6),
+        parseTimeMicros(progress.required("complete_through")),
+        progress.path("pending_writes").asLong());
+  }
+
+  private void sampleNode(String address) {
+    try {
+      while (!closed) {
+        try {
+          recordStatus(address);
+        } catch (IOException _) {
+          // A node that is down reports nothing, which understates nothing.
+        } catch (RuntimeException e) {
+          recorder.recordEvent(
+              new Event.Failure(
+                  recorder.getTimeMicros(), "the status of " + address + " is malformed: " + e));
+          return;
+        }
+        Thread.sleep(SAMPLE_INTERVAL);
+      }
+    } catch (InterruptedException _) {
+      // close() ends the thread.
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package io.headwater.checker.promises;
+
+import io.headwater.checker.history.History;
+import io.headwater.checker.history.Operation;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** A history with the indexes that all checkers share. */
+record IndexedHistory(History history, Timeline timeline, List<KeyHistory> keys) {
+  static IndexedHistory indexHistory(History history) {
+    var timeline = new Timeline(history);
+    return new IndexedHistory(
+        history,
+        timeline,
+        history.listEvents(Operation.class).stream()
+            .collect(Collectors.groupingBy(Operation::key, TreeMap::new, Collectors.toList()))
+            .values()
+            .stream()
+            .map(
+                operations ->
+                    new KeyHistory(operations, timeline, history.header().clockToleranceMicros()))
+            .toList());
+  }
+
+  long getClockToleranceMicros() {
+    return history.header().clockToleranceMicros();
+  }
+}
