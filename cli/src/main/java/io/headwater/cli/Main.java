@@ -50,6 +50,9 @@ import picocli.CommandLine.ScopeType;
       SinkCommand.class,
       NodeCommand.class,
       LostWritesCommand.class,
+      KeyCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       HelpCommand.class,
     })
 public final class Main {

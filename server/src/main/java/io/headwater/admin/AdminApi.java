@@ -1,5 +1,6 @@
 package io.headwater.admin;
 
+import io.headwater.cluster.DataOperations;
 import io.headwater.cluster.SiteOperations;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -57,6 +58,7 @@ final class AdminApi {
     addRoleOperations(operations);
     addSinkOperations(operations);
     addLostWriteOperations(operations);
+    addDataOperations(operations.getDataOperations());
   }
 
   /** Adds the dashboard, and starts to record its history on {@code scheduler}. */
@@ -142,6 +144,30 @@ final class AdminApi {
           options.requireConfirmation("applying lost writes changes keys at the current source");
           return operations.applyLostWrites(options.getFlag("overwrite"));
         });
+  }
+
+  private void addDataOperations(DataOperations operations) {
+    addTypedOperation("/v1/key", DataOperations.KeyRequest.class, operations::getKeyVersion);
+    addTypedOperation("/v1/backup/open", DataOperations.OpenRequest.class, operations::openBackup);
+    addTypedOperation("/v1/backup/read", DataOperations.ReadRequest.class, operations::readBackup);
+    addTypedOperation(
+        "/v1/restore/begin", DataOperations.BeginRequest.class, operations::beginRestore);
+    addTypedOperation(
+        "/v1/restore/load", DataOperations.LoadRequest.class, operations::loadRestore);
+    addTypedOperation(
+        "/v1/restore/finish", DataOperations.FinishRequest.class, operations::finishRestore);
+  }
+
+  private <T> void addTypedOperation(
+      String path, Class<T> requestType, Function<T, CompletableFuture<?>> operation) {
+    routes.put(
+        path,
+        new Route(
+            HttpMethod.POST,
+            body ->
+                operation
+                    .apply(RequestOptions.decodeRequest(body, requestType))
+                    .thenApply(AdminResponse::createJson)));
   }
 
   private static AdminResponse checkReadiness(BooleanSupplier readiness) {

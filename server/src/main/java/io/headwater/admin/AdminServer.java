@@ -39,7 +39,9 @@ import java.util.function.BooleanSupplier;
 
 /** The HTTP server of the admin API. Each connection carries one request. */
 public final class AdminServer implements AutoCloseable {
-  private static final int MAX_BODY_BYTES = 64 << 10;
+  /** Holds one part of a backup chunk in Base64. */
+  private static final int MAX_BODY_BYTES = 384 << 10;
+
   private static final int MAX_CONNECTIONS = 256;
   private static final int MAX_RUNNING_REQUESTS = 256;
   private static final int IO_TIMEOUT_SECONDS = 10;

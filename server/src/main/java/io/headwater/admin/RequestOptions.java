@@ -1,10 +1,12 @@
 package io.headwater.admin;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.cluster.Json;
 import io.headwater.cluster.OperationException;
 import io.headwater.config.Units;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -31,6 +33,25 @@ final class RequestOptions {
         throw createError(
             "unknown option \"%s\"; expected one of %s".formatted(property.getKey(), knownNames));
       }
+    }
+  }
+
+  /** Decodes {@code body} as a record of {@code type}, all of whose components it must have. */
+  static <T> T decodeRequest(byte[] body, Class<T> type) {
+    try {
+      T request =
+          Json.MAPPER
+              .readerFor(type)
+              .withFeatures(
+                  DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
+                  DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+              .readValue(body);
+      if (request == null) {
+        throw createError("the request body must be a JSON object");
+      }
+      return request;
+    } catch (IOException e) {
+      throw createError("the request body is invalid: " + e.getMessage());
     }
   }
 

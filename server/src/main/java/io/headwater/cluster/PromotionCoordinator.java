@@ -63,7 +63,7 @@ final class PromotionCoordinator {
               .formatted(unseededCount, statuses.size(), context.getSiteName()));
     }
     long knownEpoch = known.epoch();
-    long newEpoch = createEpoch(knownEpoch, aboveEpoch);
+    long newEpoch = Epochs.createAbove(knownEpoch, aboveEpoch, context.random());
     if (dryRun) {
       return CompletableFuture.completedFuture(forecastLoss(newEpoch, statuses));
     }
@@ -85,14 +85,6 @@ final class PromotionCoordinator {
 
   private boolean isLocalSource(SiteMetadata document) {
     return document.sourceSite().equals(context.getSiteName());
-  }
-
-  private long createEpoch(long knownEpoch, int aboveEpoch) {
-    long epoch = knownEpoch;
-    do {
-      epoch = Epochs.createSuccessor(epoch, context.random());
-    } while (Epochs.getNumber(epoch) <= aboveEpoch);
-    return epoch;
   }
 
   private PromotionReport forecastLoss(long epoch, List<ReplicationStatus> statuses) {

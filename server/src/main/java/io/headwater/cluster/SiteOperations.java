@@ -77,6 +77,10 @@ public final class SiteOperations {
     takeoverRecords = new TakeoverRecords(group, calls);
   }
 
+  public DataOperations getDataOperations() {
+    return new DataOperations(context, group, metadata, calls);
+  }
+
   /** Answers within about a second, also when nodes are down. */
   public CompletableFuture<SiteStatus> getStatus() {
     return context.runOperation(collector::getSiteStatus);

@@ -19,6 +19,11 @@ public final class Epochs {
     return (getNumber(epoch) + 1L) << IDENTIFIER_BITS | random.nextLong(1L << IDENTIFIER_BITS);
   }
 
+  /** Returns a new epoch whose number is above that of {@code epoch} and above {@code number}. */
+  public static long createAbove(long epoch, int number, RandomGenerator random) {
+    return createSuccessor(Math.max(epoch, (long) number << IDENTIFIER_BITS), random);
+  }
+
   /**
    * Returns an epoch with the identifier of {@code epoch} and a number above those of both
    * arguments.

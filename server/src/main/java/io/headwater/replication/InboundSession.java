@@ -346,6 +346,7 @@ final class InboundSession {
     }
     if (hadGap && !state.coverage.hasGap()) {
       state.seeded = true;
+      state.restorePending = false;
       state.forgetOwnEpochs();
       context.leader().setState(partition.withRole(Role.SINK, partition.position()));
     }

@@ -40,7 +40,9 @@ final class OfferReader {
     this.sourceHistory = sourceHistory;
     this.commonPrefix = state.history.findCommonPrefix(sourceHistory);
     boolean changesEpoch =
-        !state.history.isEmpty() && state.history.getLastEpoch() != sourceHistory.getLastEpoch();
+        !state.history.isEmpty()
+            && !state.restorePending
+            && state.history.getLastEpoch() != sourceHistory.getLastEpoch();
     PartitionState applied = context.getAppliedState();
     this.listsKeys =
         changesEpoch

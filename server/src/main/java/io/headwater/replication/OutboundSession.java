@@ -146,7 +146,11 @@ final class OutboundSession {
       state.previousSourceFenced = true;
       state.lossEndMillis = Math.max(state.lossEndMillis, context.getClock().getWallTimeMillis());
     }
-    if (state.isOwnEpoch(received.position().epoch())
+    // A sink in no stream has its position from a backup, and has shown nothing that could be lost.
+    boolean restored =
+        received.runId() == 0 && !received.position().isAfter(context.getAppliedState().position());
+    if (!restored
+        && state.isOwnEpoch(received.position().epoch())
         && !sink.getRecord().isKnownPosition(received.runId(), received.position())) {
       sink.refuseSession(
           "it holds writes through position "

@@ -30,10 +30,11 @@ final class PartitionReplicator implements LeaderListener {
 
   private final LeaderContext context;
   private final ReplicationState state;
+  private final PartitionRestore restore;
   private final Runnable onStopped;
   private final List<CompletableFuture<?>> openRequests = new ArrayList<>();
 
-  /** Null while an epoch change is being committed. */
+  /** Null while an epoch change is being committed or a backup is being loaded. */
   private @Nullable SiteRole role;
 
   private long lastEpochReportNanos;
@@ -44,7 +45,8 @@ final class PartitionReplicator implements LeaderListener {
     this.onStopped = onStopped;
     this.lastEpochReportNanos = context.getNanoTime() - EPOCH_REPORT_INTERVAL.toNanos();
     state.sinks.values().forEach(sink -> sink.closeRuns(leader.getState().position()));
-    role = createRole(false);
+    restore = new PartitionRestore(context);
+    role = restore.isLoading() ? null : createRole(false);
     leader.scheduleRepeatedly(TICK_INTERVAL, this::runTick);
   }
 
@@ -104,6 +106,42 @@ final class PartitionReplicator implements LeaderListener {
     context.commitState(() -> result.complete(true));
   }
 
+  /** Completes {@code result}, once the step is durable, with whether the restore has finished. */
+  void runRestoreStep(RestoreStep step, CompletableFuture<Boolean> result) {
+    if (restore.hasFinished(step.restoreId())) {
+      context.commitState(() -> result.complete(true));
+      return;
+    }
+    switch (step) {
+      case RestoreStep.Begin begin -> {
+        restore.requireEmpty(begin.restoreId());
+        if (!begin.dryRun()) {
+          stopRole();
+          restore.beginLoading(begin.restoreId());
+        }
+        context.commitState(() -> result.complete(false));
+      }
+      case RestoreStep.Load part -> {
+        if (restore.loadPart(part)) {
+          context.leader().commitEntry(() -> result.complete(false));
+        } else {
+          result.complete(false);
+        }
+      }
+      case RestoreStep.Finish finish -> {
+        restore.finishLoading(finish);
+        long epoch = state.epoch;
+        context.commitState(
+            () -> {
+              if (state.epoch == epoch) {
+                role = createRole(finish.asSource());
+              }
+              result.complete(true);
+            });
+      }
+    }
+  }
+
   SinkTracker getSink(String name) {
     if (role instanceof SourceRole source) {
       return source.getSink(name);
@@ -139,7 +177,7 @@ final class PartitionReplicator implements LeaderListener {
       upstream =
           SinkRole.describeProgress(
               ReplicationStatus.State.DISCONNECTED,
-              "the epoch is changing",
+              restore.isLoading() ? "a restore is loading a backup" : "the epoch is changing",
               Watermark.convertWallTime(durable.completeThroughMillis, context.getClock()),
               durable.coverage,
               context.getClock());
@@ -165,7 +203,7 @@ final class PartitionReplicator implements LeaderListener {
   }
 
   void receivePacket(String remoteSite, Packet packet) {
-    if (context.getDirective().findRemoteSite(remoteSite) == null) {
+    if (context.getDirective().findRemoteSite(remoteSite) == null || restore.isLoading()) {
       return;
     }
     context
@@ -207,7 +245,7 @@ final class PartitionReplicator implements LeaderListener {
 
   private void runTick() {
     SiteDirective directive = context.getDirective();
-    if (directive.epoch() > state.epoch) {
+    if (directive.epoch() > state.epoch && !restore.isLoading()) {
       changeEpoch(directive.epoch(), directive.sourceSite(), () -> {});
     } else if (role != null) {
       reportEpoch();
@@ -229,7 +267,13 @@ final class PartitionReplicator implements LeaderListener {
         && !state.history.isEmpty()
         && announce.epoch() > state.epoch
         && (state.seeded || !namesThisSite)) {
-      changeEpoch(announce.epoch(), announce.sourceSite(), () -> {});
+      if (!namesThisSite || !state.restorePending) {
+        changeEpoch(announce.epoch(), announce.sourceSite(), () -> {});
+      } else if (context.leader().getState().role() == Role.SOURCE) {
+        // This site wrote in that epoch after the backup was taken, so its versions are in use.
+        changeEpoch(
+            Epochs.raiseAbove(state.epoch, announce.epoch()), announce.sourceSite(), () -> {});
+      }
     }
   }
 
@@ -287,7 +331,7 @@ final class PartitionReplicator implements LeaderListener {
         context.leader().getState().position());
     context.commitState(
         () -> {
-          if (state.epoch == epoch) {
+          if (state.epoch == epoch && !restore.isLoading()) {
             role = createRole(!wasSource);
             reportEpoch();
             onChanged.run();

@@ -4,6 +4,7 @@ import io.headwater.codec.Packet;
 import io.headwater.partition.Replica;
 import io.headwater.partition.ReplicaContext;
 import io.headwater.raft.Membership;
+import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.PartitionStore;
@@ -100,6 +101,30 @@ public final class ReplicatedPartition implements ReplicationControl {
   @Override
   public CompletableFuture<Boolean> recordDrain(long revision) {
     return submitRequest((leading, result) -> leading.recordDrain(revision, result));
+  }
+
+  @Override
+  public CompletableFuture<BackupReader> openBackup() {
+    return submitRequest(
+        (leading, result) -> BackupReader.openReader(leading.getContext(), result));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> runRestoreStep(RestoreStep step) {
+    return submitRequest((leading, result) -> leading.runRestoreStep(step, result));
+  }
+
+  @Override
+  public CompletableFuture<KeyVersion> getKeyVersion(byte[] key) {
+    return submitRequest(
+        (leading, result) ->
+            leading
+                .getContext()
+                .leader()
+                .confirmLeadership(
+                    () ->
+                        result.complete(
+                            KeyVersion.describeKey(leading.getContext(), new Key(key)))));
   }
 
   private <T> CompletableFuture<T> submitRequest(

@@ -59,6 +59,14 @@ public interface ReplicationControl {
   /** Compares the hash trees after this call, repairs all differences, and completes then. */
   CompletableFuture<FullsyncResult> runFullsync(String sink);
 
+  /** Opens a snapshot for a backup. The caller must close it. */
+  CompletableFuture<BackupReader> openBackup();
+
+  /** Runs {@code step}, and returns whether this partition has finished that restore. */
+  CompletableFuture<Boolean> runRestoreStep(RestoreStep step);
+
+  CompletableFuture<KeyVersion> getKeyVersion(byte[] key);
+
   /** Returns whether {@code sink} equals the source at one stream position. Repairs nothing. */
   CompletableFuture<Boolean> verifySink(String sink);
 

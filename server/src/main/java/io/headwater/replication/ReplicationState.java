@@ -14,7 +14,8 @@ import java.util.TreeMap;
 
 /**
  * The durable replication state of one partition. Its leader changes the fields and then commits
- * the encoding, which is one version byte and the fields in order.
+ * the encoding, which is one version byte and the fields in order, without the last two if nothing
+ * was restored.
  */
 final class ReplicationState {
   private static final int FORMAT_VERSION = 1;
@@ -76,6 +77,15 @@ final class ReplicationState {
   /** At the source, its sinks by name. */
   final Map<String, SinkRecord> sinks = new TreeMap<>();
 
+  /** The restore that is loading or has loaded this partition, or 0. */
+  long restoreId;
+
+  /**
+   * Whether restored data has yet to be compared with other sites. A source then holds writes until
+   * it has adopted from all reachable sinks; a sink has served no read, so it offers nothing.
+   */
+  boolean restorePending;
+
   static ReplicationState decodeState(byte[] bytes) {
     ReplicationState state = new ReplicationState();
     if (bytes.length == 0) {
@@ -105,6 +115,10 @@ final class ReplicationState {
         .readList(input -> Map.entry(input.readString(), SinkRecord.readFrom(input)))
         .forEach(sink -> state.sinks.put(sink.getKey(), sink.getValue()));
     state.drainRevision = reader.readVarint();
+    if (reader.getRemaining() > 0) {
+      state.restoreId = reader.readLong();
+      state.restorePending = reader.readBoolean();
+    }
     return state;
   }
 
@@ -122,7 +136,11 @@ final class ReplicationState {
     writer.writeList(
         sinks.entrySet(),
         (sink, output) -> sink.getValue().writeTo(output.writeString(sink.getKey())));
-    return writer.writeVarint(drainRevision).toByteArray();
+    writer.writeVarint(drainRevision);
+    if (restoreId != 0) {
+      writer.writeLong(restoreId).writeBoolean(restorePending);
+    }
+    return writer.toByteArray();
   }
 
   boolean isOwnEpoch(long candidate) {

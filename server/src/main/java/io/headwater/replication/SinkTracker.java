@@ -205,7 +205,7 @@ final class SinkTracker {
         && link.isConnected()
         && refusal == null
         && !isPaused()
-        && !name.equals(context.state().previousSource);
+        && (context.state().restorePending || !name.equals(context.state().previousSource));
   }
 
   /** Moves as much of the queue as fits into the session's send buffer. */

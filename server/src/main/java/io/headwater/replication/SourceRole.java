@@ -44,7 +44,7 @@ final class SourceRole implements SiteRole {
     this.lastMarkNanos = startNanos;
     this.lastCheckpointNanos = startNanos;
     updateSinks();
-    this.pulling = newlyPromoted && isAwaitingAdoption();
+    this.pulling = (newlyPromoted || context.state().restorePending) && isAwaitingAdoption();
   }
 
   @Override
@@ -53,8 +53,9 @@ final class SourceRole implements SiteRole {
     sinks.values().forEach(SinkTracker::runTick);
     pulling =
         pulling
-            && !context.hasElapsed(ADOPTION_TIMEOUT, startNanos)
+            && (context.state().restorePending || !context.hasElapsed(ADOPTION_TIMEOUT, startNanos))
             && sinks.values().stream().anyMatch(SinkTracker::isAdoptionReachable);
+    context.state().restorePending &= pulling;
     Version position = context.getAppliedState().position();
     if (context.hasElapsed(
         position.equals(lastMarkPosition) ? IDLE_MARK_INTERVAL : BUSY_MARK_INTERVAL,

@@ -1,0 +1,61 @@
+package io.headwater.replication;
+
+import io.headwater.partition.Replica;
+import io.headwater.partition.Role;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.Records;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one site holds for a key.
+ *
+ * @param version the position of the key's last change; null if {@code state} is {@code ABSENT}
+ * @param origin where that change was first made, if a promoted site adopted it
+ * @param completePosition the site has every change of the key through this position
+ * @param serving whether the site answers reads of the key
+ */
+public record KeyVersion(
+    String site,
+    boolean source,
+    int partition,
+    State state,
+    @Nullable String version,
+    @Nullable String origin,
+    @Nullable String checksum,
+    int recordBytes,
+    @Nullable Instant expiresAt,
+    String completePosition,
+    boolean serving) {
+  /** A deleted key becomes absent when its tombstone is purged. */
+  public enum State {
+    PRESENT,
+    DELETED,
+    ABSENT
+  }
+
+  /** Describes {@code key} in the applied state. */
+  static KeyVersion describeKey(LeaderContext context, Key key) {
+    Replica replica = context.getReplica();
+    KeyMetadata metadata = context.getStore().getMetadata(key);
+    KeyMetadata live = metadata == null || metadata.isTombstone() ? null : metadata;
+    return new KeyVersion(
+        context.getConfig().siteName(),
+        context.getAppliedState().role() == Role.SOURCE,
+        replica.getPartition(),
+        metadata == null ? State.ABSENT : live == null ? State.DELETED : State.PRESENT,
+        metadata == null ? null : metadata.version().toString(),
+        live == null || live.origin().equals(live.version()) ? null : live.origin().toString(),
+        live == null ? null : "%08x".formatted(live.hash().getChecksum()),
+        live == null ? 0 : live.recordBytes(),
+        live == null || live.expiryMillis() == Records.NO_EXPIRY
+            ? null
+            : Instant.ofEpochMilli(live.expiryMillis()),
+        ReplicationState.decodeState(replica.getAppliedReplicationState())
+            .coverage
+            .getCompletePosition(key.getLeaf(), context.getAppliedState().position())
+            .toString(),
+        replica.isServing());
+  }
+}
