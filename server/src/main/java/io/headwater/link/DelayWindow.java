@@ -140,11 +140,15 @@ final class DelayWindow {
     acknowledgedBytes += chunk.byteCount;
     long delayNanos = arrivalNanos - chunk.sendNanos;
     updateBaseDelay(delayNanos, nowNanos);
+    long sampleNanos = Math.max(1, nowNanos - chunk.sendNanos);
+    // After a stall, roundTripNanos is seconds too high. Without this limit, one drain would last
+    // until the next, and no sample would correct it.
+    drainEndNanos =
+        Math.min(drainEndNanos, pauseEndNanos + 2 * (sampleNanos + (long) MAX_TARGET_NANOS));
     if (chunk.sendNanos < drainEndNanos) {
       intervalStartNanos = nowNanos;
       return;
     }
-    long sampleNanos = Math.max(1, nowNanos - chunk.sendNanos);
     // The lowest delay of an interval ignores chunks that a descheduled thread held up.
     if (delayNanos < intervalMinDelayNanos) {
       intervalMinDelayNanos = delayNanos;

@@ -71,7 +71,6 @@ final class EpochTransitions {
       recordLossWindow(state, state.sourceSite, state.completeThroughMillis, nowMillis);
       for (SiteDirective.RemoteSite site : context.getDirective().remoteSites()) {
         SinkRecord record = new SinkRecord();
-        record.awaitingAdoption = true;
         record.resetId = site.resetId();
 
         record.completeThroughMillis =
@@ -85,6 +84,9 @@ final class EpochTransitions {
       state.previousSourceFenced = true;
     }
     for (SinkRecord record : state.sinks.values()) {
+      // A source that raises its epoch may pass that of another site, which its sinks have
+      // followed.
+      record.awaitingAdoption = true;
       record.backlogDropped = true;
       record.closeRuns(partition.position());
     }

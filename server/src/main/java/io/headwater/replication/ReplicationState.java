@@ -153,7 +153,9 @@ final class ReplicationState {
    */
   boolean isLostWrite(KeyMetadata metadata, History sourceHistory) {
     long originEpoch = metadata.origin().epoch();
-    return (isOwnEpoch(originEpoch) || unexportedEpochs.contains(originEpoch))
+    // A delete that was adopted by absence has the origin of the record that it removed.
+    return metadata.origin().equals(metadata.version())
+        && (isOwnEpoch(originEpoch) || unexportedEpochs.contains(originEpoch))
         && !sourceHistory.containsVersion(metadata.version());
   }
 

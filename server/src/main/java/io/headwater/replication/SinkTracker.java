@@ -267,7 +267,7 @@ final class SinkTracker {
     }
     PartitionState applied = context.getAppliedState();
     long confirmedSequence =
-        record.awaitingAdoption
+        record.awaitingAdoption && record.completePosition.equals(Version.ZERO)
             ? context.state().history.branches().getLast().fork().sequence()
             : record.completePosition.sequence();
     return new ReplicationStatus.Sink(

@@ -228,9 +228,23 @@ final class StatementApplier {
             result,
             result.metadata().origin().epoch() > state.ownEpochs.getLast());
       }
+    } else if (held != null && state.seeded && isRevival(held, result)) {
+      // The source had no record to delete when this site rejoined, and has adopted one since.
+      LostWriteTable.exportWrite(leader, key, held, result, false);
     }
     leader.changeKey(
         key, result, statement.kind() == Statement.Kind.DELTA ? statement.payload() : null);
+  }
+
+  /**
+   * Returns whether an older record replaces a delete, which only an unreplicated delete permits.
+   */
+  private static boolean isRevival(KeyState held, KeyState result) {
+    Version origin = held.metadata().origin();
+    return held.record() == null
+        && result.record() != null
+        && origin.equals(held.metadata().version())
+        && origin.isAfter(result.metadata().origin());
   }
 
   private void openGap(LeafRange range, Version completePosition) {
