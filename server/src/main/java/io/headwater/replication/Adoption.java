@@ -167,7 +167,7 @@ final class Adoption {
               }
               if (Long.compareUnsigned(key.getHash(), firstHash) >= 0
                   && !metadata.isTombstone()
-                  && !context.state().isOwnEpoch(metadata.origin().epoch())
+                  && !metadata.origin().isAfter(hello.position())
                   && !sinkKeyHashes.contains(key.getHash())) {
                 unlistedKeys.add(key);
               }

@@ -64,7 +64,7 @@ final class PartitionReplicator implements LeaderListener {
 
   @Override
   public boolean isEveryDeleteRecorded() {
-    return role instanceof SourceRole source && source.isAwaitingAdoption();
+    return role instanceof SourceRole source && source.hasSinkWithUnknownRecords();
   }
 
   @Override

@@ -84,7 +84,18 @@ final class SourceRole implements SiteRole {
     return directive.draining() || directive.revision() < context.state().drainRevision;
   }
 
-  boolean isAwaitingAdoption() {
+  /**
+ * Returns whether some sink may hold a record of an earlier epoch that this source lacks. It arrives by adoption or, if it is unreplicated, by a promotion of that sink.
+ */
+ boolean hasSinkWithUnknownRecords() {
+ ReplicationState state = context.state();
+ for (SinkRecord record : state.sinks.values()) {
+   if (record.awaitingAdoption || (record.completePosition.epoch() != state.epoch && state.history.branches().size() > 1)) { return true; }
+ }
+ return false;
+ }
+
+ private boolean isAwaitingAdoption() {
     for (SinkRecord record : context.state().sinks.values()) {
       if (record.awaitingAdoption) {
         return true;

@@ -80,11 +80,11 @@ final class Convergence {
     }
   }
 
-  private boolean isStreaming() {
+  private boolean isStreaming() { boolean idle = deployment.operator.isIdle();
     Site source = history.findNewestSource();
     SiteStatus status = source == null ? null : getStatus(source);
-    if (status == null
-        || !status.acceptingWrites()
+    
+ if (status == null || !status.acceptingWrites()
         || status.draining()
         || status.sinks().isEmpty()) {
       obstacle = source + " accepts no writes: " + status;
@@ -93,7 +93,7 @@ final class Convergence {
     for (SiteStatus.Sink report : status.sinks()) {
       if (!isCurrent(report.progress())) {
         obstacle = source + " reports " + report;
-        resetRefusedSinks(source, status);
+        repairSinks(source, status);
         return false;
       }
     }
@@ -106,13 +106,9 @@ final class Convergence {
               .anyMatch(
                   node -> node.report() == null || node.report().recoveringReplicaCount() > 0)) {
         obstacle = site + " reports " + own;
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private boolean isCurrent(SiteStatus.Progress progress) {
+        return false; } }
+ obstacle = "an operator's command has not completed";
+ return idle; } private boolean isCurrent(SiteStatus.Progress progress) {
     return progress.state() == State.STREAMING && progress.lagSeconds() < MAX_LAG.toSeconds();
   }
 
@@ -120,7 +116,8 @@ final class Convergence {
     return deployment.operator.awaitResult(deployment.operator.requestStatus(site)).orElse(null);
   }
 
-  private void resetRefusedSinks(Site source, SiteStatus status) {
+  /** Does what the status asks an operator to do. */
+ private void repairSinks(Site source, SiteStatus status) {
     for (Site sink : deployment.getOtherSites(source)) {
       String cause =
           status.sinks().stream()
@@ -129,8 +126,8 @@ final class Convergence {
               .orElseThrow()
               .progress()
               .cause();
-      long nowNanos = deployment.simulator.getNanoTime();
-      if (!cause.contains("sink reset")
+      if (cause.contains("paused")) { deployment.operator.resumeSink(source, sink); }
+ long nowNanos = deployment.simulator.getNanoTime(); if (!cause.contains("sink reset")
           || nowNanos - resetTimesNanos.getOrDefault(sink, -RESET_INTERVAL_NANOS)
               < RESET_INTERVAL_NANOS) {
         continue;

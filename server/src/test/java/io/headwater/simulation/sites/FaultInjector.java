@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.simulation.SimulatedDisk;
 import io.headwater.record.Epochs;
 import io.headwater.simulation.SimulatedProcess;
 import java.time.Duration;
@@ -20,8 +21,7 @@ final class FaultInjector {
   enum Fault {
     KILL,
     POWER_LOSS,
-    SITE_POWER_LOSS,
-    PAUSE,
+    SITE_POWER_LOSS, POWER_LOSS_DURING_SYNC, PAUSE, SLOW_NODE, FULL_DISK,
     WIPE,
     ROLLBACK,
     LOG_DAMAGE,
@@ -34,8 +34,7 @@ final class FaultInjector {
     LINK_FLAP,
     LINK_DELAY,
     PACKET_FAULTS,
-    PARTITION_STALL,
-    BACKLOG,
+    PARTITION_STALL, SINK_PAUSE, BACKLOG,
     FULLSYNC,
     SWITCHOVER,
     PROMOTION,
@@ -89,7 +88,16 @@ final class FaultInjector {
       case KILL -> stopNodes(List.of(node), SiteNode::killProcess);
       case POWER_LOSS -> stopNodes(List.of(node), SiteNode::losePower);
       case SITE_POWER_LOSS -> stopNodes(site.nodes, SiteNode::losePower);
-      case PAUSE -> pauseNode(node);
+      case POWER_LOSS_DURING_SYNC -> losePowerDuringSync(node, random.nextBoolean() ? site.nodes : List.of(node));
+ case PAUSE -> pauseNode(node);
+ case SLOW_NODE -> {
+   SimulatedProcess process = node.process;
+   process.setMaxSchedulingDelay(Duration.ofMillis(random.nextLong(20, 600)));
+   scheduleSiteRepair(site, () -> process.setMaxSchedulingDelay(Duration.ofMillis(2)));
+ }
+ case FULL_DISK -> { node.disk.setFull(true); scheduleSiteRepair(site, () -> node.disk.setFull(false)); }
+ case SINK_PAUSE -> { var _ = deployment.operator.submitCommand(source, operations -> operations.setSinkPaused(sink.name, true));
+   scheduleRepair(() -> deployment.operator.resumeSink(source, sink)); }
       case WIPE, ROLLBACK, LOG_DAMAGE, RECORD_DAMAGE -> damageDisk(site, fault);
       case NODE_PARTITION -> partitionNode(node);
       case CLOCK_JUMP -> node.jumpClock(random.nextLong(-4000, 4000) >> random.nextInt(6));
@@ -137,7 +145,7 @@ final class FaultInjector {
 
   /** Ends all faults now. */
   void repairFaults() {
-    List.copyOf(repairs).forEach(this::runRepair);
+    while (!repairs.isEmpty()) { runRepair(repairs.iterator().next()); }
     deployment.network.healAll();
   }
 
@@ -175,7 +183,15 @@ final class FaultInjector {
         });
   }
 
-  private void pauseNode(SiteNode node) {
+  /** Stops {@code nodes} when {@code trigger} has written to its log and not yet synced it. */
+ private void losePowerDuringSync(SiteNode trigger, List<SiteNode> nodes) {
+   SimulatedDisk disk = trigger.disk;
+   scheduleRepair(() -> disk.setSyncHook(() -> {}));
+   SimulatedProcess process = trigger.process;
+   disk.setSyncHook(() -> { if (!process.isCrashed()) { deployment.log.countEvent("power losses during a sync"); stopNodes(nodes, SiteNode::losePower); } });
+ }
+
+ private void pauseNode(SiteNode node) {
     SimulatedProcess process = node.process;
     process.pause();
     scheduleSiteRepair(node.site, process::resume);

@@ -1,5 +1,8 @@
 package io.headwater.simulation.sites;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.headwater.simulation.SimulatedProcess;
 import io.headwater.cluster.OperationException;
 import io.headwater.cluster.PromotionReport;
 import io.headwater.cluster.SiteOperations;
@@ -20,7 +23,8 @@ final class Operator {
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(60);
 
   private final Deployment deployment;
-  private long lastTakeoverNanos;
+  private final Map<CompletableFuture<?>, SimulatedProcess> commands = new LinkedHashMap<>();
+ private long lastTakeoverNanos;
 
   Operator(Deployment deployment) {
     this.deployment = deployment;
@@ -31,7 +35,12 @@ final class Operator {
     return lastTakeoverNanos;
   }
 
-  /** The result never completes if the node crashes. */
+  /** Returns whether every command has completed or lost its process. */
+ boolean isIdle() {
+ commands.entrySet().removeIf(command -> command.getKey().isDone() || command.getValue().isCrashed());
+ return commands.isEmpty(); }
+
+ /** The result never completes if the node crashes. */
   <T> CompletableFuture<T> submitCommand(
       Site site, Function<SiteOperations, CompletableFuture<T>> command) {
     SiteNode node = site.pickActiveNode(deployment.random);
@@ -39,9 +48,9 @@ final class Operator {
       return CompletableFuture.failedFuture(
           new OperationException(OperationException.Kind.UNAVAILABLE, site + " is down"));
     }
-    return command
-        .apply(node.core.getOperations())
-        .whenComplete(
+    CompletableFuture<T> result = command.apply(node.core.getOperations());
+ commands.put(result, node.process);
+ return result.whenComplete(
             (_, wrapped) -> {
               if (wrapped != null) {
                 Throwable failure = OperationException.unwrapFailure(wrapped);
@@ -96,7 +105,10 @@ final class Operator {
     return trackTakeover(submitCommand(source, operations -> operations.resetSink(sink.name)));
   }
 
-  List<ReplicationControl.LostWrite> listLostWrites(Site site) {
+  void resumeSink(Site source, Site sink) {
+ var _ = submitCommand(source, operations -> operations.setSinkPaused(sink.name, false)); }
+
+ List<ReplicationControl.LostWrite> listLostWrites(Site site) {
     List<ReplicationControl.LostWrite> writes = new ArrayList<>();
     String nextCursor = null;
     do {

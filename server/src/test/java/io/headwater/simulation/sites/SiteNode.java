@@ -114,6 +114,8 @@ final class SiteNode {
     deployment.log.traceEvent(() -> "power loss at " + name);
     deployment.network.powerOff(process);
     disk.losePower(deployment.random);
+ // A task that is inside a sync continues, and must not change the disk.
+ disk = disk.copy();
     mark = new SimulatedHighWaterMark();
   }
 
