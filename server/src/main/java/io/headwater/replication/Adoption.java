@@ -30,7 +30,7 @@ final class Adoption {
   private final SendWindow window;
   private final SinkMessage.Hello hello;
   private final Runnable onFinished;
-  private long firstHash;
+  private long firstHash; private boolean absenceAdopted;
 
   /**
    * Set when purged tombstones make it impossible to tell which site has the newer state of a key.
@@ -86,15 +86,15 @@ final class Adoption {
       if (statement.origin().equals(Version.ZERO)) {
         adoptAbsence(Statements.getKey(statement), statement.version());
       } else {
-        adoptChange(
-            Statements.getKey(statement), statement.origin(), Statements.getWholeRecord(statement));
+        adoptChange(statement);
       }
     }
     if (offer.keyHashes() != null) {
       adoptUnlistedKeys(new LongOpenHashSet(offer.keyHashes()), offer.nextHash());
     }
     firstHash = offer.nextHash();
-    if (firstHash == 0 && undecidableKey == null) {
+    // What was adopted before a refusal stays, and so does the doubt about its purged deletes.
+ if (undecidableKey == null ? firstHash == 0 : absenceAdopted) {
       context.state().inheritedHorizon =
           Version.max(context.state().inheritedHorizon, hello.tombstoneHorizon());
     }
@@ -113,10 +113,13 @@ final class Adoption {
         });
   }
 
-  private void adoptChange(Key key, Version origin, byte @Nullable [] record) {
+  private void adoptChange(Statement statement) {
+ Key key = Statements.getKey(statement); Version origin = statement.origin(); byte[] record = Statements.getWholeRecord(statement);
     KeyState local = context.leader().getKeyState(key);
     boolean localLive = local != null && local.record() != null;
     if (local != null && !isOlder(local.metadata(), origin, record == null)) {
+ // An adopted delete may stand for a purged one, which is newer than its origin says.
+ if (localLive && record == null && !origin.equals(statement.version()) && hello.tombstoneHorizon().isAfter(local.metadata().origin())) { undecidableKey = key; }
       return;
     }
     if (record != null && !localLive && context.getTombstoneHorizon().isAfter(origin)) {
@@ -145,7 +148,7 @@ final class Adoption {
     }
     Version origin = local.metadata().origin();
     if (hello.history().isSupersededByAbsence(origin, position)) {
-      writeAdoptedChange(key, origin, null);
+      writeAdoptedChange(key, origin, null); absenceAdopted = true;
     } else if (hello.tombstoneHorizon().isAfter(origin)) {
       undecidableKey = key;
     }

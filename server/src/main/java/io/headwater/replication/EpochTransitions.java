@@ -74,9 +74,7 @@ final class EpochTransitions {
         record.resetId = site.resetId();
 
         record.completeThroughMillis =
-            site.name().equals(state.previousSource)
-                ? state.completeThroughMillis
-                : Math.min(state.completeThroughMillis, state.agreementMillis);
+            Math.min(state.completeThroughMillis, state.agreementMillis);
         state.sinks.put(site.name(), record);
       }
     } else if (state.previousSource.isEmpty() && Epochs.getNumber(epoch) > 1) {

@@ -242,8 +242,7 @@ final class InboundSession {
                     state.coverage.createCopy(),
                     state.runId,
                     offers.hasOffer(),
-                    state.limitToForeignDeletes(
-                        context.getTombstoneHorizon(), context.getAppliedState().position()));
+                    offers.getTombstoneHorizon());
           }
           channel.sendMessage(hello);
         });

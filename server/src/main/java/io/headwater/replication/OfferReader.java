@@ -32,6 +32,7 @@ final class OfferReader {
   private final History sourceHistory;
   private final Version commonPrefix;
   private final boolean listsKeys;
+ private final Version tombstoneHorizon;
   private final BitSet candidateLeaves = new BitSet();
 
   /** Reads the applied state, which must equal the evaluated one. */
@@ -50,7 +51,9 @@ final class OfferReader {
             && state
                 .limitToForeignDeletes(applied.purgedThrough(), applied.position())
                 .isAfter(commonPrefix);
-    for (int leaf = 0; changesEpoch && leaf < Key.LEAF_COUNT; leaf++) {
+    // A key list shows every purged delete as an absence, a former source's own deletes too.
+ this.tombstoneHorizon = listsKeys ? context.getTombstoneHorizon() : state.limitToForeignDeletes(context.getTombstoneHorizon(), applied.position());
+ for (int leaf = 0; changesEpoch && leaf < Key.LEAF_COUNT; leaf++) {
       candidateLeaves.set(
           leaf,
           listsKeys
@@ -62,7 +65,10 @@ final class OfferReader {
     }
   }
 
-  boolean hasOffer() {
+  /** Returns the position through which an offered absence may stand for a purged delete. */
+ Version getTombstoneHorizon() { return tombstoneHorizon; }
+
+ boolean hasOffer() {
     return !candidateLeaves.isEmpty();
   }
 

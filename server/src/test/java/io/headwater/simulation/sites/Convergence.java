@@ -30,11 +30,12 @@ final class Convergence {
   private final Deployment deployment;
   private final CommitHistory history;
   private final Map<Site, Long> resetTimesNanos = new HashMap<>();
-  private String obstacle = "";
+  private final long startNanos;
+ private String obstacle = "";
 
   Convergence(Deployment deployment) {
     this.deployment = deployment;
-    this.history = deployment.history;
+    this.history = deployment.history; this.startNanos = deployment.simulator.getNanoTime();
   }
 
   /** Runs the final phase, which starts when all faults have ended. */
@@ -108,8 +109,9 @@ final class Convergence {
         obstacle = site + " reports " + own;
         return false; } }
  obstacle = "an operator's command has not completed";
- return idle; } private boolean isCurrent(SiteStatus.Progress progress) {
-    return progress.state() == State.STREAMING && progress.lagSeconds() < MAX_LAG.toSeconds();
+ return idle; } /** A lag that reaches back into a fault does not show that the link has recovered. */
+ private boolean isCurrent(SiteStatus.Progress progress) {
+    return progress.state() == State.STREAMING && progress.lagSeconds() * 1e9 < Math.min(MAX_LAG.toNanos(), deployment.simulator.getNanoTime() - startNanos);
   }
 
   private SiteStatus getStatus(Site site) {

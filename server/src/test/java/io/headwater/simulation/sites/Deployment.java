@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.wal.Disk;
 import io.headwater.simulation.SimulatedNetwork;
 import io.headwater.simulation.SimulatedProcess;
 import io.headwater.simulation.Simulator;
@@ -32,7 +33,10 @@ final class Deployment {
   /** Injects a bug into the partition stores of processes that start later. */
   UnaryOperator<PartitionStore> storeDecorator = UnaryOperator.identity();
 
-  private static final Duration STEP = Duration.ofMillis(20);
+  /** Likewise for their logs. */
+ UnaryOperator<Disk> diskDecorator = UnaryOperator.identity();
+
+ private static final Duration STEP = Duration.ofMillis(20);
 
   /** Creates stopped sites, whose clocks differ by up to two hours. */
   Deployment(long seed, RunParameters parameters, boolean traced) {

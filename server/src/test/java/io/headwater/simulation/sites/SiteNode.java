@@ -65,18 +65,17 @@ final class SiteNode {
     deployment.log.traceEvent(() -> "start " + name);
     process = new SimulatedProcess(deployment.simulator, name);
     process.jumpWallClock(Duration.ofMillis(clockOffsetMillis));
-    process.setFatalErrorHandler(
-        failure ->
-            deployment.log.reportViolation("NoFatalError", failure + " on " + name, failure));
+    SimulatedProcess owner = process;
+process.setFatalErrorHandler(failure -> {
+ // The rest of a task that a power loss interrupted has no effect.
+ if (!owner.isCrashed()) { deployment.log.reportViolation("NoFatalError", failure + " on " + name, failure); } });
     engine = new MemoryEngine(image, deployment.random.nextLong(), process.createExecutor());
     process.addCrashListener(() -> image = engine.getDurableImage());
     clientScheduler = process.createScheduler();
-    SimulatedProcess owner = process;
     NodeResources resources =
         new NodeResources(
             deployment.parameters.tinyLog() ? TINY_RAFT_CONFIG : SMALL_RAFT_CONFIG,
-            new LogEnvironment(
-                disk,
+            new LogEnvironment(deployment.diskDecorator.apply(disk),
                 mark,
                 process.getClock(),
                 process.createScheduler(),

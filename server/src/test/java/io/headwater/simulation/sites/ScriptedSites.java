@@ -1,0 +1,156 @@
+package io.headwater.simulation.sites;
+
+import java.util.function.BooleanSupplier;
+import java.time.Duration;
+import java.util.List;
+import io.headwater.cluster.PromotionReport;
+import io.headwater.cluster.SiteStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.simulation.sites.ClientOperation.Kind;
+
+/** A deployment that a test drives step by step, with all checkers active. */
+final class ScriptedSites {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /** Scripts use the keys after the transaction groups. */
+  private static final int FIRST_KEY_INDEX = 6;
+
+  final Deployment deployment;
+  final Site siteA;
+  final Site siteB;
+  final Site siteC;
+
+  /** Creates stopped sites; {@code siteA} is the initial source. */
+  ScriptedSites(long seed, RunParameters parameters) {
+    deployment = new Deployment(seed, parameters, Boolean.getBoolean("simulation.trace"));
+    siteA = deployment.sites.get(0);
+    siteB = deployment.sites.get(1);
+    siteC = deployment.sites.get(2);
+  }
+
+  /** Returns streaming sites with {@code nodeCount} nodes each and one partition. */
+  static ScriptedSites startSites(int nodeCount) {
+    return startSites(RunParameters.createDefault(nodeCount, 1, 12));
+  }
+
+  static ScriptedSites startSites(RunParameters parameters) {
+    return new ScriptedSites(1, parameters).startNodes();
+  }
+
+  /** Returns single-node sites that purge every tombstone at once. */
+  static ScriptedSites startSitesWithoutTombstones() {
+    return startSites(RunParameters.createDefault(1, 1, 12).withBounds(RunParameters.LARGE_BOUND, 1));
+  }
+
+  ScriptedSites startNodes() {
+    deployment.startNodes();
+    waitUntilStreaming();
+    return this;
+  }
+
+  KeyHistory getKey(int index) {
+    return getKey(0, index);
+  }
+
+  KeyHistory getKey(int partition, int index) {
+    return deployment.history.partitions.get(partition).keys.get(FIRST_KEY_INDEX + index);
+  }
+
+  void runForSeconds(double seconds) {
+    deployment.runFor(Duration.ofMillis(Math.round(seconds * 1000)));
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    assertThat(deployment.tryRunUntil(condition, TIMEOUT)).as("the condition after %s", TIMEOUT).isTrue();
+  }
+
+  void waitUntilStreaming() {
+    new Convergence(deployment).waitUntilStreaming();
+  }
+
+  /** Restores all links and nodes, and runs the checks of the final phase. */
+  void checkConvergence() {
+    deployment.network.healAll();
+    deployment.packets.filter = (_, _, _, _) -> false;
+    deployment.startNodes();
+    new Convergence(deployment).checkConvergence();
+  }
+
+  /** Leaves only the link between {@code first} and {@code second} up. */
+  void connectOnly(Site first, Site second) {
+    isolateAllSites();
+    deployment.healLink(first, second);
+  }
+
+  /** Cuts all links, and loses what is in flight on them. */
+  void isolateAllSites() {
+    deployment.sites.forEach(this::isolateSite);
+  }
+
+  void isolateSite(Site site) {
+    deployment.isolateSite(site);
+    // The ends give up their connections, so nothing written from now on is delivered later.
+    deployment.getOtherSites(site).forEach(other -> deployment.forEachHostPair(site, other, deployment.network::resetConnections));
+  }
+
+  /** Returns the identifier of an acknowledged write of {@code key}. */
+  int writeKey(Site site, KeyHistory key) {
+    return runOperation(site, Kind.UPDATE, key).writeId;
+  }
+
+  void deleteKey(Site site, KeyHistory key) {
+    runOperation(site, Kind.DELETE, key);
+  }
+
+  /** Returns the identifier of the write that {@code site} returns, or -1 if the key is absent. */
+  int readKey(Site site, KeyHistory key) {
+    return Values.getWriteId(runOperation(site, Kind.READ, key).readRecords[0]);
+  }
+
+  /** Submits one operation to {@code node}, and returns it once it has completed or timed out. */
+  ClientOperation tryOperation(SiteNode node, Kind kind, KeyHistory key) {
+    ClientOperation operation = deployment.clients.submitOperation(node, kind, List.of(key));
+    boolean _ = deployment.tryRunUntil(operation::isCompleted, Duration.ofSeconds(5));
+    return operation;
+  }
+
+  PromotionReport promoteSite(Site site, int aboveEpoch) {
+    return deployment.operator.awaitResult(deployment.operator.promoteSite(site, aboveEpoch)).orElseThrow();
+  }
+
+  SiteStatus getStatus(Site site) {
+    return deployment.operator.awaitResult(deployment.operator.requestStatus(site)).orElseThrow();
+  }
+
+  SiteStatus.Progress getSinkProgress(Site source, Site sink) {
+    return getStatus(source).sinks().stream().filter(report -> report.name().equals(sink.name)).findFirst().orElseThrow().progress();
+  }
+
+  /** Returns the write identifiers of the lost writes of {@code site}; -1 stands for a delete. */
+  List<Integer> listLostWrites(Site site) {
+    return deployment.operator.listLostWrites(site).stream().map(write -> Values.getWriteId(write.record())).toList();
+  }
+
+  PartitionLog getLog(Site site) {
+    return deployment.history.getLog(site, 0);
+  }
+
+  SiteNode findLeader(Site site) {
+    waitUntil(() -> site.findLeader(0, deployment.random) != null);
+    return site.findLeader(0, deployment.random);
+  }
+
+  private ClientOperation runOperation(Site site, Kind kind, KeyHistory key) {
+    long deadlineNanos = deployment.simulator.getNanoTime() + TIMEOUT.toNanos();
+    while (deployment.simulator.getNanoTime() < deadlineNanos) {
+      SiteNode leader = site.findLeader(key.partition, deployment.random);
+      ClientOperation operation = leader == null ? null : tryOperation(leader, kind, key);
+      if (operation != null && operation.succeeded) {
+        return operation;
+      }
+      runForSeconds(0.1);
+    }
+    throw new AssertionError("%s of %s at %s did not succeed within %s".formatted(kind, key, site, TIMEOUT));
+  }
+}

@@ -1,0 +1,224 @@
+package io.headwater.simulation.sites;
+
+import java.time.Duration;
+import io.headwater.record.Epochs;
+import io.headwater.cluster.PromotionReport;
+import io.headwater.partition.Role;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** One script for each bug that the simulation has found; journal/simulation.md explains them. */
+final class TakeoverRegressionTest {
+  @Test
+  void datesAnUnreachableSinkOnThePromotedSitesClock() {
+    var sites = new ScriptedSites(1, RunParameters.createDefault(1, 1, 12));
+    sites.deployment.startNodes();
+    // The first source's clock is ahead of all others.
+    sites.siteA.nodes.getFirst().jumpClock(Duration.ofHours(3).toMillis());
+    sites.siteA.minClockOffsetMillis = sites.siteA.maxClockOffsetMillis;
+    sites.waitUntilStreaming();
+    sites.isolateSite(sites.siteC);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(10);
+
+    sites.promoteSite(sites.siteB, 0);
+
+    assertThat(sites.getSinkProgress(sites.siteB, sites.siteC).lagSeconds()).isBetween(10.0, 20.0);
+  }
+
+  @Test
+  void includesTheWritesOfAnUnseenEpochInTheLossWindow() {
+    var sites = ScriptedSites.startSites(1);
+    sites.isolateSite(sites.siteB);
+    sites.promoteSite(sites.siteB, 0);
+    sites.writeKey(sites.siteB, sites.getKey(0));
+    sites.runForSeconds(10);
+    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SourceMessage.Start;
+    sites.connectOnly(sites.siteB, sites.siteC);
+    sites.waitUntil(() -> Epochs.getNumber(sites.getLog(sites.siteC).replication.epoch()) == 2);
+    sites.isolateAllSites();
+
+    assertThat(sites.getStatus(sites.siteC).upstream().lagSeconds()).isBetween(10.0, 30.0);
+    PromotionReport.LossWindow window = sites.promoteSite(sites.siteC, 0).lossWindow();
+    assertThat(Duration.between(window.start(), window.end())).isGreaterThan(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void adoptsFromAnEpochBetweenTwoOwnEpochs() {
+    var sites = ScriptedSites.startSites(1);
+    sites.isolateSite(sites.siteA);
+    sites.promoteSite(sites.siteB, 0);
+    int adoptedWrite = sites.writeKey(sites.siteB, sites.getKey(0));
+    sites.writeKey(sites.siteB, sites.getKey(1));
+    sites.runForSeconds(3);
+    sites.promoteSite(sites.siteA, 2);
+    sites.deleteKey(sites.siteA, sites.getKey(1));
+
+    sites.deployment.reconnectSite(sites.siteA);
+    sites.waitUntilStreaming();
+
+    assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(adoptedWrite);
+    assertThat(sites.readKey(sites.siteA, sites.getKey(1))).isEqualTo(-1);
+  }
+
+  @Test
+  void adoptsAPurgedDeleteOfARecordFromAnOwnEpoch() {
+    var sites = ScriptedSites.startSitesWithoutTombstones();
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(1);
+    sites.isolateSite(sites.siteA);
+    sites.promoteSite(sites.siteB, 0);
+    sites.deleteKey(sites.siteB, sites.getKey(0));
+    sites.runForSeconds(3);
+    sites.promoteSite(sites.siteA, 2);
+
+    sites.connectOnly(sites.siteA, sites.siteC);
+    sites.runForSeconds(10);
+
+    assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(-1);
+    assertThat(sites.readKey(sites.siteC, sites.getKey(0))).isEqualTo(-1);
+  }
+
+  @Test
+  void exportsWritesOfASitePromotedAgainBeforeItRejoined() {
+    var sites = ScriptedSites.startSites(1);
+    int lostWrite = fenceSourceWithUnreplicatedWrite(sites);
+    sites.isolateSite(sites.siteA);
+    sites.promoteSite(sites.siteA, 0);
+    sites.promoteSite(sites.siteC, 3);
+    sites.writeKey(sites.siteC, sites.getKey(0));
+
+    sites.deployment.packets.filter = (_, _, _, _) -> false;
+    sites.deployment.reconnectSite(sites.siteA);
+    sites.waitUntilStreaming();
+
+    assertThat(sites.listLostWrites(sites.siteA)).containsExactly(lostWrite);
+  }
+
+  @Test
+  void exportsWritesOfAFormerSourceThatIsReset() {
+    var sites = ScriptedSites.startSites(1);
+    int lostWrite = fenceSourceWithUnreplicatedWrite(sites);
+    sites.isolateSite(sites.siteA);
+    sites.deployment.operator.awaitResult(sites.deployment.operator.resetSink(sites.siteB, sites.siteA));
+
+    sites.deployment.packets.filter = (_, _, _, _) -> false;
+    sites.deployment.reconnectSite(sites.siteA);
+    sites.waitUntilStreaming();
+
+    assertThat(sites.listLostWrites(sites.siteA)).containsExactly(lostWrite);
+  }
+
+  @Test
+  void keepsADeleteOfAKeyThatARejoiningSiteStillHolds() {
+    var sites = ScriptedSites.startSites(1);
+    fenceSourceWithUnreplicatedWrite(sites);
+    sites.runForSeconds(3);
+    sites.deleteKey(sites.siteB, sites.getKey(0));
+    sites.isolateSite(sites.siteA);
+    sites.runForSeconds(1);
+
+    sites.promoteSite(sites.siteA, 0);
+    sites.checkConvergence();
+
+    assertThat(sites.readKey(sites.siteC, sites.getKey(0))).isEqualTo(-1);
+  }
+
+  @Test
+  void offersWritesAfterALosslessHandover() {
+    var sites = ScriptedSites.startSites(1);
+    sites.isolateSite(sites.siteC);
+    int write = sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(1);
+    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SourceMessage.Start;
+    sites.promoteSite(sites.siteB, 0);
+    sites.waitUntil(() -> sites.getLog(sites.siteA).role == Role.SINK);
+    sites.connectOnly(sites.siteA, sites.siteC);
+    sites.deployment.packets.filter = (_, _, _, _) -> false;
+
+    sites.promoteSite(sites.siteC, 2);
+    sites.runForSeconds(10);
+
+    assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(write);
+    assertThat(sites.readKey(sites.siteC, sites.getKey(0))).isEqualTo(write);
+  }
+
+  @Test
+  void offersDeletesThatAFormerSourcePurgedAsASink() {
+    var sites = ScriptedSites.startSitesWithoutTombstones();
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(1);
+    sites.isolateSite(sites.siteC);
+    sites.deleteKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(2);
+    sites.isolateAllSites();
+    sites.promoteSite(sites.siteB, 0);
+    sites.promoteSite(sites.siteC, 2);
+
+    sites.connectOnly(sites.siteB, sites.siteC);
+    sites.runForSeconds(10);
+
+    assertThat(sites.readKey(sites.siteB, sites.getKey(0))).isEqualTo(-1);
+  }
+
+  @Test
+  void exportsADeleteWhenALateAdoptionRevivesItsKey() {
+    var sites = ScriptedSites.startSites(1);
+    sites.isolateSite(sites.siteB);
+    int write = sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(1);
+    sites.isolateAllSites();
+    sites.deleteKey(sites.siteA, sites.getKey(0));
+    sites.promoteSite(sites.siteB, 0);
+    sites.connectOnly(sites.siteA, sites.siteB);
+    sites.waitUntil(() -> sites.getLog(sites.siteA).isStreaming());
+
+    sites.deployment.network.healAll();
+    sites.waitUntilStreaming();
+
+    assertThat(sites.readKey(sites.siteB, sites.getKey(0))).isEqualTo(write);
+    assertThat(sites.listLostWrites(sites.siteA)).containsExactly(-1);
+  }
+
+  @Test
+  void endsASwitchoverThatAPromotionSupersedes() {
+    var sites = ScriptedSites.startSites(1);
+    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SinkMessage.Announce;
+    var switchover = sites.deployment.operator.switchSource(sites.siteA, sites.siteB);
+    sites.waitUntil(() -> sites.getLog(sites.siteA).role == Role.SINK);
+
+    sites.promoteSite(sites.siteA, 0);
+    sites.waitUntil(switchover::isDone);
+
+    assertThat(switchover.exceptionNow()).hasMessageContaining("superseded");
+  }
+
+  /** Each stall is too short for the link's timeout, which counts silence in both directions. */
+  @Test
+  void recoversTheLinksRateAfterAStall() {
+    for (int seed = 0; seed < 8; seed++) {
+      var sites = new ScriptedSites(seed, RunParameters.createDefault(1, 1, 12)).startNodes();
+      sites.deployment.clients.startLoad(100);
+      sites.runForSeconds(1);
+      sites.deployment.forEachHostPair(sites.siteA, sites.siteB, sites.deployment.network::block);
+      sites.runForSeconds(3 + seed * 0.2);
+      sites.deployment.network.healAll();
+      sites.runForSeconds(20);
+
+      assertThat(sites.getSinkProgress(sites.siteA, sites.siteB).lagSeconds()).isLessThan(2);
+    }
+  }
+
+  /** Leaves {@code siteA} rejoining {@code siteB}, and returns its unrepaired write of key 0. */
+  private static int fenceSourceWithUnreplicatedWrite(ScriptedSites sites) {
+    sites.isolateSite(sites.siteA);
+    int lostWrite = sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.promoteSite(sites.siteB, 0);
+    sites.deployment.packets.filter = (_, toSite, _, message) -> toSite.equals(sites.siteA) && message instanceof SourceMessage.Sketch;
+    sites.deployment.reconnectSite(sites.siteA);
+    sites.waitUntil(() -> Epochs.getNumber(sites.getLog(sites.siteA).position.epoch()) == 2);
+    return lostWrite;
+  }
+}

@@ -1,0 +1,47 @@
+package io.headwater.simulation.sites;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ThreeSiteSimulationTest {
+  private static final int FIXED_SEED_COUNT = 300;
+
+  @Test
+  void keepsAllPromisesAndReachesRarePaths() {
+    List<Set<String>> reachedPaths = LongStream.range(0, FIXED_SEED_COUNT).parallel().mapToObj(seed -> runSeed(seed).log.counts.keySet()).toList();
+
+    assertThat(reachedPaths.stream().flatMap(Set::stream).distinct())
+        .contains("adopted records", "adopted deletes", "offers with key lists", "sketches", "skips after an overflow", "skips by the catch-up policy",
+            "sink resets", "Raft snapshots installed", "lost writes exported", "switchovers", "power losses during a sync");
+  }
+
+  /** Every seed above the fixed ones that has ever failed. */
+  @ParameterizedTest
+  @ValueSource(longs = {303, 311, 323, 337, 358, 360, 370, 371, 375, 382, 388, 429, 461, 465, 468, 478, 483, 487, 500, 526, 549, 578, 590, 602, 605, 632, 653, 654, 661, 674, 682, 688, 710, 715, 726, 727, 762, 768, 779, 781, 784, 859, 885, 903, 939, 940, 1072, 1073, 1241, 1491, 1675, 1895, 1962, 2013, 2014, 2153, 2303, 2379, 2391, 2433, 2564, 2583, 2662, 2766, 2770, 2809, 2815, 2819})
+  void passesASeedThatHasFailed(long seed) {
+    runSeed(seed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void replaysASeedExactly(long seed) {
+    Deployment first = runSeed(seed);
+    Deployment second = runSeed(seed);
+
+    assertThat(second.simulator.getTraceHash()).isEqualTo(first.simulator.getTraceHash());
+    assertThat(second.log.counts).isEqualTo(first.log.counts);
+  }
+
+  private static Deployment runSeed(long seed) {
+    var run = new SimulationRun(seed, false);
+    assertThatCode(run::runSimulation).as("replay with: scripts/simulate --trace %d", seed).doesNotThrowAnyException();
+    return run.deployment;
+  }
+}
