@@ -146,9 +146,16 @@ final class SwitchoverCoordinator {
   private CompletableFuture<Void> awaitNewSource(long newEpoch, String target) {
     return awaitPartitions(
         status -> {
- if (status.epoch() > newEpoch && !status.sourceSite().equals(target)) {
-   throw new OperationException(REFUSED, "the switchover was superseded: %s is the source in the higher epoch %s".formatted(status.sourceSite(), Epochs.formatEpoch(status.epoch()))); }
- return status.epoch() >= newEpoch && status.upstream() != null && status.upstream().state() == State.STREAMING; },
+          if (status.epoch() > newEpoch && !status.sourceSite().equals(target)) {
+            throw new OperationException(
+                REFUSED,
+                "the switchover was superseded: %s is the source in the higher epoch %s"
+                    .formatted(status.sourceSite(), Epochs.formatEpoch(status.epoch())));
+          }
+          return status.epoch() >= newEpoch
+              && status.upstream() != null
+              && status.upstream().state() == State.STREAMING;
+        },
         context.computeDeadline(ROLE_CHANGE_TIMEOUT),
         "are not streaming from %s yet; the switchover is committed and continues once the sites are connected"
             .formatted(target));

@@ -30,7 +30,8 @@ final class Adoption {
   private final SendWindow window;
   private final SinkMessage.Hello hello;
   private final Runnable onFinished;
-  private long firstHash; private boolean absenceAdopted;
+  private long firstHash;
+  private boolean absenceAdopted;
 
   /**
    * Set when purged tombstones make it impossible to tell which site has the newer state of a key.
@@ -94,7 +95,7 @@ final class Adoption {
     }
     firstHash = offer.nextHash();
     // What was adopted before a refusal stays, and so does the doubt about its purged deletes.
- if (undecidableKey == null ? firstHash == 0 : absenceAdopted) {
+    if (undecidableKey == null ? firstHash == 0 : absenceAdopted) {
       context.state().inheritedHorizon =
           Version.max(context.state().inheritedHorizon, hello.tombstoneHorizon());
     }
@@ -114,12 +115,19 @@ final class Adoption {
   }
 
   private void adoptChange(Statement statement) {
- Key key = Statements.getKey(statement); Version origin = statement.origin(); byte[] record = Statements.getWholeRecord(statement);
+    Key key = Statements.getKey(statement);
+    Version origin = statement.origin();
+    byte[] record = Statements.getWholeRecord(statement);
     KeyState local = context.leader().getKeyState(key);
     boolean localLive = local != null && local.record() != null;
     if (local != null && !isOlder(local.metadata(), origin, record == null)) {
- // An adopted delete may stand for a purged one, which is newer than its origin says.
- if (localLive && record == null && !origin.equals(statement.version()) && hello.tombstoneHorizon().isAfter(local.metadata().origin())) { undecidableKey = key; }
+      // An adopted delete may stand for a purged one, which is newer than its origin says.
+      if (localLive
+          && record == null
+          && !origin.equals(statement.version())
+          && hello.tombstoneHorizon().isAfter(local.metadata().origin())) {
+        undecidableKey = key;
+      }
       return;
     }
     if (record != null && !localLive && context.getTombstoneHorizon().isAfter(origin)) {
@@ -148,7 +156,8 @@ final class Adoption {
     }
     Version origin = local.metadata().origin();
     if (hello.history().isSupersededByAbsence(origin, position)) {
-      writeAdoptedChange(key, origin, null); absenceAdopted = true;
+      writeAdoptedChange(key, origin, null);
+      absenceAdopted = true;
     } else if (hello.tombstoneHorizon().isAfter(origin)) {
       undecidableKey = key;
     }

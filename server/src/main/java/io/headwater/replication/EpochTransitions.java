@@ -72,9 +72,7 @@ final class EpochTransitions {
       for (SiteDirective.RemoteSite site : context.getDirective().remoteSites()) {
         SinkRecord record = new SinkRecord();
         record.resetId = site.resetId();
-
-        record.completeThroughMillis =
-            Math.min(state.completeThroughMillis, state.agreementMillis);
+        record.completeThroughMillis = Math.min(state.completeThroughMillis, state.agreementMillis);
         state.sinks.put(site.name(), record);
       }
     } else if (state.previousSource.isEmpty() && Epochs.getNumber(epoch) > 1) {

@@ -32,7 +32,7 @@ final class OfferReader {
   private final History sourceHistory;
   private final Version commonPrefix;
   private final boolean listsKeys;
- private final Version tombstoneHorizon;
+  private final Version tombstoneHorizon;
   private final BitSet candidateLeaves = new BitSet();
 
   /** Reads the applied state, which must equal the evaluated one. */
@@ -52,8 +52,11 @@ final class OfferReader {
                 .limitToForeignDeletes(applied.purgedThrough(), applied.position())
                 .isAfter(commonPrefix);
     // A key list shows every purged delete as an absence, a former source's own deletes too.
- this.tombstoneHorizon = listsKeys ? context.getTombstoneHorizon() : state.limitToForeignDeletes(context.getTombstoneHorizon(), applied.position());
- for (int leaf = 0; changesEpoch && leaf < Key.LEAF_COUNT; leaf++) {
+    this.tombstoneHorizon =
+        listsKeys
+            ? context.getTombstoneHorizon()
+            : state.limitToForeignDeletes(context.getTombstoneHorizon(), applied.position());
+    for (int leaf = 0; changesEpoch && leaf < Key.LEAF_COUNT; leaf++) {
       candidateLeaves.set(
           leaf,
           listsKeys
@@ -66,9 +69,11 @@ final class OfferReader {
   }
 
   /** Returns the position through which an offered absence may stand for a purged delete. */
- Version getTombstoneHorizon() { return tombstoneHorizon; }
+  Version getTombstoneHorizon() {
+    return tombstoneHorizon;
+  }
 
- boolean hasOffer() {
+  boolean hasOffer() {
     return !candidateLeaves.isEmpty();
   }
 

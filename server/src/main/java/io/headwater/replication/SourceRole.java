@@ -85,17 +85,22 @@ final class SourceRole implements SiteRole {
   }
 
   /**
- * Returns whether some sink may hold a record of an earlier epoch that this source lacks. It arrives by adoption or, if it is unreplicated, by a promotion of that sink.
- */
- boolean hasSinkWithUnknownRecords() {
- ReplicationState state = context.state();
- for (SinkRecord record : state.sinks.values()) {
-   if (record.awaitingAdoption || (record.completePosition.epoch() != state.epoch && state.history.branches().size() > 1)) { return true; }
- }
- return false;
- }
+   * Returns whether some sink may hold a record of an earlier epoch that this source lacks. It
+   * arrives by adoption or, if it is unreplicated, by a promotion of that sink.
+   */
+  boolean hasSinkWithUnknownRecords() {
+    ReplicationState state = context.state();
+    for (SinkRecord record : state.sinks.values()) {
+      if (record.awaitingAdoption
+          || (record.completePosition.epoch() != state.epoch
+              && state.history.branches().size() > 1)) {
+        return true;
+      }
+    }
+    return false;
+  }
 
- private boolean isAwaitingAdoption() {
+  private boolean isAwaitingAdoption() {
     for (SinkRecord record : context.state().sinks.values()) {
       if (record.awaitingAdoption) {
         return true;

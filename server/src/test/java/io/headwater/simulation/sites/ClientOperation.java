@@ -39,6 +39,7 @@ final class ClientOperation implements Operation {
   boolean succeeded;
   Failure failure;
 
+  private final int bodyBytes;
   private final Consumer<ClientOperation> onCompleted;
 
   ClientOperation(
@@ -46,7 +47,9 @@ final class ClientOperation implements Operation {
       Kind kind,
       PartitionLog partitionLog,
       List<KeyHistory> keys,
+      int bodyBytes,
       Consumer<ClientOperation> onCompleted) {
+    this.bodyBytes = bodyBytes;
     this.writeId = writeId;
     this.kind = kind;
     this.partitionLog = partitionLog;
@@ -88,7 +91,10 @@ final class ClientOperation implements Operation {
         case UPDATE, REPLACE, EXPIRE -> {
           writtenRecords[index] =
               Values.createRecord(
-                  kind == Kind.REPLACE ? null : record, writeId, writeId % 4 * 100, expiryMillis);
+                  kind == Kind.REPLACE ? null : record,
+                  writeId,
+                  writeId % 4 * bodyBytes,
+                  expiryMillis);
           keyspace.putRecord(key, writtenRecords[index]);
         }
       }

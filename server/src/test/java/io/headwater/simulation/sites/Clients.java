@@ -51,7 +51,12 @@ final class Clients {
     List<ClientOperation> submitted = history.durability.operations;
     var operation =
         new ClientOperation(
-            submitted.size(), kind, history.getLog(node.site, partition), keys, this::checkResult);
+            submitted.size(),
+            kind,
+            history.getLog(node.site, partition),
+            keys,
+            deployment.parameters.bodyBytes(),
+            this::checkResult);
     submitted.add(operation);
     if (kind == Kind.DELETE) {
       keys.forEach(key -> key.unmatchedDeleteCount++);

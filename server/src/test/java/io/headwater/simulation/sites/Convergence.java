@@ -31,11 +31,12 @@ final class Convergence {
   private final CommitHistory history;
   private final Map<Site, Long> resetTimesNanos = new HashMap<>();
   private final long startNanos;
- private String obstacle = "";
+  private String obstacle = "";
 
   Convergence(Deployment deployment) {
     this.deployment = deployment;
-    this.history = deployment.history; this.startNanos = deployment.simulator.getNanoTime();
+    this.history = deployment.history;
+    this.startNanos = deployment.simulator.getNanoTime();
   }
 
   /** Runs the final phase, which starts when all faults have ended. */
@@ -81,11 +82,13 @@ final class Convergence {
     }
   }
 
-  private boolean isStreaming() { boolean idle = deployment.operator.isIdle();
+  private boolean isStreaming() {
+    boolean idle = deployment.operator.isIdle();
     Site source = history.findNewestSource();
     SiteStatus status = source == null ? null : getStatus(source);
-    
- if (status == null || !status.acceptingWrites()
+
+    if (status == null
+        || !status.acceptingWrites()
         || status.draining()
         || status.sinks().isEmpty()) {
       obstacle = source + " accepts no writes: " + status;
@@ -107,11 +110,18 @@ final class Convergence {
               .anyMatch(
                   node -> node.report() == null || node.report().recoveringReplicaCount() > 0)) {
         obstacle = site + " reports " + own;
-        return false; } }
- obstacle = "an operator's command has not completed";
- return idle; } /** A lag that reaches back into a fault does not show that the link has recovered. */
- private boolean isCurrent(SiteStatus.Progress progress) {
-    return progress.state() == State.STREAMING && progress.lagSeconds() * 1e9 < Math.min(MAX_LAG.toNanos(), deployment.simulator.getNanoTime() - startNanos);
+        return false;
+      }
+    }
+    obstacle = "an operator's command has not completed";
+    return idle;
+  }
+
+  /** A lag that reaches back into a fault does not show that the link has recovered. */
+  private boolean isCurrent(SiteStatus.Progress progress) {
+    return progress.state() == State.STREAMING
+        && progress.lagSeconds() * 1e9
+            < Math.min(MAX_LAG.toNanos(), deployment.simulator.getNanoTime() - startNanos);
   }
 
   private SiteStatus getStatus(Site site) {
@@ -119,7 +129,7 @@ final class Convergence {
   }
 
   /** Does what the status asks an operator to do. */
- private void repairSinks(Site source, SiteStatus status) {
+  private void repairSinks(Site source, SiteStatus status) {
     for (Site sink : deployment.getOtherSites(source)) {
       String cause =
           status.sinks().stream()
@@ -128,8 +138,11 @@ final class Convergence {
               .orElseThrow()
               .progress()
               .cause();
-      if (cause.contains("paused")) { deployment.operator.resumeSink(source, sink); }
- long nowNanos = deployment.simulator.getNanoTime(); if (!cause.contains("sink reset")
+      if (cause.contains("paused")) {
+        deployment.operator.resumeSink(source, sink);
+      }
+      long nowNanos = deployment.simulator.getNanoTime();
+      if (!cause.contains("sink reset")
           || nowNanos - resetTimesNanos.getOrDefault(sink, -RESET_INTERVAL_NANOS)
               < RESET_INTERVAL_NANOS) {
         continue;

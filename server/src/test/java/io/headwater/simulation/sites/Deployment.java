@@ -1,10 +1,10 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.wal.Disk;
 import io.headwater.simulation.SimulatedNetwork;
 import io.headwater.simulation.SimulatedProcess;
 import io.headwater.simulation.Simulator;
 import io.headwater.storage.PartitionStore;
+import io.headwater.wal.Disk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,9 +34,9 @@ final class Deployment {
   UnaryOperator<PartitionStore> storeDecorator = UnaryOperator.identity();
 
   /** Likewise for their logs. */
- UnaryOperator<Disk> diskDecorator = UnaryOperator.identity();
+  UnaryOperator<Disk> diskDecorator = UnaryOperator.identity();
 
- private static final Duration STEP = Duration.ofMillis(20);
+  private static final Duration STEP = Duration.ofMillis(20);
 
   /** Creates stopped sites, whose clocks differ by up to two hours. */
   Deployment(long seed, RunParameters parameters, boolean traced) {

@@ -1,13 +1,13 @@
 package io.headwater.simulation.sites;
 
-import java.time.Duration;
-import java.util.List;
-import io.headwater.cluster.PromotionReport;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.cluster.PromotionReport;
 import io.headwater.replication.ReplicationStatus.State;
 import io.headwater.simulation.sites.ClientOperation.Kind;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** Failures that other systems have had, as scripts. */
 final class FailureScenarioTest {
@@ -21,7 +21,8 @@ final class FailureScenarioTest {
     int lostCreation = sites.writeKey(sites.siteA, sites.getKey(1));
     sites.writeKey(sites.siteB, sites.getKey(0));
     int keptWrite = sites.writeKey(sites.siteB, sites.getKey(0));
-    assertThat(sites.getLog(sites.siteA).position.sequence()).isEqualTo(sites.getLog(sites.siteB).position.sequence());
+    assertThat(sites.getLog(sites.siteA).position.sequence())
+        .isEqualTo(sites.getLog(sites.siteB).position.sequence());
 
     sites.deployment.reconnectSite(sites.siteA);
     sites.waitUntilStreaming();
@@ -40,7 +41,9 @@ final class FailureScenarioTest {
     sites.writeKey(sites.siteA, sites.getKey(1, 0));
     sites.writeKey(sites.siteA, sites.getKey(1, 1));
     sites.runForSeconds(1);
-    sites.deployment.packets.filter = (fromSite, toSite, partition, _) -> fromSite.equals(sites.siteA.name) && toSite.index == 2 - partition;
+    sites.deployment.packets.filter =
+        (fromSite, toSite, partition, _) ->
+            fromSite.equals(sites.siteA.name) && toSite.index == 2 - partition;
     int onlyAtB = sites.writeKey(sites.siteA, sites.getKey(0, 0));
     int onlyAtC = sites.writeKey(sites.siteA, sites.getKey(1, 0));
     sites.deleteKey(sites.siteA, sites.getKey(1, 1));
@@ -77,7 +80,8 @@ final class FailureScenarioTest {
 
   @Test
   void reportsTheWholeOutageWhenPromotedDuringResync() {
-    var sites = ScriptedSites.startSites(RunParameters.createDefault(3, 1, 600).withBounds(1024, 1024));
+    var sites =
+        ScriptedSites.startSites(RunParameters.createDefault(3, 1, 600).withBounds(1024, 1024));
     sites.writeKey(sites.siteA, sites.getKey(0));
     sites.runForSeconds(1);
     sites.isolateAllSites();
@@ -86,7 +90,8 @@ final class FailureScenarioTest {
 
     PromotionReport.LossWindow window = sites.promoteSite(sites.siteB, 0).lossWindow();
 
-    assertThat(Duration.between(window.start(), window.end())).isBetween(Duration.ofSeconds(5), Duration.ofSeconds(20));
+    assertThat(Duration.between(window.start(), window.end()))
+        .isBetween(Duration.ofSeconds(5), Duration.ofSeconds(20));
     sites.checkConvergence();
   }
 
@@ -114,7 +119,11 @@ final class FailureScenarioTest {
     int write = sites.writeKey(sites.siteA, sites.getKey(0));
     SiteNode leader = sites.findLeader(sites.siteA);
     leader.killProcess();
-    leader.disk.listFiles().forEach(name -> leader.disk.truncateFile(name, Math.min(100, leader.disk.getFileSize(name))));
+    leader
+        .disk
+        .listFiles()
+        .forEach(
+            name -> leader.disk.truncateFile(name, Math.min(100, leader.disk.getFileSize(name))));
     leader.startProcess();
 
     assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(write);
@@ -143,11 +152,13 @@ final class FailureScenarioTest {
     sites.deployment.startNodes();
     sites.runForSeconds(10);
 
-    assertThat(sites.getSinkProgress(sites.siteA, sites.siteB).cause()).contains("another deployment");
+    assertThat(sites.getSinkProgress(sites.siteA, sites.siteB).cause())
+        .contains("another deployment");
     assertThat(sites.readKey(sites.siteB, sites.getKey(0))).isEqualTo(write);
 
     sites.promoteSite(sites.siteB, 0);
-    sites.waitUntil(() -> sites.getSinkProgress(sites.siteB, sites.siteA).state() == State.STREAMING);
+    sites.waitUntil(
+        () -> sites.getSinkProgress(sites.siteB, sites.siteA).state() == State.STREAMING);
     assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(write);
   }
 
@@ -156,7 +167,8 @@ final class FailureScenarioTest {
     var sites = ScriptedSites.startSites(3);
     sites.writeKey(sites.siteA, sites.getKey(0));
     sites.runForSeconds(2);
-    List<SiteNode.DataDirectory> backups = sites.siteA.nodes.stream().map(SiteNode::copyData).toList();
+    List<SiteNode.DataDirectory> backups =
+        sites.siteA.nodes.stream().map(SiteNode::copyData).toList();
     int write = sites.writeKey(sites.siteA, sites.getKey(0));
     sites.runForSeconds(1);
     sites.deployment.history.recording = false;
@@ -172,24 +184,27 @@ final class FailureScenarioTest {
     sites.deployment.reconnectSite(sites.siteA);
     sites.runForSeconds(10);
 
-    assertThat(sites.getSinkProgress(sites.siteA, sites.siteB).cause()).contains("this source has lost");
+    assertThat(sites.getSinkProgress(sites.siteA, sites.siteB).cause())
+        .contains("this source has lost");
     assertThat(sites.readKey(sites.siteB, sites.getKey(0))).isEqualTo(write);
 
     var _ = sites.deployment.operator.resetSink(sites.siteA, sites.siteB);
-    sites.waitUntil(() -> sites.getSinkProgress(sites.siteA, sites.siteB).state() == State.STREAMING);
+    sites.waitUntil(
+        () -> sites.getSinkProgress(sites.siteA, sites.siteB).state() == State.STREAMING);
     sites.runForSeconds(5);
     assertThat(sites.readKey(sites.siteB, sites.getKey(0))).isEqualTo(restoredWrite);
     assertThat(sites.readKey(sites.siteC, sites.getKey(0))).isEqualTo(write);
   }
 
-  /** Writes all keys while {@code siteB} is cut off, and stops the source halfway through. */
+  /** Writes all keys while site B is cut off, and stops the source halfway through. */
   private static void stopSourceDuringFullsync(ScriptedSites sites) {
     sites.writeKey(sites.siteA, sites.getKey(0));
     List<KeyHistory> keys = sites.deployment.history.partitions.getFirst().keys;
     sites.deployment.clients.submitBurst(sites.siteA, 0, keys.size(), false);
     sites.runForSeconds(2);
     sites.deployment.healLink(sites.siteA, sites.siteB);
-    sites.waitUntil(() -> keys.stream().filter(key -> key.getRecord(sites.siteB) != null).count() > 1);
+    sites.waitUntil(
+        () -> keys.stream().filter(key -> key.getRecord(sites.siteB) != null).count() > 1);
     sites.siteA.nodes.forEach(SiteNode::losePower);
     sites.runForSeconds(1);
     assertThat(keys).anyMatch(key -> key.getRecord(sites.siteB) == null);

@@ -1,7 +1,8 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.simulation.SimulatedDisk;
 import io.headwater.record.Epochs;
+import io.headwater.simulation.SimulatedBottleneck;
+import io.headwater.simulation.SimulatedDisk;
 import io.headwater.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,7 +22,11 @@ final class FaultInjector {
   enum Fault {
     KILL,
     POWER_LOSS,
-    SITE_POWER_LOSS, POWER_LOSS_DURING_SYNC, PAUSE, SLOW_NODE, FULL_DISK,
+    SITE_POWER_LOSS,
+    POWER_LOSS_DURING_SYNC,
+    PAUSE,
+    SLOW_NODE,
+    FULL_DISK,
     WIPE,
     ROLLBACK,
     LOG_DAMAGE,
@@ -33,8 +38,13 @@ final class FaultInjector {
     SITE_ISOLATION,
     LINK_FLAP,
     LINK_DELAY,
+    NARROW_LINK,
     PACKET_FAULTS,
-    PARTITION_STALL, SINK_PAUSE, BACKLOG,
+    PARTITION_STALL,
+    SINK_PAUSE,
+    SINK_RESET,
+    WRITE_BURST,
+    BACKLOG,
     FULLSYNC,
     SWITCHOVER,
     PROMOTION,
@@ -62,7 +72,8 @@ final class FaultInjector {
     double share = RunParameters.pickElement(random, List.of(0.15, 0.3, 0.6));
     List<Fault> faults = new ArrayList<>(List.of(Fault.LINK_CUT));
     for (Fault fault : Fault.values()) {
-      if (random.nextDouble() < (fault == Fault.BACKLOG ? 0.06 : share)) {
+      if (random.nextDouble()
+          < (fault == Fault.BACKLOG || fault == Fault.SINK_RESET ? 0.06 : share)) {
         faults.add(fault);
       }
     }
@@ -88,16 +99,24 @@ final class FaultInjector {
       case KILL -> stopNodes(List.of(node), SiteNode::killProcess);
       case POWER_LOSS -> stopNodes(List.of(node), SiteNode::losePower);
       case SITE_POWER_LOSS -> stopNodes(site.nodes, SiteNode::losePower);
-      case POWER_LOSS_DURING_SYNC -> losePowerDuringSync(node, random.nextBoolean() ? site.nodes : List.of(node));
- case PAUSE -> pauseNode(node);
- case SLOW_NODE -> {
-   SimulatedProcess process = node.process;
-   process.setMaxSchedulingDelay(Duration.ofMillis(random.nextLong(20, 600)));
-   scheduleSiteRepair(site, () -> process.setMaxSchedulingDelay(Duration.ofMillis(2)));
- }
- case FULL_DISK -> { node.disk.setFull(true); scheduleSiteRepair(site, () -> node.disk.setFull(false)); }
- case SINK_PAUSE -> { var _ = deployment.operator.submitCommand(source, operations -> operations.setSinkPaused(sink.name, true));
-   scheduleRepair(() -> deployment.operator.resumeSink(source, sink)); }
+      case POWER_LOSS_DURING_SYNC ->
+          losePowerDuringSync(node, random.nextBoolean() ? site.nodes : List.of(node));
+      case PAUSE -> pauseNode(node);
+      case SLOW_NODE -> {
+        SimulatedProcess process = node.process;
+        process.setMaxSchedulingDelay(Duration.ofMillis(random.nextLong(20, 600)));
+        scheduleSiteRepair(site, () -> process.setMaxSchedulingDelay(Duration.ofMillis(2)));
+      }
+      case FULL_DISK -> {
+        node.disk.setFull(true);
+        scheduleSiteRepair(site, () -> node.disk.setFull(false));
+      }
+      case SINK_PAUSE -> {
+        var _ =
+            deployment.operator.submitCommand(
+                source, operations -> operations.setSinkPaused(sink.name, true));
+        scheduleRepair(() -> deployment.operator.resumeSink(source, sink));
+      }
       case WIPE, ROLLBACK, LOG_DAMAGE, RECORD_DAMAGE -> damageDisk(site, fault);
       case NODE_PARTITION -> partitionNode(node);
       case CLOCK_JUMP -> node.jumpClock(random.nextLong(-4000, 4000) >> random.nextInt(6));
@@ -126,6 +145,22 @@ final class FaultInjector {
             (_, toSite, partition, _) -> toSite.equals(sink) && partition % 2 == node.nodeId % 2;
         scheduleRepair(() -> deployment.packets.filter = (_, _, _, _) -> false);
       }
+      case SINK_RESET -> {
+        var _ = deployment.operator.resetSink(source, sink);
+      }
+      case WRITE_BURST ->
+          deployment.clients.submitBurst(
+              source,
+              random.nextInt(deployment.parameters.partitionCount()),
+              Math.min(400, deployment.parameters.keyCount()),
+              false);
+      case NARROW_LINK -> {
+        var bottleneck =
+            new SimulatedBottleneck(deployment.simulator, random.nextLong(4 << 10, 64 << 10));
+        deployment.forEachHostPair(
+            site, other, (from, to) -> deployment.network.setBottleneck(from, to, bottleneck));
+        scheduleRepair(() -> bottleneck.setBytesPerSecond(1L << 30));
+      }
       case BACKLOG -> writeBacklog(source, sink);
       case FULLSYNC -> {
         var _ =
@@ -145,7 +180,9 @@ final class FaultInjector {
 
   /** Ends all faults now. */
   void repairFaults() {
-    while (!repairs.isEmpty()) { runRepair(repairs.iterator().next()); }
+    while (!repairs.isEmpty()) {
+      runRepair(repairs.iterator().next());
+    }
     deployment.network.healAll();
   }
 
@@ -184,14 +221,20 @@ final class FaultInjector {
   }
 
   /** Stops {@code nodes} when {@code trigger} has written to its log and not yet synced it. */
- private void losePowerDuringSync(SiteNode trigger, List<SiteNode> nodes) {
-   SimulatedDisk disk = trigger.disk;
-   scheduleRepair(() -> disk.setSyncHook(() -> {}));
-   SimulatedProcess process = trigger.process;
-   disk.setSyncHook(() -> { if (!process.isCrashed()) { deployment.log.countEvent("power losses during a sync"); stopNodes(nodes, SiteNode::losePower); } });
- }
+  private void losePowerDuringSync(SiteNode trigger, List<SiteNode> nodes) {
+    SimulatedDisk disk = trigger.disk;
+    scheduleRepair(() -> disk.setSyncHook(() -> {}));
+    SimulatedProcess process = trigger.process;
+    disk.setSyncHook(
+        () -> {
+          if (!process.isCrashed()) {
+            deployment.log.countEvent("power losses during a sync");
+            stopNodes(nodes, SiteNode::losePower);
+          }
+        });
+  }
 
- private void pauseNode(SiteNode node) {
+  private void pauseNode(SiteNode node) {
     SimulatedProcess process = node.process;
     process.pause();
     scheduleSiteRepair(node.site, process::resume);

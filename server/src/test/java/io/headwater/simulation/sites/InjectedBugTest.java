@@ -1,28 +1,28 @@
 package io.headwater.simulation.sites;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.headwater.wal.Disk;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import io.headwater.record.Key;
-import io.headwater.record.KeyState;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import io.headwater.storage.PartitionSnapshot;
-import io.headwater.storage.PartitionStore;
-import io.headwater.storage.StoreBatch;
-import org.junit.jupiter.api.Test;
-import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.headwater.record.Key;
+import io.headwater.record.KeyState;
 import io.headwater.simulation.sites.ClientOperation.Kind;
+import io.headwater.storage.PartitionSnapshot;
+import io.headwater.storage.PartitionStore;
+import io.headwater.storage.StoreBatch;
+import io.headwater.wal.Disk;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.Method;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 /** Each script passes on the real classes, and fails in the named checker with one bug injected. */
 final class InjectedBugTest {
@@ -30,85 +30,151 @@ final class InjectedBugTest {
   void catchesAcknowledgementBeforeFsync() {
     // A power loss keeps a random part of what was not synced, so several seeds are needed.
     LongStream.range(0, 12).forEach(seed -> losePowerAfterWrite(seed, false));
-    assertThat(LongStream.range(0, 12).mapToObj(seed -> catchThrowable(() -> losePowerAfterWrite(seed, true))))
-        .anySatisfy(failure -> assertThat(failure).hasMessageStartingWith("DurableLinearizableSource:"));
+    assertThat(
+            LongStream.range(0, 12)
+                .mapToObj(seed -> catchThrowable(() -> losePowerAfterWrite(seed, true))))
+        .anySatisfy(
+            failure -> assertThat(failure).hasMessageStartingWith("DurableLinearizableSource:"));
   }
 
   @Test
   void catchesAnOlderFullsyncValueOverANewerWrite() {
     repairAfterOverflow(UnaryOperator.identity());
-    assertThatThrownBy(() -> repairAfterOverflow(InjectedBugTest::repairWithFirstValues)).hasMessageStartingWith("MonotonicSinkReads:");
+    assertThatThrownBy(() -> repairAfterOverflow(InjectedBugTest::repairWithFirstValues))
+        .hasMessageStartingWith("MonotonicSinkReads:");
   }
 
   @Test
   void catchesATombstonePurgedBeforeItsConfirmation() throws ReflectiveOperationException {
     ClassDesc state = ClassDesc.of("io.headwater.partition.PartitionState");
-    assertCaught(Convergence.class, InjectedBugTest.class, "deleteBeforeAdoption",
-        new MethodReplacingLoader("partition.PartitionState", "confirmedPosition",
-            code -> code.aload(0).getfield(state, "position", ClassDesc.of("io.headwater.record.Version")).areturn()));
+    assertCaught(
+        Convergence.class,
+        InjectedBugTest.class,
+        "deleteBeforeAdoption",
+        new MethodReplacingLoader(
+            "partition.PartitionState",
+            "confirmedPosition",
+            code ->
+                code.aload(0)
+                    .getfield(state, "position", ClassDesc.of("io.headwater.record.Version"))
+                    .areturn()));
   }
 
   @Test
   void catchesAKeyRevivedByAForgottenPurge() throws ReflectiveOperationException {
-    assertCaught(MonotonicSinkReads.class, InjectedBugTest.class, "purgeBeforeAdoption",
-        new MethodReplacingLoader("partition.PartitionState", "withPurgedThrough", code -> code.aload(0).areturn()));
+    assertCaught(
+        MonotonicSinkReads.class,
+        InjectedBugTest.class,
+        "purgeBeforeAdoption",
+        new MethodReplacingLoader(
+            "partition.PartitionState", "withPurgedThrough", code -> code.aload(0).areturn()));
   }
 
   @Test
   void catchesASinkReadWithoutReadIndex() throws ReflectiveOperationException {
-    assertCaught(MonotonicSinkReads.class, InjectedBugTest.class, "readAtIsolatedFollower",
-        new MethodReplacingLoader("partition.ReadBarrier", "awaitCurrentState",
-            code -> code.aload(1).invokeinterface(ClassDesc.of("java.lang.Runnable"), "run", ConstantDescs.MTD_void).return_()));
+    assertCaught(
+        MonotonicSinkReads.class,
+        InjectedBugTest.class,
+        "readAtIsolatedFollower",
+        new MethodReplacingLoader(
+            "partition.ReadBarrier",
+            "awaitCurrentState",
+            code ->
+                code.aload(1)
+                    .invokeinterface(
+                        ClassDesc.of("java.lang.Runnable"), "run", ConstantDescs.MTD_void)
+                    .return_()));
   }
 
   @Test
   void catchesAWipedNodeThatVotes() throws ReflectiveOperationException {
     ClassDesc integrity = ClassDesc.of("io.headwater.wal.Integrity");
-    assertCaught(DurableLinearizableSource.class, FailureScenarioTest.class, "formsNoQuorumWithAWipedNode",
-        new MethodReplacingLoader("wal.LogRecovery", "getIntegrityOfAbsentGroups", code -> code.getstatic(integrity, "CURRENT", integrity).areturn()));
+    assertCaught(
+        DurableLinearizableSource.class,
+        FailureScenarioTest.class,
+        "formsNoQuorumWithAWipedNode",
+        new MethodReplacingLoader(
+            "wal.LogRecovery",
+            "getIntegrityOfAbsentGroups",
+            code -> code.getstatic(integrity, "CURRENT", integrity).areturn()));
   }
 
   @Test
   void catchesUnderstatedLag() throws ReflectiveOperationException {
-    assertCaught(LagNeverUnderstated.class, InjectedBugTest.class, "writeDuringCut",
-        new MethodReplacingLoader("replication.Watermark", "getAgeMillis", code -> code.lconst_0().lreturn()));
+    assertCaught(
+        LagNeverUnderstated.class,
+        InjectedBugTest.class,
+        "writeDuringCut",
+        new MethodReplacingLoader(
+            "replication.Watermark", "getAgeMillis", code -> code.lconst_0().lreturn()));
   }
 
   @Test
   void catchesASourceThatRefusesWrites() throws ReflectiveOperationException {
-    assertCaught(AvailableSource.class, InjectedBugTest.class, "writeWithoutSinks",
-        new MethodReplacingLoader("replication.SourceRole", "isAcceptingWrites", code -> code.iconst_0().ireturn()));
+    assertCaught(
+        AvailableSource.class,
+        InjectedBugTest.class,
+        "writeWithoutSinks",
+        new MethodReplacingLoader(
+            "replication.SourceRole", "isAcceptingWrites", code -> code.iconst_0().ireturn()));
   }
 
   @Test
   void catchesAnUnboundedQueue() throws ReflectiveOperationException {
-    assertCaught(BoundedResources.class, InjectedBugTest.class, "writeDuringCut",
-        new MethodReplacingLoader("replication.SourceRole", "enforceQueueBound", CodeBuilder::return_));
+    assertCaught(
+        BoundedResources.class,
+        InjectedBugTest.class,
+        "writeDuringCut",
+        new MethodReplacingLoader(
+            "replication.SourceRole", "enforceQueueBound", CodeBuilder::return_));
   }
 
   @Test
   void catchesALeakedSnapshot() throws ReflectiveOperationException {
-    assertCaught(BoundedResources.class, InjectedBugTest.class, "writeDuringCut",
-        new MethodReplacingLoader("partition.RetainedSnapshot$Lease", "close", CodeBuilder::return_));
+    assertCaught(
+        BoundedResources.class,
+        InjectedBugTest.class,
+        "writeDuringCut",
+        new MethodReplacingLoader(
+            "partition.RetainedSnapshot$Lease", "close", CodeBuilder::return_));
   }
 
   @Test
   void catchesAStreamingSinkWithAGap() throws ReflectiveOperationException {
-    assertCaught(AtomicTransactions.class, InjectedBugTest.class, "writeDuringCut",
-        new MethodReplacingLoader("replication.protocol.Coverage", "openGap", CodeBuilder::return_));
+    assertCaught(
+        AtomicTransactions.class,
+        InjectedBugTest.class,
+        "overflowQueue",
+        new MethodReplacingLoader(
+            "replication.protocol.Coverage", "openGap", CodeBuilder::return_));
   }
 
   @Test
   void catchesALostWriteThatIsNotExported() throws ReflectiveOperationException {
-    assertCaught(LossWithinReportedWindow.class, InjectedBugTest.class, "promoteDuringCut",
-        new MethodReplacingLoader("replication.LostWriteTable", "exportWrite", CodeBuilder::return_));
+    assertCaught(
+        LossWithinReportedWindow.class,
+        InjectedBugTest.class,
+        "promoteDuringCut",
+        new MethodReplacingLoader(
+            "replication.LostWriteTable", "exportWrite", CodeBuilder::return_));
   }
 
   @Test
   void catchesALossOutsideTheWindow() throws ReflectiveOperationException {
-    assertCaught(LossWithinReportedWindow.class, InjectedBugTest.class, "promoteDuringCut",
-        new MethodReplacingLoader("replication.ReplicationStatus$Promotion", "lossStartMillis",
-            code -> code.aload(0).getfield(ClassDesc.of("io.headwater.replication.ReplicationStatus$Promotion"), "lossEndMillis", ConstantDescs.CD_long).lreturn()));
+    assertCaught(
+        LossWithinReportedWindow.class,
+        InjectedBugTest.class,
+        "promoteDuringCut",
+        new MethodReplacingLoader(
+            "replication.ReplicationStatus$Promotion",
+            "lossStartMillis",
+            code ->
+                code.aload(0)
+                    .getfield(
+                        ClassDesc.of("io.headwater.replication.ReplicationStatus$Promotion"),
+                        "lossEndMillis",
+                        ConstantDescs.CD_long)
+                    .lreturn()));
   }
 
   void deleteBeforeAdoption() {
@@ -130,12 +196,25 @@ final class InjectedBugTest {
   }
 
   void writeDuringCut() {
-    var sites = ScriptedSites.startSites(RunParameters.createDefault(1, 1, 12).withBounds(4096, RunParameters.LARGE_BOUND));
+    var sites =
+        ScriptedSites.startSites(
+            RunParameters.createDefault(1, 1, 12).withBounds(4096, RunParameters.LARGE_BOUND));
     sites.isolateSite(sites.siteB);
     sites.deployment.clients.startLoad(40);
     sites.runForSeconds(5);
     sites.getStatus(sites.siteA);
     sites.checkConvergence();
+  }
+
+  void overflowQueue() {
+    var sites =
+        ScriptedSites.startSites(
+            RunParameters.createDefault(1, 1, 12).withBounds(4096, RunParameters.LARGE_BOUND));
+    sites.isolateSite(sites.siteB);
+    sites.deployment.clients.startLoad(40);
+    sites.runForSeconds(5);
+    sites.deployment.reconnectSite(sites.siteB);
+    sites.runForSeconds(5);
   }
 
   void writeWithoutSinks() {
@@ -168,12 +247,21 @@ final class InjectedBugTest {
   private static void losePowerAfterWrite(long seed, boolean injectsBug) {
     var sites = new ScriptedSites(seed, RunParameters.createDefault(1, 1, 12));
     var syncSkipped = new AtomicBoolean();
-    sites.deployment.diskDecorator = disk -> ObservedStores.decorate(Disk.class, disk, (_, _, open) -> {
-      Object result = open.get();
-      return result instanceof Disk.File file
-          ? ObservedStores.decorate(Disk.File.class, file, (methodName, _, proceed) -> methodName.equals("sync") && syncSkipped.get() ? null : proceed.get())
-          : result;
-    });
+    sites.deployment.diskDecorator =
+        disk ->
+            ObservedStores.decorate(
+                Disk.class,
+                disk,
+                (_, _, open) -> {
+                  Object result = open.get();
+                  return result instanceof Disk.File file
+                      ? ObservedStores.decorate(
+                          Disk.File.class,
+                          file,
+                          (methodName, _, proceed) ->
+                              methodName.equals("sync") && syncSkipped.get() ? null : proceed.get())
+                      : result;
+                });
     sites.startNodes();
     syncSkipped.set(injectsBug);
     sites.writeKey(sites.siteA, sites.getKey(0));
@@ -183,7 +271,9 @@ final class InjectedBugTest {
   }
 
   private static void repairAfterOverflow(UnaryOperator<PartitionStore> storeDecorator) {
-    var sites = new ScriptedSites(1, RunParameters.createDefault(1, 1, 12).withBounds(1024, RunParameters.LARGE_BOUND));
+    var sites =
+        new ScriptedSites(
+            1, RunParameters.createDefault(1, 1, 12).withBounds(1024, RunParameters.LARGE_BOUND));
     sites.deployment.storeDecorator = storeDecorator;
     sites.startNodes();
     sites.writeKey(sites.siteA, sites.getKey(0));
@@ -197,28 +287,47 @@ final class InjectedBugTest {
   /** Makes the snapshots that fullsync reads return the first state of each key. */
   private static PartitionStore repairWithFirstValues(PartitionStore store) {
     Map<Key, KeyState> firstStates = new HashMap<>();
-    return ObservedStores.decorate(PartitionStore.class, store, (_, _, proceed) -> switch (proceed.get()) {
-      case StoreBatch batch -> ObservedStores.decorate(StoreBatch.class, batch, (methodName, arguments, change) -> {
-        if (methodName.equals("changeKey")) {
-          firstStates.putIfAbsent((Key) arguments[0], (KeyState) arguments[2]);
-        }
-        return change.get();
-      });
-      case PartitionSnapshot snapshot -> ObservedStores.decorate(PartitionSnapshot.class, snapshot, (methodName, arguments, read) ->
-          methodName.equals("getStates") ? ((List<?>) arguments[0]).stream().map(key -> firstStates.get((Key) key)).toList() : read.get());
-      case Object other -> other;
-      case null -> null;
-    });
+    return ObservedStores.decorate(
+        PartitionStore.class,
+        store,
+        (_, _, proceed) ->
+            switch (proceed.get()) {
+              case StoreBatch batch ->
+                  ObservedStores.decorate(
+                      StoreBatch.class,
+                      batch,
+                      (methodName, arguments, change) -> {
+                        if (methodName.equals("changeKey")) {
+                          firstStates.putIfAbsent((Key) arguments[0], (KeyState) arguments[2]);
+                        }
+                        return change.get();
+                      });
+              case PartitionSnapshot snapshot ->
+                  ObservedStores.decorate(
+                      PartitionSnapshot.class,
+                      snapshot,
+                      (methodName, arguments, read) ->
+                          methodName.equals("getStates")
+                              ? ((List<?>) arguments[0])
+                                  .stream().map(key -> firstStates.get((Key) key)).toList()
+                              : read.get());
+              case Object other -> other;
+              case null -> null;
+            });
   }
 
-  private static void assertCaught(Class<?> checker, Class<?> scriptClass, String scriptName, MethodReplacingLoader loader) throws ReflectiveOperationException {
+  private static void assertCaught(
+      Class<?> checker, Class<?> scriptClass, String scriptName, MethodReplacingLoader loader)
+      throws ReflectiveOperationException {
     runScript(scriptClass, scriptName);
-    Throwable failure = catchThrowable(() -> runScript(loader.loadClass(scriptClass.getName()), scriptName));
+    Throwable failure =
+        catchThrowable(() -> runScript(loader.loadClass(scriptClass.getName()), scriptName));
     assertThat(loader.getReplacedCount()).as("replaced methods").isEqualTo(1);
     assertThat(failure).cause().hasMessageStartingWith(checker.getSimpleName() + ":");
   }
 
-  private static void runScript(Class<?> scriptClass, String scriptName) throws ReflectiveOperationException {
+  private static void runScript(Class<?> scriptClass, String scriptName)
+      throws ReflectiveOperationException {
     var constructor = scriptClass.getDeclaredConstructor();
     constructor.setAccessible(true);
     Method script = scriptClass.getDeclaredMethod(scriptName);

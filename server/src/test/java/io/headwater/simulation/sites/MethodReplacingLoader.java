@@ -1,11 +1,11 @@
 package io.headwater.simulation.sites;
 
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.MethodModel;
+import java.util.function.Consumer;
 
 /** Loads its own copy of the project's classes, in which one method has another body. */
 final class MethodReplacingLoader extends ClassLoader {
@@ -27,7 +27,8 @@ final class MethodReplacingLoader extends ClassLoader {
   }
 
   @Override
-  protected synchronized Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+  protected synchronized Class<?> loadClass(String name, boolean resolve)
+      throws ClassNotFoundException {
     if (!name.startsWith("io.headwater.")) {
       return super.loadClass(name, resolve);
     }
@@ -39,7 +40,8 @@ final class MethodReplacingLoader extends ClassLoader {
       if (input == null) {
         throw new ClassNotFoundException(name);
       }
-      byte[] bytes = name.equals(className) ? replaceMethod(input.readAllBytes()) : input.readAllBytes();
+      byte[] bytes =
+          name.equals(className) ? replaceMethod(input.readAllBytes()) : input.readAllBytes();
       return defineClass(name, bytes, 0, bytes.length);
     } catch (IOException failure) {
       throw new ClassNotFoundException(name, failure);
@@ -48,13 +50,17 @@ final class MethodReplacingLoader extends ClassLoader {
 
   private byte[] replaceMethod(byte[] bytes) {
     ClassFile classFile = ClassFile.of();
-    return classFile.transformClass(classFile.parse(bytes), (builder, element) -> {
-      if (element instanceof MethodModel method && method.methodName().equalsString(methodName)) {
-        replacedCount++;
-        builder.withMethodBody(method.methodName(), method.methodType(), method.flags().flagsMask(), body);
-      } else {
-        builder.with(element);
-      }
-    });
+    return classFile.transformClass(
+        classFile.parse(bytes),
+        (builder, element) -> {
+          if (element instanceof MethodModel method
+              && method.methodName().equalsString(methodName)) {
+            replacedCount++;
+            builder.withMethodBody(
+                method.methodName(), method.methodType(), method.flags().flagsMask(), body);
+          } else {
+            builder.with(element);
+          }
+        });
   }
 }

@@ -1,19 +1,18 @@
 package io.headwater.simulation.sites;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.headwater.simulation.SimulatedProcess;
 import io.headwater.cluster.OperationException;
 import io.headwater.cluster.PromotionReport;
 import io.headwater.cluster.SiteOperations;
 import io.headwater.cluster.SiteStatus;
 import io.headwater.cluster.TakeoverRecords;
 import io.headwater.replication.ReplicationControl;
+import io.headwater.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -23,8 +22,11 @@ final class Operator {
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(60);
 
   private final Deployment deployment;
-  private final Map<CompletableFuture<?>, SimulatedProcess> commands = new LinkedHashMap<>();
- private long lastTakeoverNanos;
+
+  /** For each command, whether it has ended. */
+  private final List<BooleanSupplier> commands = new ArrayList<>();
+
+  private long lastTakeoverNanos;
 
   Operator(Deployment deployment) {
     this.deployment = deployment;
@@ -36,11 +38,12 @@ final class Operator {
   }
 
   /** Returns whether every command has completed or lost its process. */
- boolean isIdle() {
- commands.entrySet().removeIf(command -> command.getKey().isDone() || command.getValue().isCrashed());
- return commands.isEmpty(); }
+  boolean isIdle() {
+    commands.removeIf(BooleanSupplier::getAsBoolean);
+    return commands.isEmpty();
+  }
 
- /** The result never completes if the node crashes. */
+  /** The result never completes if the node crashes. */
   <T> CompletableFuture<T> submitCommand(
       Site site, Function<SiteOperations, CompletableFuture<T>> command) {
     SiteNode node = site.pickActiveNode(deployment.random);
@@ -49,19 +52,20 @@ final class Operator {
           new OperationException(OperationException.Kind.UNAVAILABLE, site + " is down"));
     }
     CompletableFuture<T> result = command.apply(node.core.getOperations());
- commands.put(result, node.process);
- return result.whenComplete(
-            (_, wrapped) -> {
-              if (wrapped != null) {
-                Throwable failure = OperationException.unwrapFailure(wrapped);
-                deployment.log.traceEvent(
-                    () -> "command at " + node + " failed: " + failure.getMessage());
-                if (!(failure instanceof OperationException)) {
-                  deployment.log.reportViolation(
-                      "NoFatalError", "a command at " + node + " threw " + failure, failure);
-                }
-              }
-            });
+    SimulatedProcess process = node.process;
+    commands.add(() -> result.isDone() || process.isCrashed());
+    return result.whenComplete(
+        (_, wrapped) -> {
+          if (wrapped != null) {
+            Throwable failure = OperationException.unwrapFailure(wrapped);
+            deployment.log.traceEvent(
+                () -> "command at " + node + " failed: " + failure.getMessage());
+            if (!(failure instanceof OperationException)) {
+              deployment.log.reportViolation(
+                  "NoFatalError", "a command at " + node + " threw " + failure, failure);
+            }
+          }
+        });
   }
 
   /** Runs the simulation until {@code command} completes; empty if it fails or times out. */
@@ -106,9 +110,10 @@ final class Operator {
   }
 
   void resumeSink(Site source, Site sink) {
- var _ = submitCommand(source, operations -> operations.setSinkPaused(sink.name, false)); }
+    var _ = submitCommand(source, operations -> operations.setSinkPaused(sink.name, false));
+  }
 
- List<ReplicationControl.LostWrite> listLostWrites(Site site) {
+  List<ReplicationControl.LostWrite> listLostWrites(Site site) {
     List<ReplicationControl.LostWrite> writes = new ArrayList<>();
     String nextCursor = null;
     do {

@@ -67,6 +67,8 @@ final class PacketFaults {
       case SourceMessage.Start start -> countSkippedBacklog(node.site, packet.partition(), start);
       case SourceMessage.Check check when check.hashes().size() > 1 ->
           deployment.log.countEvent("tree descents");
+      case SinkMessage.Offer offer when offer.nextHash() != 0 ->
+          deployment.log.countEvent("offers with a further page");
       case SinkMessage.Offer offer ->
           deployment.log.countEvent(offer.keyHashes() == null ? "offers" : "offers with key lists");
       default -> {}

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
  *
  * @param nodeCounts by site; the first site is the initial source
  * @param keyCount the keys of each partition
+ * @param bodyBytes a third of the size of the largest records
  * @param queueMaxBytes the bound of one partition
  * @param tombstoneMaxBytes the bound of one partition
  * @param tinyLog whether the log is so short that lagging replicas need snapshots
@@ -18,6 +19,7 @@ record RunParameters(
     List<Integer> nodeCounts,
     int partitionCount,
     int keyCount,
+    int bodyBytes,
     long queueMaxBytes,
     long tombstoneMaxBytes,
     Duration fullsyncInterval,
@@ -30,6 +32,7 @@ record RunParameters(
         List.of(nodeCount, nodeCount, nodeCount),
         partitionCount,
         keyCount,
+        100,
         LARGE_BOUND,
         LARGE_BOUND,
         Duration.ofDays(1),
@@ -45,6 +48,7 @@ record RunParameters(
             .toList(),
         sizeClass == 0 ? 1 : pickElement(random, List.of(1, 1, 1, 2, 2, 3, 4)),
         keyCount,
+        sizeClass == 1 ? 2000 : sizeClass == 8 ? 20_000 : 100,
         pickElement(random, List.of(1L << 10, 4L << 10, 32L << 10, LARGE_BOUND, LARGE_BOUND)),
         pickElement(random, List.of(1L, 256L, LARGE_BOUND, LARGE_BOUND)),
         pickElement(random, List.of(Duration.ofSeconds(2), Duration.ofDays(1))),
@@ -60,6 +64,7 @@ record RunParameters(
         nodeCounts,
         partitionCount,
         keyCount,
+        bodyBytes,
         newQueueMaxBytes,
         newTombstoneMaxBytes,
         fullsyncInterval,

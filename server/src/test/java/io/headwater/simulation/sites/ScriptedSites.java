@@ -1,13 +1,13 @@
 package io.headwater.simulation.sites;
 
-import java.util.function.BooleanSupplier;
-import java.time.Duration;
-import java.util.List;
-import io.headwater.cluster.PromotionReport;
-import io.headwater.cluster.SiteStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.cluster.PromotionReport;
+import io.headwater.cluster.SiteStatus;
 import io.headwater.simulation.sites.ClientOperation.Kind;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** A deployment that a test drives step by step, with all checkers active. */
 final class ScriptedSites {
@@ -40,7 +40,8 @@ final class ScriptedSites {
 
   /** Returns single-node sites that purge every tombstone at once. */
   static ScriptedSites startSitesWithoutTombstones() {
-    return startSites(RunParameters.createDefault(1, 1, 12).withBounds(RunParameters.LARGE_BOUND, 1));
+    return startSites(
+        RunParameters.createDefault(1, 1, 12).withBounds(RunParameters.LARGE_BOUND, 1));
   }
 
   ScriptedSites startNodes() {
@@ -62,7 +63,9 @@ final class ScriptedSites {
   }
 
   void waitUntil(BooleanSupplier condition) {
-    assertThat(deployment.tryRunUntil(condition, TIMEOUT)).as("the condition after %s", TIMEOUT).isTrue();
+    assertThat(deployment.tryRunUntil(condition, TIMEOUT))
+        .as("the condition after %s", TIMEOUT)
+        .isTrue();
   }
 
   void waitUntilStreaming() {
@@ -91,7 +94,10 @@ final class ScriptedSites {
   void isolateSite(Site site) {
     deployment.isolateSite(site);
     // The ends give up their connections, so nothing written from now on is delivered later.
-    deployment.getOtherSites(site).forEach(other -> deployment.forEachHostPair(site, other, deployment.network::resetConnections));
+    deployment
+        .getOtherSites(site)
+        .forEach(
+            other -> deployment.forEachHostPair(site, other, deployment.network::resetConnections));
   }
 
   /** Returns the identifier of an acknowledged write of {@code key}. */
@@ -116,7 +122,10 @@ final class ScriptedSites {
   }
 
   PromotionReport promoteSite(Site site, int aboveEpoch) {
-    return deployment.operator.awaitResult(deployment.operator.promoteSite(site, aboveEpoch)).orElseThrow();
+    return deployment
+        .operator
+        .awaitResult(deployment.operator.promoteSite(site, aboveEpoch))
+        .orElseThrow();
   }
 
   SiteStatus getStatus(Site site) {
@@ -124,12 +133,18 @@ final class ScriptedSites {
   }
 
   SiteStatus.Progress getSinkProgress(Site source, Site sink) {
-    return getStatus(source).sinks().stream().filter(report -> report.name().equals(sink.name)).findFirst().orElseThrow().progress();
+    return getStatus(source).sinks().stream()
+        .filter(report -> report.name().equals(sink.name))
+        .findFirst()
+        .orElseThrow()
+        .progress();
   }
 
   /** Returns the write identifiers of the lost writes of {@code site}; -1 stands for a delete. */
   List<Integer> listLostWrites(Site site) {
-    return deployment.operator.listLostWrites(site).stream().map(write -> Values.getWriteId(write.record())).toList();
+    return deployment.operator.listLostWrites(site).stream()
+        .map(write -> Values.getWriteId(write.record()))
+        .toList();
   }
 
   PartitionLog getLog(Site site) {
@@ -151,6 +166,7 @@ final class ScriptedSites {
       }
       runForSeconds(0.1);
     }
-    throw new AssertionError("%s of %s at %s did not succeed within %s".formatted(kind, key, site, TIMEOUT));
+    throw new AssertionError(
+        "%s of %s at %s did not succeed within %s".formatted(kind, key, site, TIMEOUT));
   }
 }

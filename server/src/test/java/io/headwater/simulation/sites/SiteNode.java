@@ -66,16 +66,21 @@ final class SiteNode {
     process = new SimulatedProcess(deployment.simulator, name);
     process.jumpWallClock(Duration.ofMillis(clockOffsetMillis));
     SimulatedProcess owner = process;
-process.setFatalErrorHandler(failure -> {
- // The rest of a task that a power loss interrupted has no effect.
- if (!owner.isCrashed()) { deployment.log.reportViolation("NoFatalError", failure + " on " + name, failure); } });
+    process.setFatalErrorHandler(
+        failure -> {
+          // The rest of a task that a power loss interrupted has no effect.
+          if (!owner.isCrashed()) {
+            deployment.log.reportViolation("NoFatalError", failure + " on " + name, failure);
+          }
+        });
     engine = new MemoryEngine(image, deployment.random.nextLong(), process.createExecutor());
     process.addCrashListener(() -> image = engine.getDurableImage());
     clientScheduler = process.createScheduler();
     NodeResources resources =
         new NodeResources(
             deployment.parameters.tinyLog() ? TINY_RAFT_CONFIG : SMALL_RAFT_CONFIG,
-            new LogEnvironment(deployment.diskDecorator.apply(disk),
+            new LogEnvironment(
+                deployment.diskDecorator.apply(disk),
                 mark,
                 process.getClock(),
                 process.createScheduler(),
@@ -113,8 +118,8 @@ process.setFatalErrorHandler(failure -> {
     deployment.log.traceEvent(() -> "power loss at " + name);
     deployment.network.powerOff(process);
     disk.losePower(deployment.random);
- // A task that is inside a sync continues, and must not change the disk.
- disk = disk.copy();
+    // A task that is inside a sync continues, and must not change the disk.
+    disk = disk.copy();
     mark = new SimulatedHighWaterMark();
   }
 

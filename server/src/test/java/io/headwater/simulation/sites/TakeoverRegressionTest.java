@@ -1,13 +1,14 @@
 package io.headwater.simulation.sites;
 
-import java.time.Duration;
-import io.headwater.record.Epochs;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.headwater.cluster.PromotionReport;
 import io.headwater.partition.Role;
+import io.headwater.record.Epochs;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** One script for each bug that the simulation has found; journal/simulation.md explains them. */
 final class TakeoverRegressionTest {
@@ -42,7 +43,8 @@ final class TakeoverRegressionTest {
 
     assertThat(sites.getStatus(sites.siteC).upstream().lagSeconds()).isBetween(10.0, 30.0);
     PromotionReport.LossWindow window = sites.promoteSite(sites.siteC, 0).lossWindow();
-    assertThat(Duration.between(window.start(), window.end())).isGreaterThan(Duration.ofSeconds(10));
+    assertThat(Duration.between(window.start(), window.end()))
+        .isGreaterThan(Duration.ofSeconds(10));
   }
 
   @Test
@@ -102,7 +104,8 @@ final class TakeoverRegressionTest {
     var sites = ScriptedSites.startSites(1);
     int lostWrite = fenceSourceWithUnreplicatedWrite(sites);
     sites.isolateSite(sites.siteA);
-    sites.deployment.operator.awaitResult(sites.deployment.operator.resetSink(sites.siteB, sites.siteA));
+    sites.deployment.operator.awaitResult(
+        sites.deployment.operator.resetSink(sites.siteB, sites.siteA));
 
     sites.deployment.packets.filter = (_, _, _, _) -> false;
     sites.deployment.reconnectSite(sites.siteA);
@@ -211,12 +214,14 @@ final class TakeoverRegressionTest {
     }
   }
 
-  /** Leaves {@code siteA} rejoining {@code siteB}, and returns its unrepaired write of key 0. */
+  /** Leaves site A rejoining site B, and returns its unrepaired write of key 0. */
   private static int fenceSourceWithUnreplicatedWrite(ScriptedSites sites) {
     sites.isolateSite(sites.siteA);
     int lostWrite = sites.writeKey(sites.siteA, sites.getKey(0));
     sites.promoteSite(sites.siteB, 0);
-    sites.deployment.packets.filter = (_, toSite, _, message) -> toSite.equals(sites.siteA) && message instanceof SourceMessage.Sketch;
+    sites.deployment.packets.filter =
+        (_, toSite, _, message) ->
+            toSite.equals(sites.siteA) && message instanceof SourceMessage.Sketch;
     sites.deployment.reconnectSite(sites.siteA);
     sites.waitUntil(() -> Epochs.getNumber(sites.getLog(sites.siteA).position.epoch()) == 2);
     return lostWrite;

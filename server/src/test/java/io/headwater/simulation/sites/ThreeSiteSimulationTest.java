@@ -1,12 +1,12 @@
 package io.headwater.simulation.sites;
 
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,16 +15,36 @@ final class ThreeSiteSimulationTest {
 
   @Test
   void keepsAllPromisesAndReachesRarePaths() {
-    List<Set<String>> reachedPaths = LongStream.range(0, FIXED_SEED_COUNT).parallel().mapToObj(seed -> runSeed(seed).log.counts.keySet()).toList();
+    List<Set<String>> reachedPaths =
+        LongStream.range(0, FIXED_SEED_COUNT)
+            .parallel()
+            .mapToObj(seed -> runSeed(seed).log.counts.keySet())
+            .toList();
 
     assertThat(reachedPaths.stream().flatMap(Set::stream).distinct())
-        .contains("adopted records", "adopted deletes", "offers with key lists", "sketches", "skips after an overflow", "skips by the catch-up policy",
-            "sink resets", "Raft snapshots installed", "lost writes exported", "switchovers", "power losses during a sync");
+        .contains(
+            "adopted records",
+            "adopted deletes",
+            "offers with key lists",
+            "sketches",
+            "skips after an overflow",
+            "skips by the catch-up policy",
+            "sink resets",
+            "Raft snapshots installed",
+            "lost writes exported",
+            "switchovers",
+            "power losses during a sync");
   }
 
   /** Every seed above the fixed ones that has ever failed. */
   @ParameterizedTest
-  @ValueSource(longs = {303, 311, 323, 337, 358, 360, 370, 371, 375, 382, 388, 429, 461, 465, 468, 478, 483, 487, 500, 526, 549, 578, 590, 602, 605, 632, 653, 654, 661, 674, 682, 688, 710, 715, 726, 727, 762, 768, 779, 781, 784, 859, 885, 903, 939, 940, 1072, 1073, 1241, 1491, 1675, 1895, 1962, 2013, 2014, 2153, 2303, 2379, 2391, 2433, 2564, 2583, 2662, 2766, 2770, 2809, 2815, 2819})
+  @ValueSource(
+      longs = {
+        303, 311, 323, 337, 358, 360, 370, 371, 375, 382, 388, 429, 461, 465, 468, 478, 483, 487,
+        500, 526, 549, 578, 590, 602, 605, 632, 653, 654, 661, 674, 682, 688, 710, 715, 726, 727,
+        762, 768, 779, 781, 784, 859, 885, 903, 939, 940, 1072, 1073, 1241, 1491, 1675, 1895, 1962,
+        2013, 2014, 2153, 2303, 2379, 2391, 2433, 2564, 2583, 2662, 2766, 2770, 2809, 2815, 2819
+      })
   void passesASeedThatHasFailed(long seed) {
     runSeed(seed);
   }
@@ -41,7 +61,9 @@ final class ThreeSiteSimulationTest {
 
   private static Deployment runSeed(long seed) {
     var run = new SimulationRun(seed, false);
-    assertThatCode(run::runSimulation).as("replay with: scripts/simulate --trace %d", seed).doesNotThrowAnyException();
+    assertThatCode(run::runSimulation)
+        .as("replay with: scripts/simulate --trace %d", seed)
+        .doesNotThrowAnyException();
     return run.deployment;
   }
 }
