@@ -117,9 +117,9 @@ final class CommitHistory {
       log.countEvent("rejoins");
       monotonicReads.checkRejoinedPartition(partitionLog);
     }
-    boolean wasStreaming = partitionLog.isStreaming();
+    boolean onlyStreamed = partitionLog.isStreaming() && header.state().position().sequence() - partitionLog.position.sequence() == changedKeys.size();
     recordHeader(partitionLog, header);
-    transactions.checkStreamingSink(partitionLog, wasStreaming ? changedKeys : partition.keys);
+    transactions.checkStreamingSink(partitionLog, onlyStreamed ? changedKeys : partition.keys);
     BoundedResources.checkQueue(partitionLog, header.state(), parameters, log);
   }
 
