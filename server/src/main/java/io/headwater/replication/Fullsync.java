@@ -237,8 +237,12 @@ final class Fullsync {
         new SourceMessage.Check(
             ++lastRequestId, range, hashes, binding, context.getTombstoneHorizon());
     checkHandlers.put(lastRequestId, handler);
-    return () ->
-        requests.countPacket(window.sendPacket(check, List.of(), SiteLink.Traffic.REPAIR), 0);
+    return () -> {
+      if (binding) {
+        gaps.recordCheck(range);
+      }
+      requests.countPacket(window.sendPacket(check, List.of(), SiteLink.Traffic.REPAIR), 0);
+    };
   }
 
   /**

@@ -25,6 +25,12 @@ final class GapTracker {
   private final BitSet repairedLeaves = new BitSet();
 
   /**
+   * The leaves whose hash was sent since the last skip. The sink may have closed their gap, so it
+   * must get all their changes.
+   */
+  private final BitSet checkedLeaves = new BitSet();
+
+  /**
    * The hashes of the keys that await repair although their version is above {@link
    * #skippedThrough}.
    */
@@ -55,7 +61,12 @@ final class GapTracker {
 
   void recordSkip(Version from, Version through) {
     coverage.openGap(LeafRange.ALL, from);
+    checkedLeaves.clear();
     restartTracking(through);
+  }
+
+  void recordCheck(LeafRange range) {
+    checkedLeaves.set(range.start(), range.end());
   }
 
   void recordRepair(Key key) {
@@ -94,7 +105,7 @@ final class GapTracker {
     if (withheldKeys.add(change.key().getHash()) && withheldKeys.size() > MAX_WITHHELD_KEYS) {
       restartTracking(change.version());
     }
-    return true;
+    return !checkedLeaves.get(change.key().getLeaf());
   }
 
   /** Releases the memory of a finished fullsync. */

@@ -117,7 +117,10 @@ final class CommitHistory {
       log.countEvent("rejoins");
       monotonicReads.checkRejoinedPartition(partitionLog);
     }
-    boolean onlyStreamed = partitionLog.isStreaming() && header.state().position().sequence() - partitionLog.position.sequence() == changedKeys.size();
+    boolean onlyStreamed =
+        partitionLog.isStreaming()
+            && header.state().position().sequence() - partitionLog.position.sequence()
+                == changedKeys.size();
     recordHeader(partitionLog, header);
     transactions.checkStreamingSink(partitionLog, onlyStreamed ? changedKeys : partition.keys);
     BoundedResources.checkQueue(partitionLog, header.state(), parameters, log);
@@ -190,6 +193,13 @@ final class CommitHistory {
         new KeyHistory.State(partitionLog.changeHashes.size(), next.record(), write);
     List<KeyHistory.State> states = key.getTimeline(partitionLog.site).states;
     KeyHistory.State previous = states.getLast();
+    KeyHistory.Timeline timeline = key.getTimeline(partitionLog.site);
+    if (write != null) {
+      timeline.maxReceivedVersion = Version.max(timeline.maxReceivedVersion, write.version);
+    }
+    if (previous.record == null) {
+      timeline.lastAbsentPosition = Version.max(timeline.lastAbsentPosition, partitionLog.position);
+    }
     if (!sourceChange) {
       loss.recordOverwrite(partitionLog, previous, state);
     }

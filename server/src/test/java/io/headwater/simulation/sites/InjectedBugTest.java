@@ -290,29 +290,40 @@ final class InjectedBugTest {
     return ObservedStores.decorate(
         PartitionStore.class,
         store,
-        (_, _, proceed) ->
-            switch (proceed.get()) {
-              case StoreBatch batch ->
-                  ObservedStores.decorate(
-                      StoreBatch.class,
-                      batch,
-                      (methodName, arguments, change) -> {
-                        if (methodName.equals("changeKey")) {
-                          firstStates.putIfAbsent((Key) arguments[0], (KeyState) arguments[2]);
-                        }
-                        return change.get();
-                      });
-              case PartitionSnapshot snapshot ->
-                  ObservedStores.decorate(
-                      PartitionSnapshot.class,
-                      snapshot,
-                      (methodName, arguments, read) ->
-                          methodName.equals("getStates")
-                              ? ((List<?>) arguments[0])
-                                  .stream().map(key -> firstStates.get((Key) key)).toList()
-                              : read.get());
-              case Object other -> other;
-              case null -> null;
+        (_, _, proceed) -> {
+          Object result = proceed.get();
+          if (result instanceof StoreBatch batch) {
+            return recordFirstStates(batch, firstStates);
+          }
+          return result instanceof PartitionSnapshot snapshot
+              ? replaceStates(snapshot, firstStates)
+              : result;
+        });
+  }
+
+  private static StoreBatch recordFirstStates(StoreBatch batch, Map<Key, KeyState> firstStates) {
+    return ObservedStores.decorate(
+        StoreBatch.class,
+        batch,
+        (methodName, arguments, proceed) -> {
+          if (methodName.equals("changeKey")) {
+            firstStates.putIfAbsent((Key) arguments[0], (KeyState) arguments[2]);
+          }
+          return proceed.get();
+        });
+  }
+
+  /** {@code loadStates} loads nothing, so its caller asks for each key. */
+  private static PartitionSnapshot replaceStates(
+      PartitionSnapshot snapshot, Map<Key, KeyState> states) {
+    return ObservedStores.decorate(
+        PartitionSnapshot.class,
+        snapshot,
+        (methodName, arguments, proceed) ->
+            switch (methodName) {
+              case "loadStates" -> 0L;
+              case "getState" -> states.get((Key) arguments[0]);
+              default -> proceed.get();
             });
   }
 

@@ -42,6 +42,16 @@ final class KeyHistory {
     /** The original version of the newest write that the site has made readable. */
     Version shownVersion = Version.ZERO;
 
+    /** The highest original version that the site has ever held. */
+    Version maxReceivedVersion = Version.ZERO;
+
+    /** The site's position when its last absence ended. */
+    Version lastAbsentPosition = Version.ZERO;
+
+    Version getAbsentThrough() {
+      return states.getLast().record == null ? new Version(Long.MAX_VALUE, 0) : lastAbsentPosition;
+    }
+
     State findState(int changeCount) {
       int index = states.size() - 1;
       while (states.get(index).changeCount > changeCount) {
@@ -78,20 +88,11 @@ final class KeyHistory {
 
   /** Returns whether {@code site} has held {@code write} or a state that supersedes it. */
   boolean hasReceived(Site site, SourceWrite write) {
-    for (State state : getTimeline(site).states.reversed()) {
-      // An absence supersedes the write only if the key was deleted with or after it.
-      Version version =
-          state.record == null ? deleteVersions.ceiling(write.version) : state.write.version;
-      if (version != null && !write.version.isAfter(version)) {
-        return true;
-      }
-      if (state.write != null
-          && state.write.version.epoch() == write.version.epoch()
-          && !site.resetRequested) {
-        return false;
-      }
-    }
-    return false;
+    Timeline timeline = getTimeline(site);
+    Version nextDelete = deleteVersions.ceiling(write.version);
+    // An absence supersedes the write only if the key was deleted with or after it.
+    return !write.version.isAfter(timeline.maxReceivedVersion)
+        || (nextDelete != null && !nextDelete.isAfter(timeline.getAbsentThrough()));
   }
 
   @Override

@@ -52,7 +52,7 @@ final class LossWithinReportedWindow {
                           previous,
                           startNanos - previous.source.site.getClockSpreadNanos(),
                           window.sourceFenced()
-                                  && previous.source.site.name.equals(report.previousSource())
+                                  && previous.start.epoch() == promoted.previousEpochs.getFirst()
                               ? endNanos
                               : Long.MAX_VALUE));
         }
