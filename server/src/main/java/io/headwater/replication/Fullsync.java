@@ -281,12 +281,11 @@ final class Fullsync {
       }
       return;
     }
-    for (int step = 0; step < Key.LEAF_COUNT; step++) {
-      int leaf = (nextLeaf + step) % Key.LEAF_COUNT;
-      if (isSelectable(leaf)) {
-        listChangedKeys(leaf);
-        return;
-      }
+    BitSet selectableLeaves = gaps.getCoverage().findGapLeaves();
+    selectableLeaves.andNot(activeLeaves);
+    if (!selectableLeaves.isEmpty()) {
+      int leaf = selectableLeaves.nextSetBit(nextLeaf);
+      listChangedKeys(leaf >= 0 ? leaf : selectableLeaves.nextSetBit(0));
     }
   }
 

@@ -70,7 +70,8 @@ public record History(long createdMillis, List<Branch> branches) {
    */
   public boolean isSupersededByAbsence(Version origin, Version position) {
     return !origin.isAfter(position)
-        && (origin.epoch() == position.epoch() || containsVersion(origin));
+        && (origin.epoch() == position.epoch()
+            || (containsVersion(origin) && containsEpoch(position.epoch())));
   }
 
   /**
@@ -86,6 +87,11 @@ public record History(long createdMillis, List<Branch> branches) {
     return sharedCount == 0
         ? Version.ZERO
         : Version.min(getEnd(sharedCount - 1), other.getEnd(sharedCount - 1));
+  }
+
+  /** A tombstone can outlast its history, and then says nothing about the records of this one. */
+  private boolean containsEpoch(long epoch) {
+    return branches.stream().anyMatch(branch -> branch.epoch == epoch);
   }
 
   private Version getEnd(int index) {

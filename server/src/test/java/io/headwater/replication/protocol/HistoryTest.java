@@ -48,4 +48,13 @@ class HistoryTest {
     assertThat(second.isSupersededByAbsence(new Version(1, 101), position)).isFalse();
     assertThat(second.isSupersededByAbsence(new Version(2, 151), position)).isFalse();
   }
+
+  @Test
+  void ignoresAnAbsenceFromAnEpochOfAnotherHistory() {
+    History history =
+        History.EMPTY.createBranch(1, Version.ZERO, 0).createBranch(4, new Version(1, 9), 0);
+
+    assertThat(history.isSupersededByAbsence(new Version(1, 9), new Version(4, 9))).isTrue();
+    assertThat(history.isSupersededByAbsence(new Version(1, 9), new Version(3, 5))).isFalse();
+  }
 }
