@@ -1,0 +1,65 @@
+# Three-site simulation
+
+## Problem
+
+Takeover has more interleavings than anyone can enumerate: the first 80 seeds gave 38 violations
+in code whose end-to-end tests passed.
+
+## Decisions
+
+**Observe commits, not only replies.** With unknown outcomes, a black-box checker must search for an
+order. A decorator of the store instead records each site's sequence of changes, checks that all
+replicas agree on it, and matches each reply against it in one pass. It also makes the sink checks
+stricter than any client: a state counts as shown once it is readable, whether or not someone read it.
+That is how the withheld change below was found; it was wrong for only a few milliseconds.
+
+**An absence is dated leniently.** It counts as the earliest delete that could explain it, which is
+what a client could conclude.
+
+**Sites get clocks that are hours apart, with no tolerance for it.** That found the first bug at once.
+
+**Bugs are injected by a class loader** that replaces one method. Decorators reach only interfaces,
+and the interesting bugs are behind them.
+
+## Bugs found
+
+| Bug | Fix |
+|---|---|
+| A promoted site dated its sinks with the first source's clock, and assumed that its predecessor lacked nothing. A sink kept its `complete_through` on learning of a higher epoch, whose source may have written earlier. Both understated lag and the next loss window. | Marks carry the age of the last moment at which all sites followed this source and were complete. An epoch change falls back to it. The cost: with one site down for a day, the others report a day's lag from an epoch change until their gap closes. |
+| `status` combined a new epoch with a partition's report from the old one. | Such a report counts as unknown. |
+| A source's own epochs were a range, which can contain another site's epoch. That site was refused for good. | A list. |
+| A site promoted again before it had rejoined, or reset, lost its unreplicated writes without an export. | It keeps those epochs until it has rejoined. |
+| After a lossless handover, the old source served reads but treated its writes as lost, so they went back if a third site took over. | It becomes an ordinary sink at once. |
+| A former source hid all its purged tombstones, also those of deletes that it had shown as a sink. | It hides only those after the last change that it took from another site. |
+| A delete adopted by absence has the origin of the removed record, and passed for a lost write. It also lost against records older than the real delete. | A lost write's origin equals its version. Under the sink's tombstone horizon, that comparison is undecidable. The horizon is inherited after a refusal too. |
+| An unreplicated delete of a key that the new source lacked was never exported, and a late adoption revived the key. | It is exported when an older record replaces it. |
+| A source that raised its epoch did not await adoption, and skipped keys of its own earlier epochs. | Both as after any promotion. |
+| A rejoining site's unrepaired write came back with its promotion, over a `DEL` of the missing key. | Such deletes leave tombstones until every sink is complete in the epoch. |
+| A tombstone without an origin outlasted its history, and deleted a record that its source had never seen. | It supersedes records only of a history that contains its epoch. |
+| A hash prepared before a skip closed a leaf's gap after it, while the source still withheld that leaf's changes. The sink reported `streaming` with a stale key. | Nothing is withheld in a leaf whose hash was sent since the last skip. |
+| After a stall of 3 to 4 s, the link's round trip estimate was so high that each drain lasted until the next. No sample corrected it, and the link stayed at 5 KB/s. | A drain ends by the latest sample. |
+| A superseded switchover waited 2 minutes. | It fails at once. |
+
+Raft and the log had no violation.
+
+## Checkers that were wrong
+
+- The final phase began while a switchover was still running, or when the reported lag was below 2 s
+  but reached back into a fault. It now waits for commands, and for a lag that starts after the faults.
+- "Has ever received" stopped at the first older record, and so missed what a former source held
+  before it went back. It now keeps the highest version.
+- The end of a loss window was matched to a source by the site-wide name, but partitions can have
+  different predecessors. It now uses the partition's epoch.
+- Too weak: a streaming sink was compared only on the keys that it changed. An injected bug passed.
+  After a jump of the position, all keys are compared.
+
+## Known limits
+
+A loss window covers the predecessor that a partition knew. If an even earlier source is still cut off and
+accepting writes, they are exported when it rejoins, but `source_fenced` does not wait for that. A source
+that raises its own epoch with `--above-epoch` reports no window for the epochs that it passes.
+
+## Cost
+
+The profile is flat: the link codec takes about a fifth, the event queue 8%, status JSON 5%. The one
+waste in the product was 3% in fullsync's search for the next leaf with a gap, now a bit set.
