@@ -19,7 +19,7 @@ sealed interface ControlMessage {
   /**
    * A node's whole leadership state. It also shows that the node is alive.
    *
-   * @param acceptsLeadership false while the node is stopping or its disk is full
+   * @param acceptsLeadership false while the node is stopping, replays its log or has a full disk
    */
   record Announcement(boolean acceptsLeadership, List<Claim> claims) implements ControlMessage {}
 

@@ -203,7 +203,8 @@ public final class ControlPlane {
     leadership.balanceLeaders();
     reconciler.reconcileDocument();
     if (!initiallyBalanced) {
-      if (getPlacement().getPartitions().stream().noneMatch(directory::hasServingLeader)) {
+      if (leadership.isReplaying()
+          || getPlacement().getPartitions().stream().noneMatch(directory::hasServingLeader)) {
         balanceDeadlineNanos = context.computeDeadline(INITIAL_BALANCE_TIMEOUT);
       }
       initiallyBalanced =

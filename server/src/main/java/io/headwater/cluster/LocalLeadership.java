@@ -72,7 +72,7 @@ final class LocalLeadership {
           HostedReplica replica = node.getReplicas().get(groupId);
           claims.add(new Claim(groupId, term, replica == null || replica.isServing()));
         });
-    var announcement = new Announcement(!mustHandOver(), claims);
+    var announcement = new Announcement(!mustHandOver() && !isReplaying(), claims);
     if (announcement.equals(lastAnnouncement) && !context.hasPassed(nextAnnouncementNanos)) {
       return;
     }
@@ -124,6 +124,12 @@ final class LocalLeadership {
         () -> CompletableFuture.completedFuture(groupIds.stream().allMatch(this::hasOtherLeader)),
         done -> done,
         context.computeDeadline(HANDOVER_TIMEOUT));
+  }
+
+  /** Returns whether a replica still replays its log. As a leader it could not serve until then. */
+  boolean isReplaying() {
+    return node.getReplicas().values().stream()
+        .anyMatch(replica -> replica.getRaftGroup().getStatus().replaying());
   }
 
   private boolean hasOtherLeader(int groupId) {

@@ -17,7 +17,7 @@ final class GroupHandle implements RaftGroup {
 
   GroupHandle(RequestQueue requests, Membership initialMembership) {
     this.requests = requests;
-    this.status = new Status(0, NO_LEADER, initialMembership, List.of(), true);
+    this.status = new Status(0, NO_LEADER, initialMembership, List.of(), true, false);
   }
 
   void setReplica(GroupReplica replica) {

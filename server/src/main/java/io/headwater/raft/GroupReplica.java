@@ -333,7 +333,13 @@ final class GroupReplica {
     List<Integer> currentNodeIds =
         role instanceof Leader leader ? leader.getCurrentNodeIds() : List.of();
     statusListener.accept(
-        new RaftGroup.Status(getTerm(), leaderNodeId, membership, currentNodeIds, isRecovering()));
+        new RaftGroup.Status(
+            getTerm(),
+            leaderNodeId,
+            membership,
+            currentNodeIds,
+            isRecovering(),
+            machine.isReplaying()));
   }
 
   @Override

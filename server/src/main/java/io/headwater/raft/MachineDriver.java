@@ -16,6 +16,9 @@ import java.util.function.Consumer;
 final class MachineDriver {
   private static final byte[] NO_PAYLOAD = new byte[0];
 
+  /** A replay has ended once so little is unapplied, which takes tens of milliseconds. */
+  private static final long MAX_REPLAYED_BACKLOG_BYTES = 64 << 10;
+
   private enum State {
     VALID,
     /** The machine applied entries that the log lost; it waits for the log to catch up. */
@@ -34,6 +37,7 @@ final class MachineDriver {
   private State state = State.AHEAD_OF_LOG;
   private long dispatchedIndex;
   private boolean reading;
+  private boolean replaying;
 
   /** Counts invalidations; results of work started before the last one are ignored. */
   private int generation;
@@ -64,6 +68,16 @@ final class MachineDriver {
 
   boolean isAheadOfLog() {
     return state == State.AHEAD_OF_LOG;
+  }
+
+  /** Returns whether the machine had to read entries from disk and has not caught up since. */
+  boolean isReplaying() {
+    if (state != State.VALID
+        || (dispatchedIndex >= replica.getCommitIndex()
+            && queuedBytes.get() <= MAX_REPLAYED_BACKLOG_BYTES)) {
+      replaying = false;
+    }
+    return replaying;
   }
 
   long getDispatchedIndex() {
@@ -132,6 +146,7 @@ final class MachineDriver {
         dispatchEntries(entries);
       } else {
         reading = true;
+        replaying = true;
         log.readEntries(
             dispatchedIndex + 1, commitIndex, windowBytes, this::dispatchEntriesFromDisk);
       }

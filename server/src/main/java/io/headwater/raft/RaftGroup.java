@@ -15,13 +15,15 @@ public interface RaftGroup {
    *
    * @param currentNodeIds on the leader, the replicas that respond and have nearly all entries
    * @param recovering whether this replica must catch up before it counts toward a quorum
+   * @param replaying whether the state machine is far behind the log, as after a crash
    */
   record Status(
       long term,
       int leaderNodeId,
       Membership membership,
       List<Integer> currentNodeIds,
-      boolean recovering) {}
+      boolean recovering,
+      boolean replaying) {}
 
   /**
    * Appends the non-empty {@code payload} if this replica leads in {@code term}. Proposals of one
