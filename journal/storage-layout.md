@@ -120,5 +120,5 @@ compaction bytes, and uncached reads to dominate.
 ## Known limit
 
 A corrupt block fails only the reads that touch it, and that replica is replaced. But the file stays
-until a compaction reads it, which stops the whole database. The node then sets the database aside and
-refills every partition.
+until a compaction reads it, which stops the whole database. The node then restarts itself, sets the
+database aside and refills every partition; see [promise-check.md](promise-check.md).

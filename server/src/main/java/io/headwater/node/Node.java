@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,11 +55,15 @@ public final class Node implements AutoCloseable {
 
   private final NodeCore core;
 
-  private Node(NodeConfig config, UnaryOperator<Network> decorator, Deque<Runnable> stopSteps) {
+  private Node(
+      NodeConfig config,
+      UnaryOperator<Network> decorator,
+      RocksEngine.FailureListener storeListener,
+      Deque<Runnable> stopSteps) {
     this.stopSteps = stopSteps;
     DataDirectory directory = DataDirectory.openDirectory(config);
     stopSteps.push(directory::close);
-    OpenStore opened = openStore(config, directory.getStoreDirectory());
+    OpenStore opened = openStore(config, directory.getStoreDirectory(), storeListener);
     stopSteps.push(opened.store()::close);
     var metrics = new ClientMetrics();
     var threads = new NodeThreads(config, metrics, Node::haltProcess);
@@ -96,21 +101,50 @@ public final class Node implements AutoCloseable {
    * @param decorator wraps the network of the peer and link connections, to inject faults
    */
   public static Node start(NodeConfig config, UnaryOperator<Network> decorator) {
+    return start(config, decorator, Node::haltProcess);
+  }
+
+  private static Node start(
+      NodeConfig config,
+      UnaryOperator<Network> decorator,
+      RocksEngine.FailureListener storeListener) {
     Deque<Runnable> stopSteps = new ArrayDeque<>();
     try {
-      return new Node(config, decorator, stopSteps);
+      return new Node(config, decorator, storeListener, stopSteps);
     } catch (RuntimeException e) {
       runSteps(stopSteps);
       throw e;
     }
   }
 
-  /** Runs a node until SIGTERM or SIGINT, then stops it and ends the process with exit code 0. */
+  /**
+   * Runs a node until SIGTERM or SIGINT, then stops it and ends the process with exit code 0. If a
+   * corrupt file stops the store, the process restarts itself and refills a new store from other
+   * nodes.
+   */
   public static void runUntilStopped(Path configFile, UnaryOperator<Network> decorator) {
     NodeConfig config = NodeConfig.load(configFile);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
-    Node node = start(config, decorator);
-    Runtime.getRuntime().addShutdownHook(new Thread(node::stopProcess, "shutdown"));
+    var stopping = new AtomicBoolean();
+    Node node =
+        start(
+            config,
+            decorator,
+            failure -> {
+              if (failure instanceof DamagedDataException && !stopping.get()) {
+                LOGGER.error("restarting to replace the damaged store");
+                ProcessRestart.restartProcess();
+              }
+              haltProcess(failure);
+            });
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  stopping.set(true);
+                  node.stopProcess();
+                },
+                "shutdown"));
     try {
       new CountDownLatch(1).await();
     } catch (InterruptedException e) {
@@ -165,9 +199,10 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  private static OpenStore openStore(NodeConfig config, Path directory) {
+  private static OpenStore openStore(
+      NodeConfig config, Path directory, RocksEngine.FailureListener listener) {
     try {
-      return openIntactStore(config, directory);
+      return openIntactStore(config, directory, listener);
     } catch (DamagedDataException e) {
       if (config.cluster().replicationFactor() == 1) {
         throw new DamagedDataException(
@@ -178,16 +213,17 @@ public final class Node implements AutoCloseable {
           "the store is damaged; it was moved to {} and will be refilled from other nodes: {}",
           RocksEngine.quarantineDirectory(directory),
           e.getMessage());
-      return openIntactStore(config, directory);
+      return openIntactStore(config, directory, listener);
     }
   }
 
-  private static OpenStore openIntactStore(NodeConfig config, Path directory) {
+  private static OpenStore openIntactStore(
+      NodeConfig config, Path directory, RocksEngine.FailureListener listener) {
     // A third of the budget is the Java heap, and a sixteenth is left to network buffers.
     long totalBytes = config.node().memoryBytes();
     long storeBytes = totalBytes - totalBytes / 3 - totalBytes / 16 - RUNTIME_BYTES;
     RocksEngine engine =
-        RocksEngine.openEngine(directory, Math.max(MIN_STORE_BYTES, storeBytes), Node::haltProcess);
+        RocksEngine.openEngine(directory, Math.max(MIN_STORE_BYTES, storeBytes), listener);
     return new OpenStore(engine, new EngineNodeStore(engine));
   }
 

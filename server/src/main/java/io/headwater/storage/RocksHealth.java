@@ -66,7 +66,15 @@ final class RocksHealth {
       return true; // A write that declined to wait for a write stall.
     }
     boolean closing = status != null && status.getCode() == Status.Code.ShutdownInProgress;
-    if (!closing && !failed.getAndSet(true)) {
+    if (!closing) {
+      reportFailure(exception);
+    }
+    return false;
+  }
+
+  /** Other failing writers wait here, so the listener decides how the process ends. */
+  private synchronized void reportFailure(RocksDBException exception) {
+    if (!failed.getAndSet(true)) {
       RuntimeException failure = translateException(exception);
       LOGGER.error("Storage failed: {}", failure.getMessage());
       if (failure instanceof DamagedDataException) {
@@ -74,7 +82,6 @@ final class RocksHealth {
       }
       listener.onEngineFailed(failure);
     }
-    return false;
   }
 
   private static boolean isCorruption(@Nullable Status status) {

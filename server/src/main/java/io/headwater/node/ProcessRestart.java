@@ -1,0 +1,71 @@
+package io.headwater.node;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Restarts this process under the same process id, with execv(3). All threads end at once and all
+ * descriptors close, so the node and its peers see a crash and a start. Needs Linux 5.11 and glibc
+ * 2.34.
+ */
+final class ProcessRestart {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProcessRestart.class);
+  private static final int FIRST_CLOSED_DESCRIPTOR = 3;
+  private static final int CLOSE_RANGE_CLOEXEC = 4;
+
+  private ProcessRestart() {}
+
+  /** Runs this process's command line again. Returns only if that is impossible. */
+  static void restartProcess() {
+    try (Arena arena = Arena.ofConfined()) {
+      MethodHandle closeRange =
+          findFunction(
+              "close_range", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+      MethodHandle execute =
+          findFunction("execv", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
+      MemorySegment executable =
+          arena.allocateFrom(Path.of("/proc/self/exe").toRealPath().toString());
+      MemorySegment arguments =
+          createArgumentVector(arena, Files.readAllBytes(Path.of("/proc/self/cmdline")));
+      // The JVM opens files and sockets without O_CLOEXEC; they would keep the ports and locks.
+      int result = (int) closeRange.invokeExact(FIRST_CLOSED_DESCRIPTOR, -1, CLOSE_RANGE_CLOEXEC);
+      if (result == 0) {
+        result = (int) execute.invokeExact(executable, arguments);
+      }
+      LOGGER.warn("cannot restart this process: close_range or execv returned {}", result);
+    } catch (Throwable failure) {
+      LOGGER.warn("cannot restart this process: {}", failure.toString());
+    }
+  }
+
+  /** {@code commandLine} holds the arguments, each followed by a zero byte. */
+  private static MemorySegment createArgumentVector(Arena arena, byte[] commandLine) {
+    MemorySegment strings = arena.allocateFrom(JAVA_BYTE, commandLine);
+    // The arena fills it with zeros, which supplies the terminating null pointer.
+    MemorySegment vector = arena.allocate(ADDRESS, commandLine.length + 1L);
+    int argumentCount = 0;
+    for (int offset = 0; offset < commandLine.length; offset++) {
+      if (offset == 0 || commandLine[offset - 1] == 0) {
+        vector.setAtIndex(ADDRESS, argumentCount++, strings.asSlice(offset));
+      }
+    }
+    return vector;
+  }
+
+  @SuppressWarnings("restricted")
+  private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+  }
+}
