@@ -82,6 +82,7 @@ final class RecordingRun {
             new SplittableRandom(options.seed),
             Units.parseDuration(options.faultDuration),
             timeout,
+            options.smallBounds,
             progressListener);
     return new FaultInjector(context).injectFaults(options.listFaults(), duration);
   }

@@ -23,6 +23,8 @@ import java.util.function.Consumer;
  *
  * @param faultDuration the mean time for which a fault lasts
  * @param timeout limits each recovery and operator command
+ * @param resetPermitted whether the tombstone bound is small enough that a promotion may need a
+ *     {@code sink reset}
  */
 public record FaultContext(
     LocalDeployment deployment,
@@ -33,6 +35,7 @@ public record FaultContext(
     SplittableRandom random,
     Duration faultDuration,
     Duration timeout,
+    boolean resetPermitted,
     Consumer<String> progressListener) {
   /** The link's normal cap, and one that makes a catch-up last for several seconds. */
   public static final double LINK_MBPS = 1000;

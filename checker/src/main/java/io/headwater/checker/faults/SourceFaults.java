@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.checker.history.Event;
 import io.headwater.checker.history.Operation;
 import io.headwater.checker.history.Recorder;
+import io.headwater.checker.load.Polling;
 import io.headwater.checker.load.Site;
 import io.headwater.checker.load.StatusMonitor;
 import io.headwater.checker.load.Values;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Changes of the source. Each method returns the new source. */
 final class SourceFaults {
@@ -142,10 +144,43 @@ final class SourceFaults {
       context.sleepRandomly(0.5);
     }
     deployment.healAllLinks();
-    context.awaitRecovery(target);
+    Map<String, Long> resetStarts = new TreeMap<>();
+    try {
+      if (context.resetPermitted()) {
+        Polling.retryUntilSuccess(
+            "streaming from " + target.name(),
+            context.timeout(),
+            () -> resetRefusedSinks(resetStarts));
+      }
+      context.awaitRecovery(target);
+    } finally {
+      resetStarts.forEach(
+          (site, startMicros) ->
+              recorder.recordEvent(
+                  new Event.SinkReset(site, startMicros, recorder.getTimeMicros())));
+    }
     recorder.recordEvent(new Event.Rejoin(source.name(), recorder.getTimeMicros()));
     applyLostWrites();
     return target;
+  }
+
+  /** Resets, once, each sink for which the status asks for that. Throws until all sinks stream. */
+  private JsonNode resetRefusedSinks(Map<String, Long> resetStarts)
+      throws IOException, InterruptedException {
+    JsonNode sinks =
+        context.monitor().recordStatus(target.adminAddresses().getFirst()).required("sinks");
+    for (JsonNode sink : sinks) {
+      String name = sink.required("name").asText();
+      if (sink.path("cause").asText().contains("tombstone_max_bytes")
+          && resetStarts.putIfAbsent(name, recorder.getTimeMicros()) == null) {
+        context.printProgress("  reset of " + name);
+        context.runCommand(target, "/v1/sink/reset", Map.of("sink", name, "yes", true));
+      }
+    }
+    if (!sinks.valueStream().allMatch(sink -> sink.path("state").asText().equals("streaming"))) {
+      throw new IOException(sinks.toString());
+    }
+    return sinks;
   }
 
   private void applyLostWrites() throws IOException, InterruptedException {

@@ -8,12 +8,16 @@ import org.jspecify.annotations.Nullable;
 /** One line of a history. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
 @JsonSubTypes({
-  @JsonSubTypes.Type(Event.Header.class), @JsonSubTypes.Type(Operation.class),
-      @JsonSubTypes.Type(Event.StatusSample.class),
-  @JsonSubTypes.Type(Event.Fault.class), @JsonSubTypes.Type(Event.Cut.class),
-      @JsonSubTypes.Type(Event.SourceChange.class),
-  @JsonSubTypes.Type(Event.Rejoin.class), @JsonSubTypes.Type(Event.FinalPhase.class),
-      @JsonSubTypes.Type(Event.KeyListing.class),
+  @JsonSubTypes.Type(Event.Header.class),
+  @JsonSubTypes.Type(Operation.class),
+  @JsonSubTypes.Type(Event.StatusSample.class),
+  @JsonSubTypes.Type(Event.Fault.class),
+  @JsonSubTypes.Type(Event.Cut.class),
+  @JsonSubTypes.Type(Event.SourceChange.class),
+  @JsonSubTypes.Type(Event.Rejoin.class),
+  @JsonSubTypes.Type(Event.SinkReset.class),
+  @JsonSubTypes.Type(Event.FinalPhase.class),
+  @JsonSubTypes.Type(Event.KeyListing.class),
   @JsonSubTypes.Type(Event.Failure.class)
 })
 public interface Event {
@@ -78,6 +82,12 @@ public interface Event {
 
   /** The former source {@code site} has reported that it streams from the promoted site. */
   record Rejoin(String site, long timeMicros) implements Event {}
+
+  /**
+   * An operator's {@code sink reset}, which may take back what {@code site} has shown, until it
+   * streamed again.
+   */
+  record SinkReset(String site, long startMicros, long endMicros) implements Event {}
 
   /** Writes have ended and all sinks have reported completeness; later reads must be equal. */
   record FinalPhase(long startMicros) implements Event {}

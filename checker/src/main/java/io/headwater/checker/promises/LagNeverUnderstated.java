@@ -28,6 +28,7 @@ final class LagNeverUnderstated implements Checker {
             .sorted(Comparator.comparingLong(Event.StatusSample::endMicros))
             .toList();
     Map<Subject, NavigableMap<Long, Claim>> claims = collectClaims(history, samples);
+    List<Event.SinkReset> resets = history.history().listEvents(Event.SinkReset.class);
     for (KeyHistory key : history.keys()) {
       for (Operation read : key.listSuccessfulReads()) {
         claims.forEach(
@@ -36,7 +37,9 @@ final class LagNeverUnderstated implements Checker {
                   subject.sink().equals(read.site())
                       ? claimsByTime.lowerEntry(read.startMicros())
                       : null;
-              if (entry != null) {
+              if (entry != null
+                  && resets.stream()
+                      .noneMatch(reset -> isVoidedBy(reset, read, subject, history.timeline()))) {
                 Operation missed =
                     key.findMissedWrite(
                         read,
@@ -58,13 +61,22 @@ final class LagNeverUnderstated implements Checker {
         .forEach(cut -> checkPendingWrites(history, cut, samples, findings));
   }
 
+  /** A reset discards what the sink had from the sources before the current one. */
+  private static boolean isVoidedBy(
+      Event.SinkReset reset, Operation read, Subject subject, Timeline timeline) {
+    return reset.site().equals(read.site())
+        && reset.startMicros() <= read.endMicros()
+        && subject.segment() < timeline.getPromotions().size()
+        && timeline.getPromotions().get(subject.segment()).startMicros() < reset.startMicros();
+  }
+
   /** Returns, by the time of its report, each claim that exceeds all earlier ones. */
   private static Map<Subject, NavigableMap<Long, Claim>> collectClaims(
       IndexedHistory history, List<Event.StatusSample> samples) {
     Map<Subject, NavigableMap<Long, Claim>> claims = new LinkedHashMap<>();
     for (Event.StatusSample sample : samples) {
       int segment = history.timeline().findEpochSegment(sample.epoch());
-      for (Event.SinkProgress sink : segment < 0 ? List.<Event.SinkProgress>of() : sample.sinks()) {
+      for (Event.SinkProgress sink : sample.sinks()) {
         var claim =
             new Claim(
                 Math.max(sink.completeThroughMicros(), sample.startMicros() - sink.lagMicros()),

@@ -14,7 +14,8 @@ import java.util.stream.Collectors;
 /**
  * At each site, over all its nodes and across promotions, a read never returns an older version
  * than a read that ended before it began. Absence is a version, so this covers revived deletes. The
- * one exception is a former source, which rolls back its unreplicated writes when it rejoins.
+ * exceptions are a former source, which rolls back its unreplicated writes when it rejoins, and a
+ * sink that an operator resets.
  */
 final class MonotonicSinkReads implements Checker {
   /** The reads of one site between two rollbacks. */

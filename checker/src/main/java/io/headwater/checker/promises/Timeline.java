@@ -23,8 +23,8 @@ final class Timeline {
       String site, int number, int segment, long commandStartMicros, long commandEndMicros) {}
 
   /**
-   * The time from a promotion until the former source {@code site} has rejoined. Its reads may come
-   * from before or after its unreplicated writes were rolled back.
+   * The time from a promotion until the former source {@code site} has rejoined, or the time of a
+   * sink's reset. Its reads may come from before or after its unreplicated writes were rolled back.
    */
   record Demotion(String site, int lostSegment, long startMicros, long endMicros) {}
 
@@ -62,6 +62,15 @@ final class Timeline {
               change.startMicros(),
               change.endMicros()));
     }
+    for (Event.SinkReset reset : history.listEvents(Event.SinkReset.class)) {
+      int segment =
+          (int)
+              promotions.stream()
+                  .filter(change -> change.startMicros() < reset.startMicros())
+                  .count();
+      demotions.add(
+          new Demotion(reset.site(), segment - 1, reset.startMicros(), reset.endMicros()));
+    }
   }
 
   static long createPosition(int segment, long timeMicros) {
@@ -85,13 +94,15 @@ final class Timeline {
     return epochs.getLast().site();
   }
 
-  /** Returns the segment of the epoch {@code number}, or -1 if it is unknown. */
+  /**
+   * Returns the segment of the epoch {@code number}. A reset raises the number within a segment.
+   */
   int findEpochSegment(int number) {
     return epochs.stream()
-        .filter(epoch -> epoch.number() == number)
+        .filter(epoch -> epoch.number() <= number)
         .mapToInt(Epoch::segment)
-        .findFirst()
-        .orElse(-1);
+        .max()
+        .orElse(0);
   }
 
   /**
