@@ -3,6 +3,9 @@
 
 readonly REQUIRED_JAVA_VERSION=25
 
+# The program that a Java installation must have. A release archive needs no compiler.
+JDK_PROGRAM=javac
+
 # Netty, RocksDB and zstd load native libraries, and Netty uses sun.misc.Unsafe.
 readonly NATIVE_OPTIONS=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow)
 
@@ -14,7 +17,7 @@ readonly SHORT_COMMAND_OPTIONS=("${NATIVE_OPTIONS[@]}" -XX:TieredStopAtLevel=1 -
 # Reads the JDK's release file, because starting `java -version` takes tens of milliseconds.
 is_required_jdk() {
   local line
-  [[ -x $1/bin/javac && -r $1/release ]] || return 1
+  [[ -x $1/bin/$JDK_PROGRAM && -r $1/release ]] || return 1
   while IFS= read -r line; do
     [[ $line == JAVA_VERSION=\"$REQUIRED_JAVA_VERSION[.\"-]* ]] && return 0
   done <"$1/release"
@@ -24,11 +27,11 @@ is_required_jdk() {
 # find_jdk() -> status
 # Exports JAVA_HOME. Tries JAVA_HOME, then PATH, then the usual installation directories.
 find_jdk() {
-  local candidate compiler path_jdk=
+  local candidate program path_jdk=
   is_required_jdk "${JAVA_HOME:-}" && export JAVA_HOME && return 0
-  if compiler=$(command -v javac); then
-    compiler=$(readlink -f "$compiler")
-    path_jdk=${compiler%/bin/javac}
+  if program=$(command -v "$JDK_PROGRAM"); then
+    program=$(readlink -f "$program")
+    path_jdk=${program%/bin/*}
   fi
   for candidate in "$path_jdk" /usr/lib/jvm/* /usr/lib64/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
     "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/* \

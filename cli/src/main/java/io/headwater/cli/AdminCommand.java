@@ -4,11 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.headwater.client.AdminClient;
+import io.headwater.client.Credentials;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.HttpURLConnection;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -26,15 +29,29 @@ abstract class AdminCommand implements Callable<Integer> {
       description = "The admin address of any node of the site.")
   String adminAddress;
 
+  @Option(
+      names = "--credentials",
+      paramLabel = "FILE",
+      defaultValue = "${env:HEADWATER_CREDENTIALS}",
+      description =
+          "A credentials file from 'init', for a site with TLS; or set HEADWATER_CREDENTIALS.")
+  @Nullable Path credentialsFile;
+
   @Option(names = "--json", description = "Print the result as one JSON object.")
   boolean json;
 
-  final AdminClient createClient() {
+  final AdminClient createClient() throws IOException {
     try {
-      return new AdminClient(adminAddress);
+      return new AdminClient(adminAddress, loadCredentials());
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }
+  }
+
+  final @Nullable Credentials loadCredentials() throws IOException {
+    return credentialsFile == null || credentialsFile.toString().isEmpty()
+        ? null
+        : Credentials.loadCredentials(credentialsFile);
   }
 
   static ObjectNode createOptions() {

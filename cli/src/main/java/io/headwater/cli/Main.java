@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.headwater.bench.BenchCommand;
 import io.headwater.bench.DemoCommand;
 import io.headwater.checker.CheckCommand;
+import io.headwater.cli.init.InitCommand;
 import io.headwater.local.LinkEmulatorCommand;
 import io.headwater.local.LocalCommand;
 import java.io.UncheckedIOException;
@@ -40,6 +41,7 @@ import picocli.CommandLine.ScopeType;
       BenchCommand.class,
       LinkEmulatorCommand.class,
       CheckCommand.class,
+      InitCommand.class,
       ServerCommand.class,
       StatusCommand.class,
       FullsyncCommand.class,

@@ -12,10 +12,11 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A blocking client of one node's admin HTTP API. Instances are thread-safe, share one connection
- * pool and need no closing. Every failure is an {@link IOException} whose message names the cause.
+ * A blocking client of one node's admin HTTP API. Instances are thread-safe and need no closing.
+ * Every failure is an {@link IOException} whose message names the cause.
  */
 public final class AdminClient {
   /** The node answered with a status other than 2xx. The message is the node's error text. */
@@ -34,26 +35,37 @@ public final class AdminClient {
 
   private static final Duration DEFAULT_GET_TIMEOUT = Duration.ofSeconds(10);
   private static final ObjectMapper MAPPER = new ObjectMapper();
-  private static final HttpClient HTTP_CLIENT =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .proxy(HttpClient.Builder.NO_PROXY)
-          .connectTimeout(Duration.ofSeconds(5))
-          .build();
+  private static final HttpClient PLAINTEXT_CLIENT = createClientBuilder().build();
 
   private final String address;
   private final URI baseUri;
   private final Duration getTimeout;
+  private final HttpClient httpClient;
+  private final @Nullable Credentials credentials;
 
   /** Creates a client of the node whose admin address is {@code address} ("host:port"). */
   public AdminClient(String address) {
     this(address, DEFAULT_GET_TIMEOUT);
   }
 
+  /** Creates a client that uses TLS and {@code credentials}, unless they are null. */
+  public AdminClient(String address, @Nullable Credentials credentials) {
+    this(address, DEFAULT_GET_TIMEOUT, credentials);
+  }
+
   /** Creates a client whose GET requests fail after {@code getTimeout}. */
   public AdminClient(String address, Duration getTimeout) {
+    this(address, getTimeout, null);
+  }
+
+  public AdminClient(String address, Duration getTimeout, @Nullable Credentials credentials) {
     this.address = address;
-    this.baseUri = parseAddress(address);
+    this.baseUri = parseAddress(credentials == null ? "http" : "https", address);
+    this.credentials = credentials;
+    this.httpClient =
+        credentials == null
+            ? PLAINTEXT_CLIENT
+            : createClientBuilder().sslContext(credentials.createJdkContext()).build();
     this.getTimeout = getTimeout;
   }
 
@@ -104,9 +116,12 @@ public final class AdminClient {
   }
 
   private String sendRequest(HttpRequest.Builder request) throws IOException {
+    if (credentials != null) {
+      request.header("Authorization", credentials.formatBasicAuthorization());
+    }
     HttpResponse<String> response;
     try {
-      response = HTTP_CLIENT.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      response = httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString());
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("the request to " + address + " was interrupted");
@@ -141,10 +156,17 @@ public final class AdminClient {
     }
   }
 
-  private static URI parseAddress(String address) {
+  private static HttpClient.Builder createClientBuilder() {
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .proxy(HttpClient.Builder.NO_PROXY)
+        .connectTimeout(Duration.ofSeconds(5));
+  }
+
+  private static URI parseAddress(String scheme, String address) {
     String message = "admin address '" + address + "' must have the form HOST:PORT";
     try {
-      var uri = new URI("http://" + address);
+      var uri = new URI(scheme + "://" + address);
       if (uri.getPort() < 1 || uri.getPort() > 65535 || !address.equals(uri.getRawAuthority())) {
         throw new IllegalArgumentException(message);
       }

@@ -14,35 +14,52 @@ import org.jspecify.annotations.Nullable;
  * @param replicaReads whether connections send {@code READONLY}, which {@link
  *     ClusterClient#sendToReplica} requires
  * @param maxPendingBytes past this total size of unfinished commands, new ones are refused
+ * @param userName null for the default user
  */
 public record ClientOptions(
     Duration replyTimeout,
     Duration retryDuration,
     boolean replicaReads,
     long maxPendingBytes,
+    @Nullable String userName,
     @Nullable String password,
     @Nullable SslContext sslContext) {
   public static final ClientOptions DEFAULT =
       new ClientOptions(
-          Duration.ofSeconds(10), Duration.ofSeconds(10), false, 256L << 20, null, null);
+          Duration.ofSeconds(10), Duration.ofSeconds(10), false, 256L << 20, null, null, null);
 
   public ClientOptions withTimeouts(Duration replyTimeout, Duration retryDuration) {
     return new ClientOptions(
-        replyTimeout, retryDuration, replicaReads, maxPendingBytes, password, sslContext);
+        replyTimeout, retryDuration, replicaReads, maxPendingBytes, userName, password, sslContext);
   }
 
   public ClientOptions withReplicaReads(boolean replicaReads) {
     return new ClientOptions(
-        replyTimeout, retryDuration, replicaReads, maxPendingBytes, password, sslContext);
+        replyTimeout, retryDuration, replicaReads, maxPendingBytes, userName, password, sslContext);
   }
 
   public ClientOptions withMaxPendingBytes(long maxPendingBytes) {
     return new ClientOptions(
-        replyTimeout, retryDuration, replicaReads, maxPendingBytes, password, sslContext);
+        replyTimeout, retryDuration, replicaReads, maxPendingBytes, userName, password, sslContext);
   }
 
-  public ClientOptions withSecurity(@Nullable String password, @Nullable SslContext sslContext) {
+  public ClientOptions withSecurity(
+      @Nullable String userName, @Nullable String password, @Nullable SslContext sslContext) {
     return new ClientOptions(
-        replyTimeout, retryDuration, replicaReads, maxPendingBytes, password, sslContext);
+        replyTimeout, retryDuration, replicaReads, maxPendingBytes, userName, password, sslContext);
+  }
+
+  /** Uses TLS and {@code credentials}; with null, uses neither. */
+  public ClientOptions withCredentials(@Nullable Credentials credentials) {
+    return credentials == null
+        ? withSecurity(null, null, null)
+        : withSecurity(
+            credentials.userName(), credentials.password(), credentials.createNettyContext());
+  }
+
+  /** Omits the password. */
+  @Override
+  public String toString() {
+    return "ClientOptions[userName=" + userName + ", tls=" + (sslContext != null) + "]";
   }
 }

@@ -14,6 +14,7 @@ import io.netty.channel.IoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ final class NodeConnection {
   private final ArrayDeque<Transmission> inFlight = new ArrayDeque<>();
   private @Nullable Channel channel;
   private boolean flushScheduled;
+  private boolean tlsHandshakePending;
   private @Nullable String failureCause;
   private long failureNanos;
 
@@ -49,7 +51,11 @@ final class NodeConnection {
     this.address = address;
     this.eventLoop = eventLoop;
     this.options = options;
-    if (options.password() != null) {
+    tlsHandshakePending = options.sslContext() != null;
+    if (options.password() != null && options.userName() != null) {
+      enqueueHandshake(
+          ClusterClient.encodeCommand("AUTH", options.userName(), options.password()), true);
+    } else if (options.password() != null) {
       enqueueHandshake(ClusterClient.encodeCommand("AUTH", options.password()), true);
     }
     if (options.replicaReads()) {
@@ -148,7 +154,7 @@ final class NodeConnection {
 
   private void flushCommands() {
     flushScheduled = false;
-    if (channel == null || !channel.isActive() || unsent.isEmpty()) {
+    if (channel == null || !channel.isActive() || tlsHandshakePending || unsent.isEmpty()) {
       return;
     }
     int capacity = 0;
@@ -217,6 +223,20 @@ final class NodeConnection {
   }
 
   private final class FailureHandler extends ChannelInboundHandlerAdapter {
+    /** Commands wait for the handshake, so that they are known to be unsent if it fails. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof SslHandshakeCompletionEvent completion) {
+        if (completion.isSuccess()) {
+          tlsHandshakePending = false;
+          flushCommands();
+        } else {
+          Throwable cause = completion.cause();
+          failConnection("TLS failed: " + (cause.getCause() == null ? cause : cause.getCause()));
+        }
+      }
+    }
+
     @Override
     public void channelInactive(ChannelHandlerContext context) {
       failConnection("connection closed");

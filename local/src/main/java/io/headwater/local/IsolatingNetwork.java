@@ -88,6 +88,12 @@ final class IsolatingNetwork implements Network {
     }
 
     @Override
+    public @Nullable String getCertifiedSite() {
+      // No message is delivered while the real connection is absent; "" matches no site.
+      return remote == null ? "" : remote.getCertifiedSite();
+    }
+
+    @Override
     public void close() {
       local = null;
       closeBothEnds("closed locally");

@@ -1,16 +1,15 @@
 package io.headwater.local;
 
-import com.fasterxml.jackson.databind.node.TextNode;
 import com.sun.management.OperatingSystemMXBean;
+import io.headwater.config.Address;
+import io.headwater.config.Addresses;
+import io.headwater.config.ConfigText;
+import io.headwater.config.NodeConfig;
 import io.headwater.config.Units;
 import io.headwater.local.emulator.Route;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** Generates each node's configuration, sized to the machine and to the number of nodes. */
 final class NodeConfigWriter {
@@ -20,11 +19,6 @@ final class NodeConfigWriter {
   private static final long MAX_NODE_MEMORY_BYTES = 2L << 30;
   private static final int PARTITIONS_PER_NODE = 8;
   private static final int MAX_PARTITION_COUNT = 256;
-  private static final Pattern KEY = Pattern.compile("[\\w-]+\\.[\\w-]+");
-
-  /** Values that are TOML already: numbers, booleans, quoted strings and arrays. */
-  private static final Pattern TOML_VALUE =
-      Pattern.compile("[+-]?[0-9][0-9_]*(\\.[0-9]+)?|true|false|\".*\"|'.*'|\\[.*]");
 
   /** Keys that identify a node and therefore cannot have one value on all nodes. */
   private static final List<String> GENERATED_KEYS =
@@ -56,48 +50,27 @@ final class NodeConfigWriter {
 
   /** Returns the TOML text for {@code node}. */
   String formatConfig(LocalNode node) {
-    Map<String, StringBuilder> tables = new LinkedHashMap<>();
-    collectValues(node)
-        .forEach(
-            (key, value) -> {
-              int separator = key.indexOf('.');
-              tables
-                  .computeIfAbsent(key.substring(0, separator), _ -> new StringBuilder())
-                  .append(key.substring(separator + 1) + " = " + value + "\n");
-            });
-    var text = new StringBuilder("# Generated; 'local up' overwrites this file.\n");
-    tables.forEach((name, entries) -> text.append("\n[" + name + "]\n").append(entries));
+    DeploymentLayout layout = settings.layout();
+    var text = new ConfigText();
+    text.setString("node.name", node.name());
+    text.setString("node.data_directory", node.getDataDirectory().toString());
+    if (!settings.configOverrides().containsKey(MEMORY_KEY)) {
+      text.setString(MEMORY_KEY, (computeNodeMemoryBytes() >> 20) + "MiB");
+    }
+    text.setInteger("node.cores", Math.ceilDiv(machineCores, nodes.size()));
+    text.setString("cluster.site", node.site());
+    text.setInteger(
+        "cluster.partition_count",
+        Math.min(MAX_PARTITION_COUNT, PARTITIONS_PER_NODE * layout.nodeCount()));
+    text.setString("replication.initial_source", layout.getSiteNames().getFirst());
+    text.applyOverrides(settings.configOverrides(), GENERATED_KEYS);
     nodes.stream()
         .filter(member -> member.site().equals(node.site()))
-        .forEach(member -> text.append(formatMember(member)));
-    settings.layout().getSiteNames().stream()
+        .forEach(member -> text.addNode(describeMember(member)));
+    layout.getSiteNames().stream()
         .filter(site -> !site.equals(node.site()))
-        .forEach(site -> text.append(formatRemoteSite(node.site(), site)));
-    return text.toString();
-  }
-
-  private Map<String, String> collectValues(LocalNode node) {
-    DeploymentLayout layout = settings.layout();
-    Map<String, String> values = new LinkedHashMap<>();
-    values.put("node.name", quoteString(node.name()));
-    values.put("node.data_directory", quoteString(node.getDataDirectory().toString()));
-    if (!settings.configOverrides().containsKey(MEMORY_KEY)) {
-      values.put(MEMORY_KEY, quoteString((computeNodeMemoryBytes() >> 20) + "MiB"));
-    }
-    values.put("node.cores", Integer.toString(Math.ceilDiv(machineCores, nodes.size())));
-    values.put("cluster.site", quoteString(node.site()));
-    values.put(
-        "cluster.partition_count",
-        Integer.toString(Math.min(MAX_PARTITION_COUNT, PARTITIONS_PER_NODE * layout.nodeCount())));
-    values.put("replication.initial_source", quoteString(layout.getSiteNames().getFirst()));
-    settings
-        .configOverrides()
-        .forEach(
-            (key, value) -> {
-              checkOverrideKey(key);
-              values.put(key, TOML_VALUE.matcher(value).matches() ? value : quoteString(value));
-            });
-    return values;
+        .forEach(site -> text.addSite(describeRemoteSite(node.site(), site)));
+    return text.formatFile("Generated; 'local up' overwrites this file.");
   }
 
   /** The nodes get half of the machine; the rest is for the page cache and for load generators. */
@@ -115,54 +88,24 @@ final class NodeConfigWriter {
         machineMemoryBytes / 2 / nodes.size(), MIN_NODE_MEMORY_BYTES, MAX_NODE_MEMORY_BYTES);
   }
 
-  private static void checkOverrideKey(String key) {
-    if (!KEY.matcher(key).matches()) {
-      throw new IllegalArgumentException(
-          "unknown configuration key '" + key + "'; expected TABLE.KEY, such as " + MEMORY_KEY);
-    }
-    if (GENERATED_KEYS.contains(key)) {
-      throw new IllegalArgumentException(
-          "configuration key '" + key + "' differs between nodes and cannot be overridden");
-    }
+  private static NodeConfig.ClusterNode describeMember(LocalNode member) {
+    var addresses =
+        new Addresses(
+            Address.parse(member.getClientAddress()),
+            Address.parse(member.getAdminAddress()),
+            Address.parse(member.getPeerAddress()),
+            Address.parse(LocalNode.formatAddress(member.getLinkPort())));
+    return new NodeConfig.ClusterNode(member.name(), addresses, "");
   }
 
-  private static String formatMember(LocalNode member) {
-    return """
-
-        [[cluster.nodes]]
-        name = "%s"
-        client_address = "%s"
-        admin_address = "%s"
-        peer_address = "%s"
-        link_address = "%s"
-        """
-        .formatted(
-            member.name(),
-            member.getClientAddress(),
-            member.getAdminAddress(),
-            member.getPeerAddress(),
-            LocalNode.formatAddress(member.getLinkPort()));
-  }
-
-  private String formatRemoteSite(String localSite, String remoteSite) {
+  private NodeConfig.RemoteSite describeRemoteSite(String localSite, String remoteSite) {
     int fromSite = settings.layout().findSiteIndex(localSite);
     int toSite = settings.layout().findSiteIndex(remoteSite);
-    String addresses =
+    return new NodeConfig.RemoteSite(
+        remoteSite,
         routes.stream()
             .filter(route -> route.fromSite() == fromSite && route.toSite() == toSite)
-            .map(route -> quoteString(LocalNode.formatAddress(route.listenPort())))
-            .collect(Collectors.joining(", "));
-    return """
-
-        [[replication.sites]]
-        name = "%s"
-        link_addresses = [%s]
-        """
-        .formatted(remoteSite, addresses);
-  }
-
-  /** A JSON string is also a TOML basic string. */
-  private static String quoteString(String text) {
-    return TextNode.valueOf(text).toString();
+            .map(route -> Address.parse(LocalNode.formatAddress(route.listenPort())))
+            .toList());
   }
 }

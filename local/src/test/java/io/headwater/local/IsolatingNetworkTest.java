@@ -171,6 +171,11 @@ class IsolatingNetworkTest {
     }
 
     @Override
+    public String getCertifiedSite() {
+      return null;
+    }
+
+    @Override
     public long getQueuedBytes() {
       return 0;
     }

@@ -4,6 +4,7 @@ import io.headwater.cluster.SiteOperations;
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
 import io.headwater.resp.ClientMetrics;
+import io.headwater.security.NodeSecurity;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTP server of the admin API. Each connection carries one request. */
 public final class AdminServer implements AutoCloseable {
@@ -51,6 +53,7 @@ public final class AdminServer implements AutoCloseable {
           1, new DefaultThreadFactory("admin", /* daemon= */ true), NioIoHandler.newFactory());
   private final AdminApi api;
   private final BrowserGuard guard;
+  private final AdminAuthentication authentication;
   private int connectionCount;
   private int runningRequestCount;
 
@@ -63,14 +66,20 @@ public final class AdminServer implements AutoCloseable {
       NodeConfig config,
       SiteOperations operations,
       BooleanSupplier readiness,
-      ClientMetrics clientMetrics) {
+      ClientMetrics clientMetrics,
+      @Nullable NodeSecurity security) {
     Address address = config.node().listenAddresses().admin();
     Address advertised = config.cluster().nodes().get(config.getNodeId()).addresses().admin();
     api =
         new AdminApi(
-            operations, readiness, new MetricsExporter(config.node().name(), clientMetrics));
+            operations,
+            readiness,
+            new MetricsExporter(config.node().name(), clientMetrics, security));
     api.addDashboard(operations, eventLoop);
-    guard = new BrowserGuard(List.of(advertised.host(), address.host()));
+    authentication = new AdminAuthentication(security);
+    guard =
+        new BrowserGuard(
+            security == null ? "http" : "https", List.of(advertised.host(), address.host()));
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoop)
@@ -105,6 +114,7 @@ public final class AdminServer implements AutoCloseable {
     }
     connectionCount++;
     var _ = channel.closeFuture().addListener(_ -> connectionCount--);
+    authentication.secureChannel(channel);
     channel
         .pipeline()
         .addLast(
@@ -119,6 +129,12 @@ public final class AdminServer implements AutoCloseable {
     if (!request.decoderResult().isSuccess()) {
       return rejectRequest(HttpResponseStatus.BAD_REQUEST, "malformed HTTP request");
     }
+    String path = new QueryStringDecoder(request.uri()).rawPath();
+    // This check is first, because other errors describe the API.
+    AdminResponse refusal = authentication.findRefusal(request, path);
+    if (refusal != null) {
+      return CompletableFuture.completedFuture(refusal);
+    }
     String violation = guard.findViolation(request.headers());
     if (violation != null) {
       return rejectRequest(HttpResponseStatus.FORBIDDEN, violation);
@@ -128,10 +144,7 @@ public final class AdminServer implements AutoCloseable {
           HttpResponseStatus.TOO_MANY_REQUESTS,
           "more than " + MAX_RUNNING_REQUESTS + " requests are running on this node");
     }
-    return api.handleRequest(
-        request.method(),
-        new QueryStringDecoder(request.uri()).rawPath(),
-        ByteBufUtil.getBytes(request.content()));
+    return api.handleRequest(request.method(), path, ByteBufUtil.getBytes(request.content()));
   }
 
   private static CompletableFuture<AdminResponse> rejectRequest(
@@ -173,6 +186,9 @@ public final class AdminServer implements AutoCloseable {
           .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
           .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
           .set("X-Content-Type-Options", "nosniff");
+      if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
+        message.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, AdminAuthentication.CHALLENGE);
+      }
       var _ = context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
     }
   }

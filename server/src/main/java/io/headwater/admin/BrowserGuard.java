@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
  * node is recognized by that name in the Host header.
  */
 final class BrowserGuard {
+  private final String scheme;
   private final List<String> hostNames;
 
   /** {@code hostNames} are accepted in the Host header, as are IP addresses and localhost. */
-  BrowserGuard(List<String> hostNames) {
+  BrowserGuard(String scheme, List<String> hostNames) {
+    this.scheme = scheme;
     this.hostNames = hostNames;
   }
 
@@ -28,12 +30,12 @@ final class BrowserGuard {
         && !NetUtil.isValidIpV4Address(host)
         && !NetUtil.isValidIpV6Address(host)
         && hostNames.stream().noneMatch(host::equalsIgnoreCase)) {
-      return "the Host header must be an IP address, localhost or one of " + hostNames;
+      return "the Host header must be an IP address, localhost or the host of this node's admin_address";
     }
     String origin = headers.get(HttpHeaderNames.ORIGIN);
     String fetchSite = headers.get("Sec-Fetch-Site", "none");
     boolean sameOrigin =
-        (origin == null || origin.equalsIgnoreCase("http://" + authority))
+        (origin == null || origin.equalsIgnoreCase(scheme + "://" + authority))
             && (fetchSite.equals("none") || fetchSite.equals("same-origin"));
     return sameOrigin ? null : "cross-origin requests are not allowed";
   }

@@ -3,6 +3,7 @@ package io.headwater.admin;
 import io.headwater.cluster.SiteStatus;
 import io.headwater.replication.ReplicationStatus.State;
 import io.headwater.resp.ClientMetrics;
+import io.headwater.security.NodeSecurity;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
@@ -22,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Renders a {@link SiteStatus} and the JVM's metrics in the Prometheus text format. Every node
@@ -31,9 +33,11 @@ import java.util.Map;
 final class MetricsExporter {
   private final String nodeName;
   private final ClientMetrics clientMetrics;
+  private final @Nullable NodeSecurity security;
   private final PrometheusRegistry processRegistry = new PrometheusRegistry();
 
-  MetricsExporter(String nodeName, ClientMetrics clientMetrics) {
+  MetricsExporter(String nodeName, ClientMetrics clientMetrics, @Nullable NodeSecurity security) {
+    this.security = security;
     this.clientMetrics = clientMetrics;
     this.nodeName = nodeName;
     ProcessMetrics.builder().register(processRegistry);
@@ -55,6 +59,9 @@ final class MetricsExporter {
       }
     }
     addClients(samples, site.add("node", nodeName));
+    if (security != null) {
+      addSecurity(samples, site.add("node", nodeName), security);
+    }
     List<MetricSnapshot> snapshots = samples.buildSnapshots();
     processRegistry.scrape().forEach(snapshots::add);
     var writer = PrometheusTextFormatWriter.create();
@@ -88,6 +95,29 @@ final class MetricsExporter {
         "Recent 99th percentile of write latency",
         labels,
         clientMetrics.getWriteLatencies().getRecentP99Micros() / 1e6);
+  }
+
+  private static void addSecurity(Samples samples, Labels labels, NodeSecurity security) {
+    samples.addGauge(
+        "node_certificate_expiry_timestamp_seconds",
+        "Expiry of the certificate in use",
+        labels,
+        (double) security.getCertificateExpiryTime().getEpochSecond());
+    samples.addFlag(
+        "node_security_reload_failed",
+        "A changed certificate, key or users file is invalid",
+        labels,
+        security.hasReloadFailed());
+    samples.addCounter(
+        "node_authentication_failures",
+        "Wrong passwords on the client and admin ports",
+        labels,
+        security.getAuthenticationFailureCount());
+    samples.addCounter(
+        "node_tls_failures",
+        "Connections ended by a TLS error",
+        labels,
+        security.getTlsFailureCount());
   }
 
   private static void addSite(Samples samples, Labels labels, SiteStatus status) {

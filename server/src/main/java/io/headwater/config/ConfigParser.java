@@ -8,6 +8,7 @@ import io.headwater.config.NodeConfig.ClusterNode;
 import io.headwater.config.NodeConfig.RemoteSite;
 import io.headwater.record.Slots;
 import io.headwater.replication.ReplicationConfig.CatchUp;
+import io.headwater.security.SecurityFiles;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -19,7 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 
-/** Defines every configuration key, its default and its valid range. */
+/** With {@link AccessConfigParser}, defines every key, its default and its valid range. */
 final class ConfigParser {
   /** Holds the block cache of a small site and leaves a development machine usable. */
   private static final long DEFAULT_MEMORY_BYTES = 2L << 30;
@@ -54,13 +55,18 @@ final class ConfigParser {
             file,
             "",
             parseToml(text, file),
-            List.of("node", "cluster", "replication", "storage", "security"));
+            List.of("node", "cluster", "replication", "storage", "clients", "security"));
     NodeConfig.Cluster cluster = parseCluster(root);
+    ConfigTable securityTable = AccessConfigParser.getSecurityTable(root);
+    SecurityFiles security = AccessConfigParser.parseSecurity(securityTable);
+    boolean loopbackOnly = security == null && !securityTable.getBoolean("trusted_network", false);
     return new NodeConfig(
-        parseNode(root, cluster, file),
+        parseNode(root, cluster, loopbackOnly, file),
         cluster,
         parseReplication(root, cluster.site()),
-        parseStorage(root));
+        parseStorage(root),
+        AccessConfigParser.parseClientLimits(root),
+        security);
   }
 
   private static JsonNode parseToml(String text, Path file) {
@@ -77,7 +83,7 @@ final class ConfigParser {
   }
 
   private static NodeConfig.Node parseNode(
-      ConfigTable root, NodeConfig.Cluster cluster, Path file) {
+      ConfigTable root, NodeConfig.Cluster cluster, boolean loopbackOnly, Path file) {
     ConfigTable table =
         root.getTable(
             "node",
@@ -95,36 +101,27 @@ final class ConfigParser {
             .filter(node -> node.name().equals(name))
             .findFirst()
             .orElseThrow(() -> table.createError("name", "the name of one of [[cluster.nodes]]"));
-    if (table.parseString("data_directory", "a directory path", text -> text).isBlank()) {
-      throw table.createError("data_directory", "a directory path");
-    }
-    boolean trusted =
-        root.getTable("security", "trusted_network").getBoolean("trusted_network", false);
     Addresses advertised = member.addresses();
     return new NodeConfig.Node(
         name,
-        table
-            .parseString(
-                "data_directory", "a directory path", file.toAbsolutePath()::resolveSibling)
-            .normalize(),
+        table.getPath("data_directory", "a directory path"),
         table.getSize("memory", DEFAULT_MEMORY_BYTES, MIN_MEMORY_BYTES),
         table.getInteger("cores", Runtime.getRuntime().availableProcessors(), 1, 4096),
         new Addresses(
-            parseListenAddress(table, "client", advertised.client(), trusted, file),
-            parseListenAddress(table, "admin", advertised.admin(), trusted, file),
-            parseListenAddress(table, "peer", advertised.peer(), trusted, file),
-            parseListenAddress(table, "link", advertised.link(), trusted, file)));
+            parseListenAddress(table, "client", advertised.client(), loopbackOnly, file),
+            parseListenAddress(table, "admin", advertised.admin(), loopbackOnly, file),
+            parseListenAddress(table, "peer", advertised.peer(), loopbackOnly, file),
+            parseListenAddress(table, "link", advertised.link(), loopbackOnly, file)));
   }
 
   private static Address parseListenAddress(
-      ConfigTable table, String portName, Address advertised, boolean trusted, Path file) {
+      ConfigTable table, String portName, Address advertised, boolean loopbackOnly, Path file) {
     String key = portName + "_listen";
     Address address = table.hasKey(key) ? table.getAddress(key) : advertised;
-    if (!trusted && !isLoopback(address)) {
+    if (loopbackOnly && !isLoopback(address)) {
       throw new ConfigException(
-          ("%s: %s = \"%s\" is not a loopback address, and connections are neither encrypted nor"
-                  + " authenticated; set security.trusted_network = true if only trusted hosts can"
-                  + " reach this node")
+          ("%s: %s = \"%s\" is not a loopback address, so the [security] table is required;"
+                  + " 'headwater init' creates the configuration, certificates and credentials")
               .formatted(
                   file,
                   table.hasKey(key) ? "node." + key : "cluster.nodes." + portName + "_address",
@@ -177,14 +174,12 @@ final class ConfigParser {
     if (nodes.isEmpty()) {
       throw table.createError("nodes", "one [[cluster.nodes]] table for each node of this site");
     }
-    // Five replicas keep every partition available with any two nodes down.
-    int defaultReplicationFactor = nodes.size() >= 5 ? 5 : Math.min(3, nodes.size());
     return new NodeConfig.Cluster(
         table.getName("site"),
         table.getInteger("partition_count", DEFAULT_PARTITION_COUNT, 1, Slots.SLOT_COUNT),
         table.getInteger(
             "replication_factor",
-            defaultReplicationFactor,
+            NodeConfig.Cluster.computeDefaultReplicationFactor(nodes.size()),
             1,
             Math.min(nodes.size(), MAX_REPLICATION_FACTOR)),
         List.copyOf(nodes));

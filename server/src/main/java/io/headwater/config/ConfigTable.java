@@ -78,6 +78,14 @@ final class ConfigTable {
     return name;
   }
 
+  /** Returns an absolute path; a relative one starts at the directory of the file. */
+  Path getPath(String key, String expected) {
+    if (parseString(key, expected, text -> text).isBlank()) {
+      throw createError(key, expected);
+    }
+    return parseString(key, expected, file.toAbsolutePath()::resolveSibling).normalize();
+  }
+
   Address getAddress(String key) {
     return parseString(key, EXPECTED_ADDRESS, Address::parse);
   }

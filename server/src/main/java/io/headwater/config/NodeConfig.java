@@ -1,6 +1,8 @@
 package io.headwater.config;
 
 import io.headwater.replication.ReplicationConfig.CatchUp;
+import io.headwater.resp.ClientLimits;
+import io.headwater.security.SecurityFiles;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
@@ -8,9 +10,20 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The configuration of one node. docs/configuration.md describes each key. */
-public record NodeConfig(Node node, Cluster cluster, Replication replication, Storage storage) {
+/**
+ * The configuration of one node. docs/configuration.md describes each key.
+ *
+ * @param security null if the ports use neither TLS nor authentication
+ */
+public record NodeConfig(
+    Node node,
+    Cluster cluster,
+    Replication replication,
+    Storage storage,
+    ClientLimits clients,
+    @Nullable SecurityFiles security) {
   /**
    * The {@code [node]} table.
    *
@@ -21,7 +34,12 @@ public record NodeConfig(Node node, Cluster cluster, Replication replication, St
 
   /** The {@code [cluster]} table. A node's identifier is its index in {@code nodes}. */
   public record Cluster(
-      String site, int partitionCount, int replicationFactor, List<ClusterNode> nodes) {}
+      String site, int partitionCount, int replicationFactor, List<ClusterNode> nodes) {
+    /** Five replicas keep every partition available with any two nodes down. */
+    public static int computeDefaultReplicationFactor(int nodeCount) {
+      return nodeCount >= 5 ? 5 : Math.min(3, nodeCount);
+    }
+  }
 
   /** One {@code [[cluster.nodes]]} table; {@code zone} is empty if the file names none. */
   public record ClusterNode(String name, Addresses addresses, String zone) {}

@@ -79,7 +79,12 @@ final class Gateway {
         return;
       }
       try {
-        SiteContext site = validateHandshake(Handshake.decode(message));
+        Handshake handshake = Handshake.decode(message);
+        String mismatch = connection.describeSiteMismatch(handshake.senderSite());
+        if (!mismatch.isEmpty()) {
+          throw new MalformedDataException(mismatch);
+        }
+        SiteContext site = validateHandshake(handshake);
         inbound = new InboundConnection(node, site, router, connection);
         sendHandshakeReply("");
       } catch (MalformedDataException exception) {

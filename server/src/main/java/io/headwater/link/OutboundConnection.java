@@ -153,7 +153,9 @@ final class OutboundConnection implements Network.Listener {
       if (accepted) {
         handleStatus(Status.decode(message));
       } else {
-        handleHandshakeReply(new ByteReader(message).readString());
+        String refusal = new ByteReader(message).readString();
+        handleHandshakeReply(
+            refusal.isEmpty() ? connection.describeSiteMismatch(site.site().name()) : refusal);
       }
     } catch (MalformedDataException exception) {
       onClose("malformed reply: " + exception.getMessage());
@@ -174,8 +176,9 @@ final class OutboundConnection implements Network.Listener {
     }
     accepted = true;
     long nowNanos = node.clock().getNanoTime();
-    // The TCP handshake and this protocol's handshake took one round trip each.
-    window = new DelayWindow(nowNanos, (nowNanos - startNanos) / 2);
+    // The handshakes of TCP, TLS and this protocol took one round trip each.
+    int roundTripCount = connection.getCertifiedSite() == null ? 2 : 3;
+    window = new DelayWindow(nowNanos, (nowNanos - startNanos) / roundTripCount);
     sendChunk(LinkProtocol.encodeHeartbeatChunk(), nowNanos);
     owner.onAccepted(this);
   }

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -50,7 +51,7 @@ final class DataDirectory implements AutoCloseable {
   static DataDirectory openDirectory(NodeConfig config) {
     Path configured = config.node().dataDirectory();
     try {
-      Path path = Files.createDirectories(configured).toRealPath();
+      Path path = createPrivateDirectory(configured).toRealPath();
       DataDirectory directory = lockDirectory(path);
       try {
         directory.checkIdentity(config);
@@ -86,6 +87,15 @@ final class DataDirectory implements AutoCloseable {
     } finally {
       LOCKED_DIRECTORIES.remove(path);
     }
+  }
+
+  /** An existing directory keeps the permissions that the operator gave it. */
+  private static Path createPrivateDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Files.createDirectories(directory);
+      Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+    }
+    return directory;
   }
 
   private static DataDirectory lockDirectory(Path path) throws IOException {

@@ -4,10 +4,10 @@ import io.headwater.admin.AdminServer;
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
 import io.headwater.raft.RaftConfig;
-import io.headwater.resp.ClientLimits;
 import io.headwater.resp.ClientMetrics;
 import io.headwater.resp.RespServer;
 import io.headwater.runtime.SystemClock;
+import io.headwater.security.NodeSecurity;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.EngineNodeStore;
 import io.headwater.storage.NodeStore;
@@ -61,12 +61,16 @@ public final class Node implements AutoCloseable {
       RocksEngine.FailureListener storeListener,
       Deque<Runnable> stopSteps) {
     this.stopSteps = stopSteps;
+    NodeSecurity security =
+        config.security() == null
+            ? null
+            : new NodeSecurity(config.security(), config.cluster().site());
     DataDirectory directory = DataDirectory.openDirectory(config);
     stopSteps.push(directory::close);
     OpenStore opened = openStore(config, directory.getStoreDirectory(), storeListener);
     stopSteps.push(opened.store()::close);
     var metrics = new ClientMetrics();
-    var threads = new NodeThreads(config, metrics, Node::haltProcess);
+    var threads = new NodeThreads(config, metrics, security, Node::haltProcess);
     stopSteps.push(threads::close);
     NodeResources resources = createResources(config, directory, opened, threads, decorator);
     NodeCore started = startCore(config, resources);
@@ -77,13 +81,15 @@ public final class Node implements AutoCloseable {
         RespServer.start(
             new InetSocketAddress(address.host(), address.port()),
             threads.getClientThreadCount(),
-            ClientLimits.createDefault(),
+            config.clients(),
+            security,
             metrics,
             started,
             started::getTopology);
     stopSteps.push(clientServer::close);
     stopSteps.push(
-        new AdminServer(config, started.getOperations(), started::isReady, metrics)::close);
+        new AdminServer(config, started.getOperations(), started::isReady, metrics, security)
+            ::close);
     stopSteps.push(() -> awaitStep(started.handOverLeadership()));
     LOGGER.info(
         "node {} of site {} started: clients on {}, admin API on {}, data in {}",

@@ -7,6 +7,7 @@ import io.headwater.runtime.Scheduler;
 import io.headwater.runtime.ThreadScheduler;
 import io.headwater.runtime.ThrottledBackgroundExecutor;
 import io.headwater.runtime.ThrottledBackgroundExecutor.Limits;
+import io.headwater.security.NodeSecurity;
 import io.headwater.transport.NettyNetwork;
 import io.headwater.transport.Network;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Creates and stops a node's threads. {@code node.cores} sizes the pools. */
 final class NodeThreads implements AutoCloseable {
@@ -29,10 +31,18 @@ final class NodeThreads implements AutoCloseable {
   private final ThrottledBackgroundExecutor backgroundExecutor;
   private final List<Runnable> stopSteps = new CopyOnWriteArrayList<>();
 
-  NodeThreads(NodeConfig config, ClientMetrics metrics, Consumer<Throwable> fatalErrorHandler) {
+  NodeThreads(
+      NodeConfig config,
+      ClientMetrics metrics,
+      @Nullable NodeSecurity security,
+      Consumer<Throwable> fatalErrorHandler) {
     this.cores = config.node().cores();
     this.fatalErrorHandler = fatalErrorHandler;
-    network = new NettyNetwork(fatalErrorHandler);
+    network = new NettyNetwork(fatalErrorHandler, security);
+    if (security != null) {
+      createScheduler("security-reload")
+          .scheduleRepeatedly(NodeSecurity.RELOAD_PERIOD, security::reloadFiles);
+    }
     long maxRate = config.storage().backgroundMaxBytesPerSecond();
     backgroundExecutor =
         new ThrottledBackgroundExecutor(

@@ -1,25 +1,116 @@
 package io.headwater.resp;
 
+import io.headwater.command.Arguments;
+import io.headwater.command.Command;
 import io.headwater.command.CommandException;
+import io.headwater.security.NodeSecurity;
+import io.headwater.security.Role;
+import io.headwater.security.User;
+import io.headwater.security.Users;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The one place that checks credentials. Only the default user exists, without a password. */
+/**
+ * The user of one connection, and the checks of what it may do. Without {@link NodeSecurity} every
+ * connection is the default user, who has no password.
+ */
 final class Authentication {
-  private Authentication() {}
+  /** Bounds the reply memory and the password attempts of a connection without a user. */
+  static final int MAX_UNAUTHENTICATED_REQUESTS = 32;
+
+  private static final String DEFAULT_USER = "default";
+  private static final String REQUIRED_ERROR = "NOAUTH Authentication required.";
+  private static final String WRONG_PASSWORD_ERROR =
+      "WRONGPASS invalid username-password pair or user is disabled.";
+  private static final List<String> PUBLIC_COMMANDS = List.of("auth", "hello", "quit", "reset");
+
+  private final Connection connection;
+  private final @Nullable NodeSecurity security;
+
+  /** Volatile because CLIENT LIST reads it from other event loops. */
+  private volatile @Nullable User user;
+
+  /** The version of the users in which {@link #user} was last found. */
+  private @Nullable Users checkedUsers;
+
+  private int unauthenticatedRequestCount;
+
+  Authentication(Connection connection) {
+    this.connection = connection;
+    security = connection.server.security;
+  }
+
+  boolean isAuthenticated() {
+    return security == null || user != null;
+  }
+
+  String getUserName() {
+    User current = user;
+    return current == null ? DEFAULT_USER : current.name();
+  }
 
   /**
-   * Authenticates a connection, or throws {@link CommandException}.
+   * Changes the user, or throws {@link CommandException} and keeps it.
    *
    * @param userName null for the form of {@code AUTH} that has only a password
    */
-  static void authenticateUser(@Nullable String userName) {
-    if (userName == null) {
+  void authenticateUser(@Nullable String userName, byte[] password) {
+    if (security != null) {
+      String name = userName == null ? DEFAULT_USER : userName;
+      User authenticated = security.authenticateUser(name, password, /* clientPort= */ true);
+      if (authenticated == null) {
+        throw new CommandException(WRONG_PASSWORD_ERROR);
+      }
+      user = authenticated;
+      checkedUsers = null;
+      unauthenticatedRequestCount = 0;
+    } else if (userName == null) {
       throw new CommandException(
           "ERR AUTH <password> called without any password configured for the default user. Are"
               + " you sure your configuration is correct?");
+    } else if (!userName.equals(DEFAULT_USER)) {
+      throw new CommandException(WRONG_PASSWORD_ERROR);
     }
-    if (!userName.equals("default")) {
-      throw new CommandException("WRONGPASS invalid username-password pair or user is disabled.");
+  }
+
+  void clearUser() {
+    user = null;
+  }
+
+  /** Throws {@link CommandException} if the request needs a user and there is no valid one. */
+  void admitRequest(Arguments arguments) {
+    if (security == null) {
+      return;
+    }
+    User current = user;
+    if (current == null) {
+      if (++unauthenticatedRequestCount >= MAX_UNAUTHENTICATED_REQUESTS) {
+        connection.closeAfterReplies();
+      }
+      if (PUBLIC_COMMANDS.stream().noneMatch(name -> arguments.isKeyword(0, name))) {
+        throw new CommandException(REQUIRED_ERROR);
+      }
+      return;
+    }
+    Users users = security.getUsers();
+    if (!users.equals(checkedUsers)) {
+      if (!users.containsUser(current)) {
+        connection.closeAfterReplies();
+        throw new CommandException("NOAUTH User " + current.name() + " was changed or removed.");
+      }
+      checkedUsers = users;
+    }
+  }
+
+  /** Throws {@link CommandException} if the user's role does not permit {@code command}. */
+  void authorizeCommand(Command command) {
+    User current = user;
+    if (current != null
+        && command.access() == Command.Access.WRITE
+        && current.role() != Role.READ_WRITE) {
+      throw new CommandException(
+          "NOPERM User %s has no permissions to run the '%s' command"
+              .formatted(current.name(), command.name()));
     }
   }
 }

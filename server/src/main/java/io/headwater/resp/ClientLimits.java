@@ -16,7 +16,8 @@ import java.time.Duration;
  * @param totalMemoryBytes the same bytes over all connections: reading slows down at half of it,
  *     and the other half is for single large requests and replies
  * @param holdTimeout how long a command waits for a leader or for memory
- * @param stallTimeout how long a client may stop reading replies, or sending a large request
+ * @param stallTimeout how long a client may stop reading replies, stop sending a large request, or
+ *     stay unauthenticated
  */
 public record ClientLimits(
     int maxConnections,

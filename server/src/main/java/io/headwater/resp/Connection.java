@@ -11,6 +11,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -55,6 +56,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean memoryRetryScheduled;
   private boolean paused;
   private boolean inputStalled;
+  private boolean authenticatedAtLastCheck;
   private boolean inputEnded;
   private boolean closing;
   private boolean closed;
@@ -64,9 +66,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.dispatcher = dispatcher;
     this.server = server;
     memory = new MemoryAccount(server.limits, server.metrics.memoryBytes);
-    parser = new RequestParser(server.limits, memory);
     output = new ReplyOutput(this, channel);
     session = new Session(this);
+    parser = new RequestParser(server.limits, memory, session.authentication::isAuthenticated);
     server.sessions.add(session);
     long stallMillis = server.limits.stallTimeout().toMillis();
     stallCheck =
@@ -322,13 +324,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (inputEnded && !paused) {
       channel.close();
     } else if (closing && !channel.isOutputShutdown()) {
+      SslHandler tls = channel.pipeline().get(SslHandler.class);
+      if (tls != null) {
+        tls.closeOutbound();
+      }
       channel.shutdownOutput();
       dispatcher.scheduleTask(channel::close, LINGER_MILLIS);
     }
   }
 
   private void checkStall() {
-    if (output.checkStall() || inputStalled) {
+    boolean authenticated = session.authentication.isAuthenticated();
+    if (!authenticated && !authenticatedAtLastCheck) {
+      // Not logged, because anyone who can reach the port could fill the log.
+      server.metrics.addCount(Counter.CONNECTIONS_STALLED, 1);
+      channel.close();
+    } else if (output.checkStall() || inputStalled) {
       server.metrics.addCount(Counter.CONNECTIONS_STALLED, 1);
       LOGGER.warn(
           "closing the connection of client {}: no progress for {} with unsentBytes={}",
@@ -337,6 +348,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
           output.getUnsentBytes());
       channel.close();
     }
+    authenticatedAtLastCheck = authenticated;
     inputStalled = !paused && parser.hasChargedMemory();
   }
 }

@@ -76,7 +76,8 @@ final class ConnectionCommands {
     String name = session.name;
     for (int index = 2; index < arguments.getCount(); index++) {
       if (arguments.isKeyword(index, "auth") && index + 2 < arguments.getCount()) {
-        Authentication.authenticateUser(arguments.getExcerpt(index + 1));
+        session.authentication.authenticateUser(
+            arguments.getExcerpt(index + 1), arguments.getBytes(index + 2));
         index += 2;
       } else if (arguments.isKeyword(index, "setname") && index + 1 < arguments.getCount()) {
         name = parseName(arguments, ++index, NAME_ERROR);
@@ -84,6 +85,12 @@ final class ConnectionCommands {
         throw new CommandException(
             "ERR Syntax error in HELLO option '" + arguments.getExcerpt(index) + "'");
       }
+    }
+    if (!session.authentication.isAuthenticated()) {
+      throw new CommandException(
+          "NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO"
+              + " <proto> AUTH <user> <pass> option can be used to authenticate the client and"
+              + " select the RESP protocol version at the same time");
     }
     session.name = name;
     session.resp3 = version == 3;
@@ -104,12 +111,15 @@ final class ConnectionCommands {
     if (arguments.getCount() > 3) {
       throw CommandException.createSyntaxError();
     }
-    Authentication.authenticateUser(arguments.getCount() == 3 ? arguments.getExcerpt(1) : null);
+    session.authentication.authenticateUser(
+        arguments.getCount() == 3 ? arguments.getExcerpt(1) : null,
+        arguments.getBytes(arguments.getCount() - 1));
     reply.writeOk();
   }
 
   private static void resetSession(Session session, Arguments arguments, ReplyWriter reply) {
     session.transaction.resetState();
+    session.authentication.clearUser();
     session.resp3 = false;
     session.readOnly = false;
     session.name = "";
@@ -162,7 +172,7 @@ final class ConnectionCommands {
   }
 
   private static String formatSession(Session session) {
-    return "id=%d addr=%s laddr=%s name=%s age=%d flags=%s db=0 user=default resp=%d lib-name=%s lib-ver=%s\n"
+    return "id=%d addr=%s laddr=%s name=%s age=%d flags=%s db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n"
         .formatted(
             session.id,
             formatAddress(session.connection.channel.remoteAddress()),
@@ -170,6 +180,7 @@ final class ConnectionCommands {
             session.name,
             TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - session.startNanos),
             session.readOnly ? "r" : "N",
+            session.authentication.getUserName(),
             session.resp3 ? 3 : 2,
             session.libraryName,
             session.libraryVersion);

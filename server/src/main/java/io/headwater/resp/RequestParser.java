@@ -5,6 +5,7 @@ import io.headwater.command.CommandException;
 import io.headwater.record.Records;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestParser {
   static final int MAX_INLINE_BYTES = 64 << 10;
+
+  /** {@code HELLO 3 AUTH user password SETNAME name} is the longest request without a user. */
+  static final int MAX_UNAUTHENTICATED_ARGUMENTS = 10;
+
+  static final int MAX_UNAUTHENTICATED_BYTES = 4 << 10;
 
   /** The heap that an argument needs beside its bytes. */
   private static final int ARGUMENT_OVERHEAD_BYTES = 24;
@@ -27,6 +33,7 @@ final class RequestParser {
 
   private final ClientLimits limits;
   private final MemoryAccount memory;
+  private final BooleanSupplier authenticated;
 
   private int argumentCount;
   private int argumentIndex;
@@ -41,9 +48,10 @@ final class RequestParser {
   private boolean skipping;
   private boolean waitingForMemory;
 
-  RequestParser(ClientLimits limits, MemoryAccount memory) {
+  RequestParser(ClientLimits limits, MemoryAccount memory, BooleanSupplier authenticated) {
     this.limits = limits;
     this.memory = memory;
+    this.authenticated = authenticated;
   }
 
   /**
@@ -111,9 +119,10 @@ final class RequestParser {
   }
 
   private byte @Nullable [][] readInline(ByteBuf input) {
-    int length = input.bytesBefore(Math.min(input.readableBytes(), MAX_INLINE_BYTES), (byte) '\n');
+    int maxBytes = authenticated.getAsBoolean() ? MAX_INLINE_BYTES : MAX_UNAUTHENTICATED_BYTES;
+    int length = input.bytesBefore(Math.min(input.readableBytes(), maxBytes), (byte) '\n');
     if (length < 0) {
-      if (input.readableBytes() >= MAX_INLINE_BYTES) {
+      if (input.readableBytes() >= maxBytes) {
         throw new ProtocolException("too big inline request");
       }
       return null;
@@ -131,7 +140,9 @@ final class RequestParser {
       argumentCount = (int) count;
       argumentIndex = 0;
       requestBytes = 0;
-      if (count > limits.maxArgumentCount()) {
+      if (count > MAX_UNAUTHENTICATED_ARGUMENTS && !authenticated.getAsBoolean()) {
+        throw new ProtocolException("unauthenticated multibulk length");
+      } else if (count > limits.maxArgumentCount()) {
         throw rejectRequest(
             new CommandException(
                 "ERR request of %d arguments exceeds the limit of %d arguments"
@@ -182,7 +193,9 @@ final class RequestParser {
     bulkLength = (int) length;
     bulkOffset = 0;
     requestBytes += length + ARGUMENT_OVERHEAD_BYTES;
-    if (!skipping && length > Records.MAX_PAYLOAD_BYTES) {
+    if (requestBytes > MAX_UNAUTHENTICATED_BYTES && !authenticated.getAsBoolean()) {
+      throw new ProtocolException("unauthenticated bulk length");
+    } else if (!skipping && length > Records.MAX_PAYLOAD_BYTES) {
       throw rejectRequest(
           CommandException.createSizeError("value", length, Records.MAX_PAYLOAD_BYTES));
     } else if (!skipping && requestBytes > limits.maxRequestBytes()) {

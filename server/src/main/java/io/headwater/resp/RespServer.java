@@ -3,6 +3,7 @@ package io.headwater.resp;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Topology;
 import io.headwater.resp.ClientMetrics.Counter;
+import io.headwater.security.NodeSecurity;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -21,16 +22,20 @@ import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The listener of the client port. */
 public final class RespServer implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4096;
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+  private static final byte[] PLAINTEXT_REPLY =
+      "-ERR this port requires TLS\r\n".getBytes(StandardCharsets.US_ASCII);
 
   private final ServerState state;
   private final EventLoopGroup eventLoops;
@@ -41,6 +46,7 @@ public final class RespServer implements AutoCloseable {
    * Listens on {@code address} and serves clients on {@code threadCount} event loops.
    *
    * @param topology called on event loops for every batch of requests, so it must be cheap
+   * @param security null for plaintext connections without authentication
    * @param metrics a new instance, which the caller may already have given to its readers
    * @throws UncheckedIOException if {@code address} cannot be bound
    */
@@ -48,11 +54,12 @@ public final class RespServer implements AutoCloseable {
       InetSocketAddress address,
       int threadCount,
       ClientLimits limits,
+      @Nullable NodeSecurity security,
       ClientMetrics metrics,
       KeyValueService service,
       Supplier<Topology> topology) {
     return new RespServer(
-        address, threadCount, new ServerState(service, topology, limits, metrics));
+        address, threadCount, new ServerState(service, topology, limits, security, metrics));
   }
 
   /** Starts a server with default limits and its own metrics. */
@@ -62,7 +69,13 @@ public final class RespServer implements AutoCloseable {
       KeyValueService service,
       Supplier<Topology> topology) {
     return start(
-        address, threadCount, ClientLimits.createDefault(), new ClientMetrics(), service, topology);
+        address,
+        threadCount,
+        ClientLimits.createDefault(),
+        null,
+        new ClientMetrics(),
+        service,
+        topology);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Sampling ends with the event loops.
@@ -123,8 +136,11 @@ public final class RespServer implements AutoCloseable {
         .awaitUninterruptibly();
   }
 
-  /** Builds the pipeline of a new connection. A TLS handler belongs at its front. */
+  /** Builds the pipeline of a new connection. */
   private void acceptConnection(SocketChannel channel) {
+    if (state.security != null) {
+      state.security.securePublicChannel(channel, PLAINTEXT_REPLY);
+    }
     Connection connection =
         new Connection(
             channel, Objects.requireNonNull(dispatchers.get(channel.eventLoop())), state);

@@ -3,16 +3,19 @@ package io.headwater.resp;
 import io.headwater.command.CommandTable;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Topology;
+import io.headwater.security.NodeSecurity;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What all connections of a server share. Thread-safe. */
 final class ServerState {
   final KeyValueService service;
   final Supplier<Topology> topology;
   final ClientLimits limits;
+  final @Nullable NodeSecurity security;
   final ClientMetrics metrics;
   final CommandTable commands = ServerCommands.createTable();
   final AtomicLong lastSessionId = new AtomicLong();
@@ -23,10 +26,12 @@ final class ServerState {
       KeyValueService service,
       Supplier<Topology> topology,
       ClientLimits limits,
+      @Nullable NodeSecurity security,
       ClientMetrics metrics) {
     this.service = service;
     this.topology = topology;
     this.limits = limits;
+    this.security = security;
     this.metrics = metrics;
   }
 }

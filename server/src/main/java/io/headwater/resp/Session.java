@@ -13,6 +13,7 @@ final class Session {
   final Connection connection;
   final ServerState server;
   final TransactionState transaction = new TransactionState(this);
+  final Authentication authentication;
   final long id;
   final long startNanos = System.nanoTime();
 
@@ -26,15 +27,18 @@ final class Session {
   Session(Connection connection) {
     this.connection = connection;
     server = connection.server;
+    authentication = new Authentication(connection);
     id = server.lastSessionId.incrementAndGet();
   }
 
   void handleRequest(Request request, Arguments arguments) {
     Command command;
     try {
+      authentication.admitRequest(arguments);
       command = server.commands.resolveCommand(arguments);
+      authentication.authorizeCommand(command);
     } catch (CommandException error) {
-      boolean endsTransaction = arguments.isKeyword(0, "exec");
+      boolean endsTransaction = arguments.isKeyword(0, "exec") && authentication.isAuthenticated();
       rejectRequest(request, endsTransaction ? transaction.abortExec(error) : error);
       return;
     }

@@ -1,10 +1,12 @@
 package io.headwater.transport;
 
 import io.headwater.runtime.EventExecutorScheduler;
+import io.headwater.security.NodeSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Netw
   private final ArrayDeque<byte[]> unwrittenMessages = new ArrayDeque<>();
   private Network.@Nullable Listener listener;
   private @Nullable Channel channel;
+  private @Nullable String certifiedSite;
   private boolean closed;
   private boolean flushScheduled;
 
@@ -60,6 +63,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Netw
   }
 
   @Override
+  public @Nullable String getCertifiedSite() {
+    return certifiedSite;
+  }
+
+  @Override
   public void close() {
     if (closed) {
       return;
@@ -90,6 +98,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Netw
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     channel = context.channel();
+    // With TLS, no site matches until the handshake has succeeded.
+    certifiedSite = NodeSecurity.findCertifiedSite(channel);
     if (closed) {
       var _ = channel.close();
     }
@@ -98,6 +108,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Netw
   @Override
   public void channelActive(ChannelHandlerContext context) {
     scheduleFlush();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
+      certifiedSite = NodeSecurity.findCertifiedSite(context.channel());
+    }
   }
 
   @Override

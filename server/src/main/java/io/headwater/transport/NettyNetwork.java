@@ -2,6 +2,7 @@ package io.headwater.transport;
 
 import io.headwater.runtime.EventExecutorScheduler;
 import io.headwater.runtime.Scheduler;
+import io.headwater.security.NodeSecurity;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Network} over TCP, with epoll where it is available and NIO elsewhere. Connections run
@@ -37,6 +39,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
       new WriteBufferWaterMark(256 << 10, 512 << 10);
 
   private final boolean usesEpoll;
+  private final @Nullable NodeSecurity security;
   private final Consumer<Throwable> fatalErrorHandler;
   private final List<EventLoopScheduler> schedulers = new CopyOnWriteArrayList<>();
 
@@ -47,10 +50,17 @@ public final class NettyNetwork implements Network, AutoCloseable {
    * @param fatalErrorHandler gets each exception that escapes a task or a listener
    */
   public NettyNetwork(Consumer<Throwable> fatalErrorHandler) {
-    this(fatalErrorHandler, Epoll.isAvailable());
+    this(fatalErrorHandler, null);
   }
 
-  NettyNetwork(Consumer<Throwable> fatalErrorHandler, boolean usesEpoll) {
+  /** Creates a network whose connections use mutual TLS, unless {@code security} is null. */
+  public NettyNetwork(Consumer<Throwable> fatalErrorHandler, @Nullable NodeSecurity security) {
+    this(fatalErrorHandler, security, Epoll.isAvailable());
+  }
+
+  NettyNetwork(
+      Consumer<Throwable> fatalErrorHandler, @Nullable NodeSecurity security, boolean usesEpoll) {
+    this.security = security;
     this.usesEpoll = usesEpoll;
     this.fatalErrorHandler = fatalErrorHandler;
     this.acceptScheduler = createEventLoopScheduler("accept");
@@ -135,11 +145,14 @@ public final class NettyNetwork implements Network, AutoCloseable {
                 });
   }
 
-  /** Configures every accepted and opened channel. A TLS handler belongs first in its pipeline. */
-  private static void configureChannel(Channel channel, NettyConnection connection) {
+  /** Configures every accepted and opened channel. */
+  private void configureChannel(Channel channel, NettyConnection connection) {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     channel.config().setWriteBufferWaterMark(WRITE_BUFFER_LIMITS);
+    if (security != null) {
+      security.secureNodeChannel(channel, /* accepted= */ channel.parent() != null);
+    }
     channel.pipeline().addLast(connection);
   }
 

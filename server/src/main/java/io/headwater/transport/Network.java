@@ -2,6 +2,7 @@ package io.headwater.transport;
 
 import io.headwater.runtime.Scheduler;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ordered, reliable message connections: TCP in production, queues in the simulator. A connection
@@ -23,6 +24,21 @@ public interface Network {
 
     /** Returns the bytes that {@link #send} accepted and the operating system has not. */
     long getQueuedBytes();
+
+    /**
+     * Returns the site in the other end's certificate, or null if this network uses no TLS. It is
+     * known once a message has arrived.
+     */
+    @Nullable String getCertifiedSite();
+
+    /** Returns why the other end cannot be a node of {@code site}, or an empty string if it can. */
+    default String describeSiteMismatch(String site) {
+      String certifiedSite = getCertifiedSite();
+      return certifiedSite == null || certifiedSite.equals(site)
+          ? ""
+          : "a certificate of site %s cannot identify a node of site %s"
+              .formatted(certifiedSite, site);
+    }
 
     /**
      * Closes the connection and discards what the operating system does not accept at once. The

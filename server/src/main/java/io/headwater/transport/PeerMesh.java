@@ -51,7 +51,7 @@ public final class PeerMesh implements PeerNetwork {
   public PeerMesh(String siteName, int localNodeId, Network network, Scheduler consensusScheduler) {
     this.siteName = siteName;
     this.localNodeId = localNodeId;
-    this.network = network;
+    this.network = new SingleSiteNetwork(network, siteName);
     this.scheduler = consensusScheduler;
     for (Channel channel : Channel.values()) {
       submittedBytes.put(channel, new AtomicLong());

@@ -91,7 +91,7 @@ class RequestParserTest {
   private List<Object> parseInput(String text, Random random) {
     ClientLimits limits = ClientLimits.createDefault();
     MemoryAccount memory = new MemoryAccount(limits, totalBytes);
-    RequestParser parser = new RequestParser(limits, memory);
+    RequestParser parser = new RequestParser(limits, memory, () -> true);
     ByteBuf source = Unpooled.wrappedBuffer(text.getBytes(ISO_8859_1));
     ByteBuf input = Unpooled.buffer();
     List<Object> results = new ArrayList<>();

@@ -60,6 +60,11 @@ final class SimulatedConnection implements Network.Connection {
   }
 
   @Override
+  public String getCertifiedSite() {
+    return null;
+  }
+
+  @Override
   public long getQueuedBytes() {
     return remote == null ? undeliveredBytes : Math.max(0, undeliveredBytes - SOCKET_BUFFER_BYTES);
   }

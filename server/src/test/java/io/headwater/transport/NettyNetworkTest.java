@@ -47,7 +47,7 @@ class NettyNetworkTest {
   }
 
   NettyNetworkTest(boolean prefersEpoll) {
-    network = new NettyNetwork(fatalErrors::add, prefersEpoll && Epoll.isAvailable());
+    network = new NettyNetwork(fatalErrors::add, null, prefersEpoll && Epoll.isAvailable());
     scheduler = network.createScheduler("test");
   }
 

@@ -7,6 +7,7 @@ import io.headwater.node.NodeCore;
 import io.headwater.node.NodeResources;
 import io.headwater.raft.RaftConfig;
 import io.headwater.replication.ReplicationConfig;
+import io.headwater.resp.ClientLimits;
 import io.headwater.runtime.Scheduler;
 import io.headwater.simulation.MemoryEngine;
 import io.headwater.simulation.SimulatedDisk;
@@ -175,7 +176,9 @@ final class SiteNode {
                             other.name,
                             other.nodes.stream().map(node -> node.getAddresses().link()).toList()))
                 .toList()),
-        new NodeConfig.Storage(1, Duration.ofDays(1), Long.MAX_VALUE));
+        new NodeConfig.Storage(1, Duration.ofDays(1), Long.MAX_VALUE),
+        ClientLimits.createDefault(),
+        null);
   }
 
   @Override

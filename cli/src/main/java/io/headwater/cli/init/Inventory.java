@@ -1,0 +1,108 @@
+package io.headwater.cli.init;
+
+import io.headwater.config.ConfigText;
+import io.headwater.config.NodeConfig;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The content of {@code deployment.json}, from which every node's configuration is derived. The
+ * first site is the initial source.
+ *
+ * @param settings the {@code --set} options
+ */
+record Inventory(int formatVersion, List<Site> sites, Map<String, String> settings) {
+  static final int FORMAT_VERSION = 1;
+
+  private static final String DATA_DIRECTORY = "/var/lib/headwater";
+  private static final List<String> GENERATED_KEYS =
+      List.of("node.name", "cluster.site", "cluster.nodes", "replication.sites");
+
+  /** These keys are recorded in the data directories, which refuse a different value. */
+  private static final List<String> FIXED_KEYS =
+      List.of(
+          "cluster.partition_count", "cluster.replication_factor", "replication.initial_source");
+
+  /** {@code replicationFactor} is the default for the node count at the site's creation. */
+  record Site(String name, int replicationFactor, List<Node> nodes) {}
+
+  record Node(String name, Host host) {}
+
+  static Inventory createEmpty() {
+    return new Inventory(FORMAT_VERSION, new ArrayList<>(), new LinkedHashMap<>());
+  }
+
+  void addSettings(Map<String, String> added) {
+    added.forEach(
+        (key, value) -> {
+          if (FIXED_KEYS.contains(key) && !sites.isEmpty() && !value.equals(settings.get(key))) {
+            throw new IllegalArgumentException(
+                key + " can only be set when a deployment is created");
+          }
+          settings.put(key, value);
+        });
+  }
+
+  /** Adds the site if it is new, and a node for each of {@code hosts} that the site lacks. */
+  void addHosts(String siteName, List<Host> hosts) {
+    if (sites.stream().noneMatch(site -> site.name().equals(siteName))) {
+      int replicationFactor =
+          NodeConfig.Cluster.computeDefaultReplicationFactor(
+              (int) hosts.stream().distinct().count());
+      sites.add(new Site(siteName, replicationFactor, new ArrayList<>()));
+    }
+    List<Node> nodes =
+        sites.stream().filter(site -> site.name().equals(siteName)).findAny().orElseThrow().nodes();
+    for (Host host : hosts) {
+      if (nodes.stream().noneMatch(node -> node.host().equals(host))) {
+        var node = new Node(siteName + "-" + (nodes.size() + 1), host);
+        requireNoConflict(node);
+        nodes.add(node);
+      }
+    }
+  }
+
+  String formatConfig(Site site, Node node) {
+    var text = new ConfigText();
+    text.setString("node.name", node.name());
+    text.setString("node.data_directory", DATA_DIRECTORY + "/" + node.name());
+    text.setString("security.authority_file", DeploymentDirectory.AUTHORITY_FILE);
+    text.setString("security.certificate_file", DeploymentDirectory.CERTIFICATE_FILE);
+    text.setString("security.key_file", DeploymentDirectory.KEY_FILE);
+    text.setString("security.users_file", DeploymentDirectory.USERS_FILE);
+    text.setString("cluster.site", site.name());
+    text.setInteger("cluster.replication_factor", site.replicationFactor());
+    text.setString("replication.initial_source", sites.getFirst().name());
+    text.applyOverrides(settings, GENERATED_KEYS);
+    for (Node member : site.nodes()) {
+      Host host = member.host();
+      text.addNode(new NodeConfig.ClusterNode(member.name(), host.computeAddresses(), host.zone()));
+    }
+    for (Site other : sites) {
+      if (!other.name().equals(site.name())) {
+        text.addSite(
+            new NodeConfig.RemoteSite(
+                other.name(),
+                other.nodes().stream()
+                    .map(peer -> peer.host().computeAddresses().link())
+                    .toList()));
+      }
+    }
+    return text.formatFile(
+        "Generated; 'headwater init' overwrites this file. Change it with --set.");
+  }
+
+  private void requireNoConflict(Node added) {
+    for (Site site : sites) {
+      for (Node node : site.nodes()) {
+        if (node.host().overlapsPorts(added.host())) {
+          throw new IllegalArgumentException(
+              "the ports of %s overlap those of node %s; a node uses four consecutive ports"
+                  .formatted(added.host().computeAddresses().client(), node.name()));
+        }
+      }
+    }
+  }
+}
