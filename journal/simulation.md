@@ -38,6 +38,8 @@ and the interesting bugs are behind them.
 | A tombstone without an origin outlasted its history, and deleted a record that its source had never seen. | It supersedes records only of a history that contains its epoch. |
 | A hash prepared before a skip closed a leaf's gap after it, while the source still withheld that leaf's changes. The sink reported `streaming` with a stale key. | Nothing is withheld in a leaf whose hash was sent since the last skip. |
 | After a stall of 3 to 4 s, the link's round trip estimate was so high that each drain lasted until the next. No sample corrected it, and the link stayed at 5 KB/s. | A drain ends by the latest sample. |
+| A promotion that raced with a reset forked from nothing, so its history lost the first epoch and both sinks refused it as another deployment. | A fork is never before the first epoch. |
+| A loss window was final once the direct predecessor was fenced, although an earlier source still accepted writes. | A partition remembers every unfenced source that it has heard of. |
 | A superseded switchover waited 2 minutes. | It fails at once. |
 
 Raft and the log had no violation.
@@ -48,15 +50,15 @@ Raft and the log had no violation.
   but reached back into a fault. It now waits for commands, and for a lag that starts after the faults.
 - "Has ever received" stopped at the first older record, and so missed what a former source held
   before it went back. It now keeps the highest version.
-- The end of a loss window was matched to a source by the site-wide name, but partitions can have
-  different predecessors. It now uses the partition's epoch.
+- A site's absence was credited to its own lost delete after another tombstone had replaced it.
+- Two exemptions were missing. A loss window's start passes through the clocks of all sites, so it has
+  the lag's tolerance for jumps. A reset discards tombstones, so it can make a later reset necessary.
 - Too weak: a streaming sink was compared only on the keys that it changed. An injected bug passed.
   After a jump of the position, all keys are compared.
 
 ## Known limits
 
-A loss window covers the predecessor that a partition knew. If an even earlier source is still cut off and
-accepting writes, they are exported when it rejoins, but `source_fenced` does not wait for that. A source
+A loss window covers the sources that a partition has heard of. A source
 that raises its own epoch with `--above-epoch` reports no window for the epochs that it passes.
 
 ## Cost

@@ -7,6 +7,7 @@ import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of a partition's durable state when it accepts a higher epoch. */
@@ -25,6 +26,9 @@ final class EpochTransitions {
           Math.min(context.state().completeThroughMillis, context.state().agreementMillis);
     }
     context.state().drainRevision = 0;
+    Set<String> unfencedSources = context.state().unfencedSources;
+    unfencedSources.add(context.state().sourceSite);
+    unfencedSources.removeIf(site -> context.getDirective().findRemoteSite(site) == null);
     context.state().epoch = epoch;
     context.state().sourceSite = sourceSite;
   }
@@ -42,7 +46,7 @@ final class EpochTransitions {
         state.previousSource,
         state.lossStartMillis,
         state.lossEndMillis,
-        state.previousSourceFenced,
+        state.unfencedSources.isEmpty(),
         state.adoptedKeyCount,
         awaitedSites);
   }
@@ -77,7 +81,6 @@ final class EpochTransitions {
       }
     } else if (state.previousSource.isEmpty() && Epochs.getNumber(epoch) > 1) {
       recordLossWindow(state, context.getConfig().siteName(), nowMillis, nowMillis);
-      state.previousSourceFenced = true;
     }
     for (SinkRecord record : state.sinks.values()) {
       // A source that raises its epoch may pass that of another site, which its sinks have
@@ -96,7 +99,6 @@ final class EpochTransitions {
     state.previousSource = previousSource;
     state.lossStartMillis = startMillis;
     state.lossEndMillis = Math.max(startMillis, endMillis);
-    state.previousSourceFenced = false;
   }
 
   private static void fenceSource(LeaderContext context, String newSource) {

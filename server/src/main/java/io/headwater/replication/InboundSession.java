@@ -299,6 +299,8 @@ final class InboundSession {
     }
     Version position = context.leader().getState().position();
     if (mark.confirmedDistance() > 0) {
+      // Every site has confirmed a position of this epoch.
+      state.unfencedSources.clear();
       role.setConfirmedByAllSinks(
           new Version(position.epoch(), position.sequence() - (mark.confirmedDistance() - 1)));
     }

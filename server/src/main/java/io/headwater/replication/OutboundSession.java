@@ -142,8 +142,7 @@ final class OutboundSession {
   private void receiveHello(SinkMessage.Hello received) {
     hello = received;
     ReplicationState state = context.state();
-    if (sink.getName().equals(state.previousSource) && !state.previousSourceFenced) {
-      state.previousSourceFenced = true;
+    if (state.unfencedSources.remove(sink.getName())) {
       state.lossEndMillis = Math.max(state.lossEndMillis, context.getClock().getWallTimeMillis());
     }
     // A sink in no stream has its position from a backup, and has shown nothing that could be lost.

@@ -118,7 +118,9 @@ final class PartitionRestore {
       String site = context.getConfig().siteName();
       state.completeThroughMillis = backup.completeThroughMillis();
       EpochTransitions.changeEpoch(context, finish.ownEpoch(), site);
-      state.previousSourceFenced = backup.sourceSite().equals(site);
+      if (!backup.sourceSite().equals(site)) {
+        state.unfencedSources.add(backup.sourceSite());
+      }
     }
   }
 

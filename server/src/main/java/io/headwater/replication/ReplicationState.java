@@ -10,7 +10,9 @@ import io.headwater.replication.protocol.History;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * The durable replication state of one partition. Its leader changes the fields and then commits
@@ -68,7 +70,10 @@ final class ReplicationState {
 
   long lossStartMillis;
   long lossEndMillis;
-  boolean previousSourceFenced;
+
+  /** The sources of earlier epochs that may still accept writes. */
+  final Set<String> unfencedSources = new TreeSet<>();
+
   long adoptedKeyCount;
 
   /** At the source, a leader whose directive has a lower revision may have missed a drain. */
@@ -109,7 +114,7 @@ final class ReplicationState {
     state.previousSource = reader.readString();
     state.lossStartMillis = reader.readVarint();
     state.lossEndMillis = reader.readVarint();
-    state.previousSourceFenced = reader.readBoolean();
+    state.unfencedSources.addAll(reader.readList(ByteReader::readString));
     state.adoptedKeyCount = reader.readVarint();
     reader
         .readList(input -> Map.entry(input.readString(), SinkRecord.readFrom(input)))
@@ -132,7 +137,9 @@ final class ReplicationState {
     writer.writeList(unexportedEpochs, (ownEpoch, output) -> output.writeLong(ownEpoch));
     lastForeignPosition.writeTo(writer);
     writer.writeString(previousSource).writeVarint(lossStartMillis).writeVarint(lossEndMillis);
-    writer.writeBoolean(previousSourceFenced).writeVarint(adoptedKeyCount);
+    writer
+        .writeList(unfencedSources, (site, output) -> output.writeString(site))
+        .writeVarint(adoptedKeyCount);
     writer.writeList(
         sinks.entrySet(),
         (sink, output) -> sink.getValue().writeTo(output.writeString(sink.getKey())));

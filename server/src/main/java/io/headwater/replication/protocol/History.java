@@ -46,8 +46,10 @@ public record History(long createdMillis, List<Branch> branches) {
     return isEmpty() ? Epochs.NONE : branches.getLast().epoch;
   }
 
-  /** Returns the history of {@code epoch}, which starts at {@code fork}. */
-  public History createBranch(long epoch, Version fork, long nowMillis) {
+  /** Returns the history of {@code epoch}, which starts at {@code completePosition}. */
+  public History createBranch(long epoch, Version completePosition, long nowMillis) {
+    // A site in the middle of a reset is complete through nothing, but stays in its deployment.
+    Version fork = Version.max(completePosition, new Version(getRootEpoch(), 0));
     List<Branch> ancestors = new ArrayList<>(branches);
     ancestors.removeIf(branch -> branch.epoch > fork.epoch());
     ancestors.add(new Branch(epoch, fork));

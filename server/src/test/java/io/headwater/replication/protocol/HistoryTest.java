@@ -57,4 +57,11 @@ class HistoryTest {
     assertThat(history.isSupersededByAbsence(new Version(1, 9), new Version(4, 9))).isTrue();
     assertThat(history.isSupersededByAbsence(new Version(1, 9), new Version(3, 5))).isFalse();
   }
+
+  @Test
+  void keepsItsRootWhenPromotedDuringAReset() {
+    History history = History.EMPTY.createBranch(1, Version.ZERO, 0);
+
+    assertThat(history.createBranch(2, Version.ZERO, 0).getRootEpoch()).isEqualTo(1);
+  }
 }

@@ -205,6 +205,8 @@ final class CommitHistory {
     }
     if (state.record != null || previous.record != null) {
       states.add(state);
+    } else if (!sourceChange && !Objects.equals(write, previous.write)) {
+      previous.tombstoneReplaced = true;
     }
     state.hidden = hidden && !sourceChange;
     if (!state.hidden) {

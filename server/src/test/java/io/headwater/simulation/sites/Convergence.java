@@ -18,7 +18,8 @@ import java.util.function.BooleanSupplier;
 /**
  * Promise 2. Once all faults have ended, the sites agree on one source, every sink streams, and 2 s
  * after the last write every replica of every site returns the source's record for every key. A
- * sink may need {@code sink reset} only if some replica's tombstones really exceeded their bound.
+ * sink may need {@code sink reset} only if some replica's tombstones really exceeded their bound,
+ * or an earlier reset discarded some.
  */
 final class Convergence {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
@@ -31,11 +32,13 @@ final class Convergence {
   private final CommitHistory history;
   private final Map<Site, Long> resetTimesNanos = new HashMap<>();
   private final long startNanos;
+  private final boolean earlierReset;
   private String obstacle = "";
 
   Convergence(Deployment deployment) {
     this.deployment = deployment;
     this.history = deployment.history;
+    this.earlierReset = deployment.sites.stream().anyMatch(site -> site.resetRequested);
     this.startNanos = deployment.simulator.getNanoTime();
   }
 
@@ -147,8 +150,11 @@ final class Convergence {
               < RESET_INTERVAL_NANOS) {
         continue;
       }
-      if (!cause.contains("tombstone_max_bytes")
-          || history.partitions.stream().noneMatch(partition -> partition.tombstoneBoundExceeded)) {
+      boolean tombstonesDiscarded =
+          earlierReset
+              || history.partitions.stream()
+                  .anyMatch(partition -> partition.tombstoneBoundExceeded);
+      if (!cause.contains("tombstone_max_bytes") || !tombstonesDiscarded) {
         deployment.log.reportViolation(
             Convergence.class, "a reset is needed although no bound was exceeded: " + cause);
       }

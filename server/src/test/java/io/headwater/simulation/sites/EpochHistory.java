@@ -41,7 +41,9 @@ final class EpochHistory {
       boolean inherited = state.changeCount <= changeCounts.getFirst();
       if (state.write != null
           && state.write.acknowledgedNanos < timeNanos
-          && (inherited || state.write.version.epoch() == start.epoch())) {
+          && (inherited
+              ? !state.tombstoneReplaced
+              : state.write.version.epoch() == start.epoch())) {
         return state.write;
       }
       if (inherited) {

@@ -24,6 +24,9 @@ final class KeyHistory {
     /** Whether the site has held this state only while it was rejoining. */
     boolean hidden;
 
+    /** Whether the tombstone of another delete has replaced that of {@link #write}. */
+    boolean tombstoneReplaced;
+
     State(int changeCount, byte[] record, SourceWrite write) {
       this.changeCount = changeCount;
       this.record = record;

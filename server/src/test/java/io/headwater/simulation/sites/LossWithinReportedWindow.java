@@ -26,10 +26,15 @@ final class LossWithinReportedWindow {
     this.history = history;
   }
 
-  /** The window is on the clock of {@code site}, so it is only as exact as that clock. */
+  /**
+   * The window is on the clock of {@code site}, and the tolerance is that of {@link
+   * LagNeverUnderstated}.
+   */
   void checkReport(Site site, PromotionReport report, long wallTimeOriginMillis) {
     for (PromotionReport.Partition window : report.partitions()) {
       CommitHistory.Partition partition = history.partitions.get(window.partition());
+      long toleranceNanos =
+          partition.logs.stream().mapToLong(log -> log.site.getClockSpreadNanos()).sum();
       for (EpochHistory promoted : partition.epochs.values()) {
         if (promoted.source.site.equals(site)
             && Epochs.getNumber(promoted.start.epoch()) == report.epoch()) {
@@ -50,11 +55,8 @@ final class LossWithinReportedWindow {
                       checkWindow(
                           site,
                           previous,
-                          startNanos - previous.source.site.getClockSpreadNanos(),
-                          window.sourceFenced()
-                                  && previous.start.epoch() == promoted.previousEpochs.getFirst()
-                              ? endNanos
-                              : Long.MAX_VALUE));
+                          startNanos - toleranceNanos,
+                          window.sourceFenced() ? endNanos : Long.MAX_VALUE));
         }
       }
     }

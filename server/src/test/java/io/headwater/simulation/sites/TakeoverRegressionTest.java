@@ -198,6 +198,21 @@ final class TakeoverRegressionTest {
     assertThat(switchover.exceptionNow()).hasMessageContaining("superseded");
   }
 
+  @Test
+  void keepsTheLossWindowOpenWhileAnEarlierSourceAcceptsWrites() {
+    var sites = ScriptedSites.startSites(1);
+    sites.isolateSite(sites.siteA);
+    sites.promoteSite(sites.siteB, 0);
+    sites.runForSeconds(2);
+    sites.promoteSite(sites.siteC, 0);
+    sites.runForSeconds(2);
+    assertThat(sites.getStatus(sites.siteC).promotion().lossWindow().sourceFenced()).isFalse();
+
+    sites.checkConvergence();
+
+    assertThat(sites.getStatus(sites.siteC).promotion().lossWindow().sourceFenced()).isTrue();
+  }
+
   /** Each stall is too short for the link's timeout, which counts silence in both directions. */
   @Test
   void recoversTheLinksRateAfterAStall() {
