@@ -118,9 +118,6 @@ final class PartitionRestore {
       String site = context.getConfig().siteName();
       state.completeThroughMillis = backup.completeThroughMillis();
       EpochTransitions.changeEpoch(context, finish.ownEpoch(), site);
-      if (!backup.sourceSite().equals(site)) {
-        state.unfencedSources.add(backup.sourceSite());
-      }
     }
   }
 
