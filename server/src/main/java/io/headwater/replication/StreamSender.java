@@ -148,6 +148,9 @@ final class StreamSender {
       bufferBytes += row.byteCount();
       readPosition = row.getEndPosition();
     }
+    // An entry that drops these rows may be proposed but unapplied, and then no skip follows.
+    record.backlogDropped &=
+        context.leader().getState().queueStart().position().isAfter(readPosition);
   }
 
   /** Continues a stream that stopped for lack of capacity. */
