@@ -149,6 +149,24 @@ class RaftGroupTest {
   }
 
   @Test
+  void reportsReplayUntilMachineHasCaughtUp() {
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 1);
+    SimulatedNode node = site.getNode(2);
+    site.commitEntries(0, 2000);
+    assertFalse(node.groups.getFirst().getStatus().replaying());
+    node.kill();
+    node.data =
+        new SimulatedNode.DataDirectory(node.data.disk(), List.of(HashingMachine.State.EMPTY));
+    node.logReadDelay = Duration.ofSeconds(1);
+    node.start();
+
+    site.simulator.runUntil(() -> node.groups.getFirst().getStatus().replaying(), TIMEOUT);
+    site.simulator.runUntil(() -> !node.groups.getFirst().getStatus().replaying(), TIMEOUT);
+
+    assertTrue(node.machines.getFirst().getState().position().index() >= 2000);
+  }
+
+  @Test
   void transfersLeadership() {
     var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 1);
     site.getNode(0).groups.getFirst().transferLeadership(2);

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
 /** One node of a {@link SimulatedSite}, across its restarts. It runs a replica of every group. */
@@ -31,6 +32,9 @@ final class SimulatedNode {
 
   /** The longest extra duration of a sync. */
   Duration maxSyncDelay = Duration.ofMillis(2);
+
+  /** The extra duration of each read of the log, from the next start on. */
+  Duration logReadDelay = Duration.ZERO;
 
   private final SimulatedSite site;
   private final RandomGenerator random;
@@ -62,7 +66,7 @@ final class SimulatedNode {
             process.getClock(),
             consensus,
             createSyncScheduler(),
-            process.createExecutor());
+            createIoExecutor());
     host =
         new RaftHost(site.config, environment, addMessageLoss(mesh), site.simulator.splitRandom());
     groups.clear();
@@ -109,6 +113,14 @@ final class SimulatedNode {
     return machines.stream()
         .map(machine -> random.nextBoolean() ? machine.getState() : machine.getDurableState())
         .toList();
+  }
+
+  private Executor createIoExecutor() {
+    if (logReadDelay.isZero()) {
+      return process.createExecutor();
+    }
+    Scheduler scheduler = process.createScheduler();
+    return task -> scheduler.schedule(logReadDelay, task);
   }
 
   /** Returns a scheduler that delays each task, as slow syncs would. */
