@@ -40,6 +40,7 @@ and the interesting bugs are behind them.
 | After a stall of 3 to 4 s, the link's round trip estimate was so high that each drain lasted until the next. No sample corrected it, and the link stayed at 5 KB/s. | A drain ends by the latest sample. |
 | A promotion that raced with a reset forked from nothing, so its history lost the first epoch and both sinks refused it as another deployment. | A fork is never before the first epoch. |
 | A loss window was final once the direct predecessor was fenced, although an earlier source still accepted writes. | A partition remembers every unfenced source that it has heard of. |
+| A source that raised its epoch purged tombstones on a confirmation from before, and a sink then needed a reset. | A sink that awaits adoption has confirmed nothing. |
 | A superseded switchover waited 2 minutes. | It fails at once. |
 
 Raft and the log had no violation.

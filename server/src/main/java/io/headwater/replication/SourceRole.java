@@ -226,7 +226,10 @@ final class SourceRole implements SiteRole {
     PartitionState evaluated = context.leader().getState();
     Version confirmed =
         context.state().sinks.values().stream()
-            .map(record -> record.completePosition)
+
+            // A sink may have followed another site since it confirmed a position of an earlier
+            // epoch.
+            .map(record -> record.awaitingAdoption ? Version.ZERO : record.completePosition)
             .reduce(context.getAppliedState().position(), Version::min);
     context
         .leader()

@@ -213,6 +213,26 @@ final class TakeoverRegressionTest {
     assertThat(sites.getStatus(sites.siteC).promotion().lossWindow().sourceFenced()).isTrue();
   }
 
+  @Test
+  void keepsTombstonesForASinkThatConfirmedAnEarlierEpoch() {
+    var sites = ScriptedSites.startSites(1);
+    sites.isolateSite(sites.siteA);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.promoteSite(sites.siteB, 0);
+    sites.deleteKey(sites.siteB, sites.getKey(1));
+    sites.runForSeconds(2);
+    sites.connectOnly(sites.siteA, sites.siteC);
+    sites.promoteSite(sites.siteA, 2);
+    sites.waitUntil(() -> sites.getKey(0).getRecord(sites.siteC) != null);
+    sites.connectOnly(sites.siteA, sites.siteB);
+    sites.promoteSite(sites.siteB, 3);
+    sites.runForSeconds(10);
+
+    sites.checkConvergence();
+
+    assertThat(sites.deployment.log.getCount("sink resets")).isZero();
+  }
+
   /** Each stall is too short for the link's timeout, which counts silence in both directions. */
   @Test
   void recoversTheLinksRateAfterAStall() {
