@@ -28,6 +28,9 @@ public final class NodeJvmOptions {
     options.add("-Xmx" + ((config.node().memoryBytes() / 3) >> 20) + "m");
     // Pauses stay below a millisecond, and the read latency target is 10 ms at p99.
     options.add("-XX:+UseZGC");
+    // glibc keeps freed cache blocks and memtables resident, up to a third of node.memory. Other C
+    // libraries cannot trim, and the JVM then ignores the option.
+    options.add("-XX:TrimNativeHeapInterval=1000");
     // Sizes the collector's and the compiler's thread pools.
     options.add("-XX:ActiveProcessorCount=" + config.node().cores());
     String extraOptions = System.getenv(EXTRA_OPTIONS_VARIABLE);
