@@ -41,6 +41,7 @@ and the interesting bugs are behind them.
 | A promotion that raced with a reset forked from nothing, so its history lost the first epoch and both sinks refused it as another deployment. | A fork is never before the first epoch. |
 | A loss window was final once the direct predecessor was fenced, although an earlier source still accepted writes. | A partition remembers every unfenced source that it has heard of. |
 | A source that raised its epoch purged tombstones on a confirmation from before, and a sink then needed a reset. | A sink that awaits adoption has confirmed nothing. |
+| An idle forwarding connection to a node that had lost power stayed open. When that node led again, the first replies to it were lost, and a sink fell more than 2 s behind. | When one connection to a peer fails, its idle ones are closed. |
 | A superseded switchover waited 2 minutes. | It fails at once. |
 
 Raft and the log had no violation.

@@ -5,6 +5,7 @@ import io.headwater.binary.MalformedDataException;
 import io.headwater.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -137,7 +138,17 @@ public final class PeerMesh implements PeerNetwork {
     PeerSender sender = peer.senders.get(channel);
     if (sender == null) {
       var handshake = new PeerHandshake(siteName, localNodeId, nodeId, channel);
-      sender = new PeerSender(network, scheduler, peer.address, handshake, MAX_QUEUED_BYTES);
+      // An idle connection does not notice that its peer lost power, and would lose the first
+      // messages after the reboot.
+      Collection<PeerSender> siblings = peer.senders.values();
+      sender =
+          new PeerSender(
+              network,
+              scheduler,
+              peer.address,
+              handshake,
+              MAX_QUEUED_BYTES,
+              () -> siblings.forEach(PeerSender::closeIfIdle));
       peer.senders.put(channel, sender);
     }
     sender.send(message);

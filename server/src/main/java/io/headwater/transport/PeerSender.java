@@ -37,6 +37,7 @@ final class PeerSender implements Network.Listener {
   private final String address;
   private final PeerHandshake handshake;
   private final long maxQueuedBytes;
+  private final Runnable onConnectionLost;
   private final List<byte[]> waitingMessages = new ArrayList<>();
   private Network.@Nullable Connection connection;
   private long waitingBytes;
@@ -54,7 +55,9 @@ final class PeerSender implements Network.Listener {
       Scheduler scheduler,
       String address,
       PeerHandshake handshake,
-      long maxQueuedBytes) {
+      long maxQueuedBytes,
+      Runnable onConnectionLost) {
+    this.onConnectionLost = onConnectionLost;
     this.network = network;
     this.scheduler = scheduler;
     this.address = address;
@@ -86,6 +89,13 @@ final class PeerSender implements Network.Listener {
             : HANDSHAKE_TIMEOUT_TICKS;
     if (++silentTickCount > timeoutTicks) {
       onClose("no reply within " + PeerMesh.TICK_PERIOD.multipliedBy(timeoutTicks));
+    }
+  }
+
+  /** Closes the connection if that loses no message. The next message opens a new one. */
+  void closeIfIdle() {
+    if (accepted && acknowledgedCount == sentCount) {
+      close();
     }
   }
 
@@ -126,6 +136,7 @@ final class PeerSender implements Network.Listener {
           handshake.receiverNodeId(),
           address,
           cause);
+      onConnectionLost.run();
     }
     close();
     backingOff = true;
