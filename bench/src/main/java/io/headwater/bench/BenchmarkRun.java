@@ -6,6 +6,7 @@ import io.headwater.bench.load.RunClock;
 import io.headwater.bench.load.SiteAddresses;
 import io.headwater.bench.recording.BenchmarkPlan;
 import io.headwater.bench.recording.RunRecording;
+import io.headwater.runtime.ThreadPriorities;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -52,6 +53,7 @@ final class BenchmarkRun {
   /** {@code startTime} is that of the warm-up; null starts it after the preload. */
   RunRecording executeRun(@Nullable Instant startTime) throws IOException, InterruptedException {
     limitHeapGrowth();
+    ThreadPriorities.startAdjusting("load-", "C2 Compiler");
     // Other processes may have begun their preload, so with several the sites must start empty.
     long existingKeyCount =
         plan.load().processCount() == 1

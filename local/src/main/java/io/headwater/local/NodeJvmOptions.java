@@ -31,6 +31,12 @@ public final class NodeJvmOptions {
     // glibc keeps freed cache blocks and memtables resident, up to a third of node.memory. Other C
     // libraries cannot trim, and the JVM then ignores the option.
     options.add("-XX:TrimNativeHeapInterval=1000");
+    // Collects early, so that a burst of allocation, as at the start of a catch-up, does not stall.
+    options.add("-XX:SoftMaxHeapSize=" + ((config.node().memoryBytes() / 5) >> 20) + "m");
+    // A catch-up takes branches that steady load never took. These options compile such branches
+    // too, and keep the remaining recompilations short (journal/latency.md).
+    options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+    options.addAll(List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
     // Sizes the collector's and the compiler's thread pools.
     options.add("-XX:ActiveProcessorCount=" + config.node().cores());
     String extraOptions = System.getenv(EXTRA_OPTIONS_VARIABLE);

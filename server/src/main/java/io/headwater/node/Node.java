@@ -7,6 +7,7 @@ import io.headwater.raft.RaftConfig;
 import io.headwater.resp.ClientMetrics;
 import io.headwater.resp.RespServer;
 import io.headwater.runtime.SystemClock;
+import io.headwater.runtime.ThreadPriorities;
 import io.headwater.security.NodeSecurity;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.EngineNodeStore;
@@ -43,8 +44,8 @@ public final class Node implements AutoCloseable {
   /** A stop that takes longer ends as a crash, which loses nothing. */
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
 
-  /** The JVM's code, metadata and thread stacks. */
-  private static final long RUNTIME_BYTES = 160L << 20;
+  /** The JVM's code, metadata, compiler arenas and thread stacks, and the link's models. */
+  private static final long RUNTIME_BYTES = 320L << 20;
 
   private static final long MIN_STORE_BYTES = 32L << 20;
 
@@ -131,6 +132,9 @@ public final class Node implements AutoCloseable {
   public static void runUntilStopped(Path configFile, UnaryOperator<Network> decorator) {
     NodeConfig config = NodeConfig.load(configFile);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
+    ThreadPriorities.startAdjusting(
+        "client|consensus|log-sync|read-",
+        "link-encode|link-decode|background|rocksdb|C2 Compiler");
     var stopping = new AtomicBoolean();
     Node node =
         start(

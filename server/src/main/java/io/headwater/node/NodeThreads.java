@@ -80,7 +80,7 @@ final class NodeThreads implements AutoCloseable {
   }
 
   List<Scheduler> createPartitionSchedulers() {
-    return IntStream.range(0, Math.clamp(cores / 2, 2, 16))
+    return IntStream.range(0, Math.clamp(cores, 2, 16))
         .mapToObj(index -> createScheduler("partition-" + index))
         .toList();
   }

@@ -15,7 +15,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,14 +27,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Leader {
   /** An entry of this leader that is not applied yet. */
-  record Proposal(LogEntry entry, List<Mutation> mutations, Runnable onApplied) {}
+  record Proposal(
+      LogEntry entry,
+      UnappliedChanges.PendingEntry pendingEntry,
+      List<Mutation> mutations,
+      Runnable onApplied) {}
 
   static final long MAX_PREFETCHED_BYTES = 4 << 20;
 
   private final Replica replica;
   private final long term;
   private final Deque<Proposal> proposals = new ArrayDeque<>();
-  private final Map<Key, Mutation> unappliedMutations = new ConcurrentHashMap<>();
+  private final UnappliedChanges unappliedChanges = new UnappliedChanges();
   private Map<Key, @Nullable KeyState> prefetchedStates = new HashMap<>();
   private long prefetchedBytes;
   private PartitionState state;
@@ -44,6 +47,7 @@ public final class Leader {
   private List<Mutation> mutations = new ArrayList<>();
   private List<LogEntry.RowChange> rows = new ArrayList<>();
   private byte @Nullable [] replicationState;
+  private UnappliedChanges.PendingEntry pendingEntry = new UnappliedChanges.PendingEntry();
   private boolean queued;
   private long entryBytes;
 
@@ -71,7 +75,7 @@ public final class Leader {
 
   /** Returns the evaluated record or tombstone of {@code key}, or null. */
   public @Nullable KeyState getKeyState(Key key) {
-    Mutation mutation = unappliedMutations.get(key);
+    Mutation mutation = unappliedChanges.findNewestMutation(key);
     if (mutation != null) {
       return mutation.next();
     }
@@ -85,7 +89,7 @@ public final class Leader {
   public void prefetchKeys(List<Key> keys) {
     List<Key> unknownKeys = new ArrayList<>(keys.size());
     for (Key key : keys) {
-      if (!unappliedMutations.containsKey(key) && !prefetchedStates.containsKey(key)) {
+      if (!unappliedChanges.containsKey(key) && !prefetchedStates.containsKey(key)) {
         unknownKeys.add(key);
       }
     }
@@ -127,7 +131,7 @@ public final class Leader {
             next,
             delta != null && delta.length < recordBytes ? delta : null);
     mutations.add(mutation);
-    unappliedMutations.put(key, mutation);
+    unappliedChanges.addMutation(mutation, pendingEntry);
     entryBytes += key.getBytes().length + recordBytes;
   }
 
@@ -159,8 +163,11 @@ public final class Leader {
               state.queueEndOffset() + ChangeQueue.computeRowBytes(encodedChanges));
     }
     LogEntry entry = new LogEntry(state, replicationState, rows, queued, encodedChanges);
-    proposals.add(new Proposal(entry, mutations, onApplied));
-    replica.getRaftGroup().propose(term, entry.encodeEntry());
+    UnappliedChanges.PendingEntry proposed = pendingEntry;
+    proposed.role = state.role();
+    pendingEntry = new UnappliedChanges.PendingEntry();
+    proposals.add(new Proposal(entry, proposed, mutations, onApplied));
+    replica.getRaftGroup().propose(term, entry.encodeEntry(), index -> proposed.index = index);
     mutations = new ArrayList<>();
     rows = new ArrayList<>();
     replicationState = null;
@@ -239,9 +246,9 @@ public final class Leader {
     return term;
   }
 
-  /** Returns whether an entry that is not applied yet changes {@code key}. Thread-safe. */
-  boolean hasUnappliedChange(Key key) {
-    return unappliedMutations.containsKey(key);
+  /** Thread-safe. */
+  UnappliedChanges getUnappliedChanges() {
+    return unappliedChanges;
   }
 
   Proposal takeProposal() {
@@ -249,13 +256,8 @@ public final class Leader {
   }
 
   /** Forgets the mutations of {@code proposal}, which the store now holds. */
-  @SuppressWarnings("ReferenceEquality") // A later mutation of the same key must stay.
   void releaseProposal(Proposal proposal) {
-    for (Mutation mutation : proposal.mutations()) {
-      if (unappliedMutations.get(mutation.key()) == mutation) {
-        unappliedMutations.remove(mutation.key());
-      }
-    }
+    unappliedChanges.removeMutations(proposal.mutations(), proposal.pendingEntry());
     clearPrefetchedStates();
   }
 

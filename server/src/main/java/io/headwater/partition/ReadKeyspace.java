@@ -3,6 +3,7 @@ package io.headwater.partition;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
@@ -18,6 +19,7 @@ final class ReadKeyspace implements Keyspace {
 
   private final PartitionView view;
   private final byte @Nullable [] cachedRecord;
+  private final @Nullable KeyState committedState;
   private final long keyCount;
   private final PartitionState state;
   private final long timeMillis;
@@ -26,14 +28,17 @@ final class ReadKeyspace implements Keyspace {
 
   /**
    * If {@code cachedRecord} is not null, it is the record of the only key that the operation reads.
+   * {@code committedState} is that key's state if {@code view} may not hold it yet.
    */
   ReadKeyspace(
       PartitionView view,
       byte @Nullable [] cachedRecord,
+      @Nullable KeyState committedState,
       long keyCount,
       PartitionState state,
       long timeMillis) {
     this.cachedRecord = cachedRecord;
+    this.committedState = committedState;
     this.view = view;
     this.keyCount = keyCount;
     this.state = state;
@@ -49,9 +54,16 @@ final class ReadKeyspace implements Keyspace {
     return expiredKeyRead && !scanned;
   }
 
+  boolean hasCommittedState() {
+    return committedState != null;
+  }
+
   @Override
   public byte @Nullable [] getRecord(Key key) {
-    byte[] record = cachedRecord != null ? cachedRecord : view.getRecord(key);
+    byte[] record = cachedRecord;
+    if (record == null) {
+      record = committedState != null ? committedState.record() : view.getRecord(key);
+    }
     if (record != null) {
       checkExpiry(Records.getExpiryMillis(record));
     }
@@ -60,7 +72,8 @@ final class ReadKeyspace implements Keyspace {
 
   @Override
   public Version getChangeToken(Key key) {
-    KeyMetadata metadata = view.getMetadata(key);
+    KeyMetadata metadata =
+        committedState != null ? committedState.metadata() : view.getMetadata(key);
     if (metadata == null) {
       return state.purgedThrough();
     }

@@ -4,6 +4,7 @@ import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Operation;
 import io.headwater.raft.RaftGroup;
 import io.headwater.record.Key;
+import io.headwater.record.KeyState;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionSnapshot;
 import io.headwater.storage.PartitionStore;
@@ -62,43 +63,67 @@ final class ReadPipeline {
   }
 
   /**
-   * Runs {@code operations} on the leader. It knows which keys its unapplied entries change, so a
-   * read of other keys needs only the confirmation that it still leads, and never waits behind a
-   * large entry. A cached record is read on the caller's thread meanwhile (journal/read-path.md).
+   * Runs {@code operations} on the leader. It knows what its unapplied entries change, so a read of
+   * one key needs only the confirmation that it still leads, and never waits for the partition's
+   * scheduler. A cached record is read on the caller's thread meanwhile (journal/read-path.md).
    */
   void submitToLeader(Leader leader, List<? extends Operation> operations) {
-    List<Operation> contended = new ArrayList<>(0);
-    List<Operation> uncached = new ArrayList<>(0);
+    List<Operation> multiKey = new ArrayList<>(0);
+    List<Operation> deferred = new ArrayList<>(0);
     List<Operation> executed = new ArrayList<>(operations.size());
     for (Operation operation : operations) {
       List<Key> keys = operation.getKeys();
-      if (keys.size() != 1 || leader.hasUnappliedChange(keys.getFirst()) || !replica.isServing()) {
-        contended.add(operation);
+      if (keys.size() != 1 || !replica.isServing()) {
+        multiKey.add(operation);
         continue;
       }
       int initialAccessNumber = accessNumber;
-      byte[] record = replica.getStore().findCachedRecord(keys.getFirst());
+      byte[] record =
+          leader.getUnappliedChanges().containsKey(keys.getFirst())
+              ? null
+              : replica.getStore().findCachedRecord(keys.getFirst());
       boolean finished =
           record != null
               && record.length <= MAX_INLINE_RECORD_BYTES
-              && executeOperation(operation, record, initialAccessNumber) == Outcome.SUCCEEDED;
-      (finished ? executed : uncached).add(operation);
+              && executeOperation(operation, record, null, initialAccessNumber)
+                  == Outcome.SUCCEEDED;
+      (finished ? executed : deferred).add(operation);
     }
-    if (!contended.isEmpty()) {
-      submitOperations(contended);
+    if (!multiKey.isEmpty()) {
+      submitOperations(multiKey);
     }
-    if (contended.size() < operations.size()) {
+    if (multiKey.size() < operations.size()) {
       RaftGroup group = replica.getRaftGroup();
       group.requestReadIndex(
           index -> {
             if (index != RaftGroup.READ_FAILED && group.getStatus().term() == leader.getTerm()) {
               executed.forEach(Operation::onSuccess);
-              runOnReadPool(uncached);
+              if (!deferred.isEmpty()) {
+                replica
+                    .getContext()
+                    .readExecutor()
+                    .execute(
+                        () -> deferred.forEach(operation -> runAtIndex(leader, operation, index)));
+              }
             } else {
               WritePipeline.failOperations(executed, Failure.UNAVAILABLE);
-              WritePipeline.failOperations(uncached, Failure.UNAVAILABLE);
+              WritePipeline.failOperations(deferred, Failure.UNAVAILABLE);
             }
           });
+    }
+  }
+
+  /** Runs a single-key {@code operation} on a state that includes the log through {@code index}. */
+  private void runAtIndex(Leader leader, Operation operation, long index) {
+    UnappliedChanges.Node node =
+        leader.getUnappliedChanges().findCommittedNode(operation.getKeys().getFirst(), index);
+    if (node == null) {
+      runOperation(operation, null);
+    } else if (node.mutation.next() != null
+        && node.entry.role == replica.getAppliedState().role()) {
+      runOperation(operation, node.mutation.next());
+    } else {
+      submitOperations(List.of(operation));
     }
   }
 
@@ -108,12 +133,15 @@ final class ReadPipeline {
 
   private void runOnReadPool(List<? extends Operation> operations) {
     if (!operations.isEmpty()) {
-      replica.getContext().readExecutor().execute(() -> operations.forEach(this::runOperation));
+      replica
+          .getContext()
+          .readExecutor()
+          .execute(() -> operations.forEach(operation -> runOperation(operation, null)));
     }
   }
 
-  private void runOperation(Operation operation) {
-    switch (executeOperation(operation, null, accessNumber)) {
+  private void runOperation(Operation operation, @Nullable KeyState committedState) {
+    switch (executeOperation(operation, null, committedState, accessNumber)) {
       case SUCCEEDED -> operation.onSuccess();
       case EXPIRED_KEY_READ -> replica.submitWrites(List.of(operation));
       case NOT_READABLE -> operation.onFailure(Failure.LOADING);
@@ -122,7 +150,10 @@ final class ReadPipeline {
   }
 
   private Outcome executeOperation(
-      Operation operation, byte @Nullable [] cachedRecord, int initialAccessNumber) {
+      Operation operation,
+      byte @Nullable [] cachedRecord,
+      @Nullable KeyState committedState,
+      int initialAccessNumber) {
     if (!isReadable(initialAccessNumber)) {
       return Outcome.NOT_READABLE;
     }
@@ -133,6 +164,7 @@ final class ReadPipeline {
           new ReadKeyspace(
               snapshot != null ? snapshot : store,
               cachedRecord,
+              committedState,
               store.getKeyCount(),
               replica.getAppliedState(),
               replica.getContext().clock().getWallTimeMillis());

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,7 +85,7 @@ final class Leader implements Role {
     }
   }
 
-  void propose(long proposalTerm, byte[] payload) {
+  void propose(long proposalTerm, byte[] payload, LongConsumer onAppended) {
     if (proposalTerm != term || !serving) {
       return;
     }
@@ -92,6 +93,7 @@ final class Leader implements Role {
       LOGGER.warn("{} gives up leadership: its log or state machine is too far behind", replica);
       startHandover(RaftGroup.NO_LEADER);
     } else {
+      onAppended.accept(log.getLastIndex() + 1);
       appendEntry(false, payload);
     }
   }

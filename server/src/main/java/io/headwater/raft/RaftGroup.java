@@ -30,7 +30,15 @@ public interface RaftGroup {
    * thread keep their order. If one is dropped, so are all later ones of that term, and {@link
    * StateMachine#onLeadershipLost} is called.
    */
-  void propose(long term, byte[] payload);
+  default void propose(long term, byte[] payload) {
+    propose(term, payload, _ -> {});
+  }
+
+  /**
+   * Also passes the entry's index to {@code onAppended}, on the consensus scheduler and before the
+   * entry can commit.
+   */
+  void propose(long term, byte[] payload, LongConsumer onAppended);
 
   /**
    * Passes {@code callback} an index at or above every entry committed before this call, or {@link

@@ -13,11 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a batch of reads on the caller's thread while they are served from memory, and spreads the
- * rest over several threads once one has waited for the device.
+ * rest over several threads once most have waited for the device.
  */
 final class ParallelReader implements AutoCloseable {
   /** Above a read from the page cache, and below the two device reads of an uncached record. */
   private static final long SLOW_READ_NANOS = 125_000;
+
+  /** One slow read is more often a preempted thread, and waking others would add to the delay. */
+  private static final long MIN_SEQUENTIAL_NANOS = 1_000_000;
 
   private static final int MAX_THREAD_COUNT = 32;
   private static final int MAX_THREADS_PER_BATCH = 8;
@@ -33,11 +36,20 @@ final class ParallelReader implements AutoCloseable {
 
   /** See {@link EngineView#runReads}. */
   void runReads(int count, IntConsumer read) {
+    long slowNanos = 0;
+    int slowCount = 0;
     long startNanos = System.nanoTime();
     for (int index = 0; index < count; index++) {
       read.accept(index);
       long endNanos = System.nanoTime();
-      if (endNanos - startNanos > SLOW_READ_NANOS && count - index > 2) {
+      if (endNanos - startNanos > SLOW_READ_NANOS) {
+        slowNanos += endNanos - startNanos;
+        slowCount++;
+      }
+      if (slowNanos > MIN_SEQUENTIAL_NANOS
+          && 2 * slowCount > index + 1
+          && slowCount > 1
+          && count - index > 2) {
         runInParallel(index + 1, count, read);
         return;
       }

@@ -3,6 +3,7 @@ package io.headwater.simulation.sites;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
+import io.headwater.partition.UnappliedReads;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import java.util.Arrays;
@@ -29,6 +30,8 @@ final class ClientOperation implements Operation {
 
   /** By key: {@link KeyHistory.Timeline#observedIndex} when the operation was submitted. */
   final int[] minIndexes;
+
+  boolean readUnappliedEntry;
 
   final long initialGapBatchCount;
   final long initialEpoch;
@@ -79,6 +82,7 @@ final class ClientOperation implements Operation {
   @Override
   public void execute(Keyspace keyspace) {
     timeMillis = keyspace.getTimeMillis();
+    readUnappliedEntry = UnappliedReads.readsUnappliedEntry(keyspace);
     long expiryMillis =
         kind == Kind.EXPIRE ? timeMillis + 1 + writeId * 397L % 3000 : Records.NO_EXPIRY;
     for (int index = 0; index < keys.size(); index++) {

@@ -47,6 +47,7 @@ final class Convergence {
     Site source = waitUntilStreaming();
     deployment.clients.stopLoad();
     compareReplicas(source);
+    history.durability.checkEarlyReads();
     for (Site site : deployment.sites) {
       List<ReplicationControl.LostWrite> exported =
           history.partitions.getFirst().epochs.size() > 1

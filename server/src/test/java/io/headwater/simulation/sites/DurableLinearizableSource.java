@@ -19,6 +19,12 @@ final class DurableLinearizableSource {
   /** Whether an operator has asked for lost writes to be committed a second time. */
   boolean lostWritesApplied;
 
+  /** A read that must match a state of its key at or after {@code firstStateIndex}. */
+  private record EarlyRead(ClientOperation operation, int firstStateIndex) {}
+
+  /** A leader may return a committed change before any replica has applied, and so recorded, it. */
+  private final List<EarlyRead> earlyReads = new ArrayList<>();
+
   private final CommitHistory history;
 
   DurableLinearizableSource(CommitHistory history) {
@@ -125,13 +131,27 @@ final class DurableLinearizableSource {
         return;
       }
     }
+    if (operation.readUnappliedEntry) {
+      earlyReads.add(new EarlyRead(operation, states.size()));
+      timeline.observedIndex = states.size();
+      return;
+    }
     reportViolation(
         operation.partitionLog,
-        "%s matches no state of %s since %s"
-            .formatted(
-                operation,
-                key,
-                Values.describeRecord(states.get(operation.minIndexes[keyIndex]).record)));
+        "%s matches no state of %s from index=%d"
+            .formatted(operation, key, operation.minIndexes[keyIndex]));
+  }
+
+  /** Call this once every committed entry is applied. */
+  void checkEarlyReads() {
+    for (EarlyRead read : earlyReads) {
+      ClientOperation operation = read.operation;
+      if (operation.keys.getFirst().getTimeline(operation.partitionLog.site).states.stream()
+          .skip(read.firstStateIndex)
+          .noneMatch(state -> Arrays.equals(state.record, operation.readRecords[0]))) {
+        reportViolation(operation.partitionLog, operation + " matches no current or later state");
+      }
+    }
   }
 
   private void reportViolation(PartitionLog log, String description) {

@@ -1,0 +1,145 @@
+package io.headwater.runtime;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells the Linux scheduler which threads of this process are sensitive to latency, so that they do
+ * not wait for a core behind compaction, compression or the JIT compiler (journal/latency.md).
+ * Threads are found by name, because RocksDB and the JVM start their own. It needs no privilege,
+ * and does nothing on other systems.
+ */
+public final class ThreadPriorities {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriorities.class);
+  private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
+  private static final Duration SCAN_INTERVAL = Duration.ofSeconds(3);
+
+  /** The number of {@code sched_setattr}, which glibc before 2.41 does not wrap. */
+  private static final Map<String, Long> SYSTEM_CALL_NUMBERS =
+      Map.of("amd64", 314L, "aarch64", 274L);
+
+  /** The layout of {@code struct sched_attr}. Its policy, 0, is {@code SCHED_OTHER}. */
+  private static final int ATTRIBUTES_BYTES = 48;
+
+  private static final int NICE_OFFSET = 16;
+  private static final int SLICE_OFFSET = 24;
+
+  /** Since Linux 6.12, a waking thread with a shorter time slice preempts the running one. */
+  private static final long FOREGROUND_SLICE_NANOS = 300_000;
+
+  /** A third of the default weight, so background work also advances on a saturated machine. */
+  private static final int BACKGROUND_NICE_INCREMENT = 5;
+
+  private static final int MAX_NICE = 19;
+
+  /** The index of the nice value in a {@code stat} file, counted from the field after the name. */
+  private static final int STAT_NICE_INDEX = 16;
+
+  private final Pattern foregroundNames;
+  private final Pattern backgroundNames;
+  private final long systemCallNumber;
+  private final MethodHandle systemCall;
+  private Set<String> adjustedThreadIds = new HashSet<>();
+
+  @SuppressWarnings("restricted")
+  private ThreadPriorities(String foregroundNames, String backgroundNames, long systemCallNumber) {
+    this.foregroundNames = Pattern.compile(foregroundNames);
+    this.backgroundNames = Pattern.compile(backgroundNames);
+    this.systemCallNumber = systemCallNumber;
+    Linker linker = Linker.nativeLinker();
+    systemCall =
+        linker.downcallHandle(
+            linker.defaultLookup().findOrThrow("syscall"),
+            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
+            Linker.Option.firstVariadicArg(1));
+  }
+
+  /**
+   * Adjusts present and future threads until the process ends. Both arguments are regular
+   * expressions for the start of a thread's name, of which the kernel keeps 15 characters.
+   */
+  public static void startAdjusting(String foregroundNames, String backgroundNames) {
+    Long number = SYSTEM_CALL_NUMBERS.get(System.getProperty("os.arch"));
+    if (number != null && Files.isDirectory(TASK_DIRECTORY)) {
+      Thread.ofPlatform()
+          .name("priorities")
+          .daemon()
+          .start(() -> new ThreadPriorities(foregroundNames, backgroundNames, number).runScans());
+    }
+  }
+
+  private void runScans() {
+    try {
+      while (true) {
+        scanThreads();
+        Thread.sleep(SCAN_INTERVAL);
+      }
+    } catch (Throwable failure) {
+      LOGGER.warn("thread priorities are no longer adjusted", failure);
+    }
+  }
+
+  private void scanThreads() throws Throwable {
+    int processNice = parseNice(Files.readString(Path.of("/proc/self/stat")));
+    Set<String> threadIds = new HashSet<>();
+    try (DirectoryStream<Path> tasks = Files.newDirectoryStream(TASK_DIRECTORY)) {
+      for (Path task : tasks) {
+        String threadId = String.valueOf(task.getFileName());
+        if (adjustedThreadIds.contains(threadId) || adjustThread(task, threadId, processNice)) {
+          threadIds.add(threadId);
+        }
+      }
+    }
+    adjustedThreadIds = threadIds;
+  }
+
+  /** Returns false if the thread matches no pattern; it may not have set its name yet. */
+  private boolean adjustThread(Path task, String threadId, int processNice) throws Throwable {
+    String name;
+    try {
+      name = Files.readString(task.resolve("comm"));
+    } catch (IOException threadEnded) {
+      return false;
+    }
+    boolean foreground = foregroundNames.matcher(name).lookingAt();
+    if (!foreground && !backgroundNames.matcher(name).lookingAt()) {
+      return false;
+    }
+    int nice = Math.min(MAX_NICE, processNice + (foreground ? 0 : BACKGROUND_NICE_INCREMENT));
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+      attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
+      attributes.set(JAVA_INT, NICE_OFFSET, nice);
+      attributes.set(JAVA_LONG, SLICE_OFFSET, foreground ? FOREGROUND_SLICE_NANOS : 0);
+      long result =
+          (long) systemCall.invokeExact(systemCallNumber, Long.parseLong(threadId), attributes, 0L);
+      if (result != 0) {
+        LOGGER.debug("sched_setattr failed for thread {}", name.strip());
+      }
+    }
+    return true;
+  }
+
+  private static int parseNice(String stat) {
+    String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+    return Integer.parseInt(fields[STAT_NICE_INDEX]);
+  }
+}
