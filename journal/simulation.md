@@ -42,6 +42,7 @@ and the interesting bugs are behind them.
 | A loss window was final once the direct predecessor was fenced, although an earlier source still accepted writes. | A partition remembers every unfenced source that it has heard of. |
 | A source that raised its epoch purged tombstones on a confirmation from before, and a sink then needed a reset. | A sink that awaits adoption has confirmed nothing. |
 | An idle forwarding connection to a node that had lost power stayed open. When that node led again, the first replies to it were lost, and a sink fell more than 2 s behind. | When one connection to a peer fails, its idle ones are closed. |
+| A sink's purged delete from an abandoned epoch sorted below the common prefix, so it listed no keys and a later source revived the key. | It lists its keys unless the source's history contains its last purged tombstone. |
 | A superseded switchover waited 2 minutes. | It fails at once. |
 
 Raft and the log had no violation.
@@ -64,6 +65,10 @@ A loss window covers the sources that a partition has heard of. A source
 that raises its own epoch with `--above-epoch` reports no window for the epochs that it passes.
 
 ## Cost
+
+About 53,000 distinct seeds have run, at 6 to 11 seeds per CPU-second depending on the machine's load.
+The last 50,000 still found one failure per 4,000 seeds, mostly after four or more promotions within
+seconds. Each was resolved, but no run of 100,000 seeds on one commit has passed yet.
 
 The profile is flat: the link codec takes about a fifth, the event queue 8%, status JSON 5%. The one
 waste in the product was 3% in fullsync's search for the next leaf with a gap, now a bit set.

@@ -45,12 +45,12 @@ final class OfferReader {
             && !state.restorePending
             && state.history.getLastEpoch() != sourceHistory.getLastEpoch();
     PartitionState applied = context.getAppliedState();
-    this.listsKeys =
-        changesEpoch
-            && state.seeded
-            && state
-                .limitToForeignDeletes(applied.purgedThrough(), applied.position())
-                .isAfter(commonPrefix);
+    Version purged = state.limitToForeignDeletes(applied.purgedThrough(), applied.position());
+    // A delete from an abandoned epoch can sort below the common prefix without being part of it.
+    boolean purgedUnknownDelete =
+        purged.isAfter(commonPrefix)
+            || (purged.isAfter(Version.ZERO) && !sourceHistory.containsVersion(purged));
+    this.listsKeys = changesEpoch && state.seeded && purgedUnknownDelete;
     // A key list shows every purged delete as an absence, a former source's own deletes too.
     this.tombstoneHorizon =
         listsKeys
