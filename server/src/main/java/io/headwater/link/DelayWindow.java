@@ -38,6 +38,11 @@ final class DelayWindow {
   private static final double MIN_GROWTH_FACTOR = 1.5;
 
   private static final double MAX_GROWTH_FACTOR = 2.7;
+
+  /** The time over which the deviation from the target is averaged, and that average's gain. */
+  private static final double DEVIATION_NANOS = 2e9;
+
+  private static final double DEVIATION_GAIN = 3;
   private static final double PACING_GAIN = 1.5;
   private static final long MAX_BURST_NANOS = 10_000_000;
   private static final long DRAIN_MARGIN_NANOS = 30_000_000;
@@ -55,6 +60,7 @@ final class DelayWindow {
   private double roundTripNanos;
   private long queueDelayNanos;
   private double targetNanos = MAX_TARGET_NANOS;
+  private double meanDeviationNanos;
   private long nextSendNanos;
   private long pauseEndNanos;
 
@@ -205,10 +211,11 @@ final class DelayWindow {
             StrictMath.exp(intervalRoundTripNanos / GROWTH_NANOS),
             MIN_GROWTH_FACTOR,
             MAX_GROWTH_FACTOR);
+    double correctionNanos = computeCorrection(elapsedNanos);
     double factor =
         queueDelayNanos < targetNanos / 4
             ? growthFactor
-            : Math.min(growthFactor, 1 + (targetNanos - queueDelayNanos) / intervalRoundTripNanos);
+            : Math.min(growthFactor, 1 + correctionNanos / intervalRoundTripNanos);
     double desiredBytes = intervalMaxInFlightBytes * factor;
     if (factor > 1 && desiredBytes < windowBytes) {
       // The sender did not fill the window.
@@ -217,5 +224,20 @@ final class DelayWindow {
           Math.max(desiredBytes, Math.max(decayedBytes, Math.min(windowBytes, IDLE_BYTES)));
     }
     windowBytes = Math.clamp(desiredBytes, MIN_BYTES, MAX_BYTES);
+  }
+
+  /**
+   * Returns the deviation from the target, amplified if it has lasted. The connections correct a
+   * change of the common queue within a round trip, so a lasting deviation means that this one has
+   * more or less than its share.
+   */
+  private double computeCorrection(long elapsedNanos) {
+    double deviationNanos = targetNanos - queueDelayNanos;
+    double sampleNanos = Math.abs(deviationNanos) < targetNanos / 2 ? deviationNanos : 0;
+    meanDeviationNanos +=
+        (sampleNanos - meanDeviationNanos) * Math.min(1, elapsedNanos / DEVIATION_NANOS);
+    double lastingNanos =
+        Math.clamp(meanDeviationNanos, Math.min(0, deviationNanos), Math.max(0, deviationNanos));
+    return deviationNanos + DEVIATION_GAIN * lastingNanos;
   }
 }
