@@ -83,7 +83,7 @@ final class StatusFormatter {
   private static String formatUpstream(JsonNode status) {
     return formatTable(
             List.of(
-                "SOURCE\tSTATE\tLAG\tSLOWEST PARTITION\tCOMPLETE THROUGH",
+                "SOURCE\tSTATE\tLAG\tSLOWEST PARTITION\tMBIT/S\tBYTES/WRITE\tCOMPLETE THROUGH",
                 String.join(
                     "\t",
                     status.path("source").asText(),
@@ -94,7 +94,8 @@ final class StatusFormatter {
 
   private static String formatSinks(JsonNode sinks) {
     List<String> rows = new ArrayList<>();
-    rows.add("SINK\tSTATE\tLAG\tSLOWEST PARTITION\tPENDING WRITES\tQUEUE\tOVERFLOWS\tFULLSYNCS");
+    rows.add(
+        "SINK\tSTATE\tLAG\tSLOWEST PARTITION\tMBIT/S\tBYTES/WRITE\tPENDING WRITES\tQUEUE\tOVERFLOWS\tFULLSYNCS");
     var causes = new StringBuilder();
     for (JsonNode sink : sinks) {
       rows.add(
@@ -117,12 +118,18 @@ final class StatusFormatter {
     int percent = (int) (100 * progress.path("fullsync_progress").asDouble());
     return String.format(
         Locale.ROOT,
-        "%s\t%s\t%d",
+        "%s\t%s\t%d\t%s\t%s",
         state.equals("fullsync") ? "fullsync " + percent + "%" : state,
         isLagKnown(progress)
             ? String.format(Locale.ROOT, "%.2f s", progress.path("lag_seconds").asDouble())
             : "unknown",
-        progress.path("slowest_partition").asInt());
+        progress.path("slowest_partition").asInt(),
+        formatFigure(progress.path("link_mbps")),
+        formatFigure(progress.path("link_bytes_per_write")));
+  }
+
+  private static String formatFigure(JsonNode figure) {
+    return figure.isNumber() ? String.format(Locale.ROOT, "%,.1f", figure.asDouble()) : "-";
   }
 
   private static boolean isLagKnown(JsonNode progress) {
@@ -130,8 +137,27 @@ final class StatusFormatter {
   }
 
   private static String formatCause(String siteName, JsonNode progress) {
+    List<String> parts = new ArrayList<>();
+    if (progress.hasNonNull("lag_cause")) {
+      parts.add("cause of the lag: " + progress.path("lag_cause").asText().replace('_', ' '));
+    }
+    if (progress.hasNonNull("required_link_mbps")) {
+      parts.add(
+          "live writes need %s Mbit/s, but the link delivers %s"
+              .formatted(
+                  formatFigure(progress.path("required_link_mbps")),
+                  formatFigure(progress.path("link_mbps"))));
+    }
+    if (progress.hasNonNull("catch_up_seconds")) {
+      long seconds = (long) Math.ceil(progress.path("catch_up_seconds").asDouble());
+      parts.add(
+          "current in about " + (seconds < 120 ? seconds + " s" : (seconds + 30) / 60 + " min"));
+    }
     String cause = progress.path("cause").asText();
-    return cause.isEmpty() ? "" : siteName + ": " + cause.replaceAll("\\p{Cc}", "?") + "\n";
+    if (!cause.isEmpty()) {
+      parts.add(cause.replaceAll("\\p{Cc}", "?"));
+    }
+    return parts.isEmpty() ? "" : siteName + ": " + String.join("; ", parts) + "\n";
   }
 
   private static String formatNodes(JsonNode nodes) {
@@ -172,7 +198,8 @@ final class StatusFormatter {
     return String.format(
         Locale.ROOT,
         "%s %s, %s, %s",
-        link.path("site").asText(),
+        link.path("site").asText()
+            + (link.hasNonNull("relay") ? " via " + link.path("relay").asText() : ""),
         link.path("connected").asBoolean()
             ? String.format(
                 Locale.ROOT, "%.0f ms", 1000 * link.path("round_trip_seconds").asDouble())

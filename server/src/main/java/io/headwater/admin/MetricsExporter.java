@@ -149,6 +149,32 @@ final class MetricsExporter {
       Labels stateLabels = labels.add("state", state.name().toLowerCase(Locale.ROOT));
       samples.addFlag("sink_state", "State of the sink", stateLabels, state == progress.state());
     }
+    addDiagnosis(samples, labels, progress.diagnosis());
+  }
+
+  private static void addDiagnosis(Samples samples, Labels labels, SiteStatus.Diagnosis diagnosis) {
+    for (SiteStatus.LagCause cause : SiteStatus.LagCause.values()) {
+      Labels causeLabels = labels.add("cause", cause.name().toLowerCase(Locale.ROOT));
+      samples.addFlag(
+          "sink_lag_cause", "Cause of a lag above 2 s", causeLabels, cause == diagnosis.lagCause());
+    }
+    samples.addKnownGauge(
+        "sink_link_bytes_per_write",
+        "Link bytes per streamed write",
+        labels,
+        diagnosis.linkBytesPerWrite());
+    samples.addKnownGauge(
+        "sink_link_mbps", "Mbit/s that the link delivers", labels, diagnosis.linkMbps());
+    samples.addKnownGauge(
+        "sink_required_link_mbps",
+        "Mbit/s that live writes need, if the link delivers less",
+        labels,
+        diagnosis.requiredLinkMbps());
+    samples.addKnownGauge(
+        "sink_catch_up_seconds",
+        "Estimated time until the sink is current",
+        labels,
+        diagnosis.catchUpSeconds());
   }
 
   /** The counts are gauges: they are not monotonic across role changes and node restarts. */
@@ -179,6 +205,7 @@ final class MetricsExporter {
       samples.addFlag("link_connected", "The other site answers", linkLabels, link.connected());
       samples.addGauge(
           "link_round_trip_seconds", "Round-trip time", linkLabels, link.roundTripSeconds());
+      samples.addFlag("link_relayed", "Another sink relays", linkLabels, link.relay() != null);
       samples.addCounter("link_sent_bytes", "Bytes sent", linkLabels, link.bytesSent());
       samples.addCounter("link_received_bytes", "Bytes received", linkLabels, link.bytesReceived());
     }
@@ -192,6 +219,12 @@ final class MetricsExporter {
 
     void addFlag(String name, String help, Labels labels, boolean value) {
       addGauge(name, help, labels, value ? 1 : 0);
+    }
+
+    void addKnownGauge(String name, String help, Labels labels, @Nullable Double value) {
+      if (value != null) {
+        addGauge(name, help, labels, value);
+      }
     }
 
     void addGauge(String name, String help, Labels labels, double value) {

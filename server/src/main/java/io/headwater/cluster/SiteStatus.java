@@ -1,6 +1,7 @@
 package io.headwater.cluster;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.headwater.link.TrafficTotals;
 import io.headwater.replication.ReplicationStatus.State;
 import java.time.Instant;
 import java.util.List;
@@ -50,12 +51,42 @@ public record SiteStatus(
       double lagSeconds,
       Instant completeThrough,
       int slowestPartition,
-      double fullsyncProgress) {}
+      double fullsyncProgress,
+      @JsonUnwrapped Diagnosis diagnosis) {}
+
+  /** The main reason for a lag above 2 s. */
+  public enum LagCause {
+    PAUSED,
+    LINK_DOWN,
+    /** The link is up, but some partition has no leader or is refused at the source or the sink. */
+    PARTITION_UNAVAILABLE,
+    LINK_FULL,
+    FULLSYNC,
+    SOURCE_SLOW,
+    SINK_SLOW
+  }
+
+  /**
+   * Why a sink lags and for how long, from the rates of the last seconds. A figure is null if it is
+   * unknown or does not apply.
+   *
+   * @param linkBytesPerWrite what one streamed write costs on the link
+   * @param linkMbps what the link delivers to this sink
+   * @param requiredLinkMbps what live writes need for this sink, if a full link delivers less
+   * @param catchUpSeconds the estimated time until the sink is current, if it is gaining
+   */
+  public record Diagnosis(
+      @Nullable LagCause lagCause,
+      @Nullable Double linkBytesPerWrite,
+      @Nullable Double linkMbps,
+      @Nullable Double requiredLinkMbps,
+      @Nullable Double catchUpSeconds) {}
 
   /**
    * One sink, as the source sees it.
    *
-   * @param queueOverflowCount the highest count of any partition, so one outage counts once
+   * @param queueOverflowCount the sum over the partitions, so every outage that overflows one
+   *     raises it
    * @param fullsyncCount the number of fullsyncs that every partition has completed
    */
   public record Sink(
@@ -98,6 +129,7 @@ public record SiteStatus(
    * One node's connection to another site. The counters start with the node's process.
    *
    * @param saturated whether the link's capacity or the configured cap holds data back
+   * @param relay the site that relays this node's packets, or null if they go direct
    */
   public record Link(
       String site,
@@ -107,5 +139,8 @@ public record SiteStatus(
       long queuedBytes,
       double roundTripSeconds,
       long deliveryBytesPerSecond,
-      boolean saturated) {}
+      boolean saturated,
+      @Nullable String relay,
+      TrafficTotals outbound,
+      TrafficTotals inbound) {}
 }

@@ -1,5 +1,6 @@
 package io.headwater.cluster;
 
+import io.headwater.link.TrafficTotals;
 import io.headwater.record.Epochs;
 import io.headwater.replication.ReplicationStatus;
 import io.headwater.replication.ReplicationStatus.State;
@@ -11,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,21 +32,31 @@ final class StatusAggregator {
   private final SiteDirective directive;
   private final int partitionCount;
   private final SortedMap<Integer, Sample> samples;
+  private final List<SiteStatus.Node> nodes;
+  private final LagForecaster forecaster;
+  private final long requestNanos;
   private final long nowMillis;
 
   /** The highest epoch that the directive or a partition names. */
   private final long epoch;
 
+  /** {@code requestNanos} is the time at which the partitions and {@code nodes} were asked. */
   StatusAggregator(
       String siteName,
       SiteDirective directive,
       int partitionCount,
       SortedMap<Integer, Sample> samples,
+      List<SiteStatus.Node> nodes,
+      LagForecaster forecaster,
+      long requestNanos,
       long nowMillis) {
     this.siteName = siteName;
     this.directive = directive;
     this.partitionCount = partitionCount;
     this.samples = samples;
+    this.nodes = nodes;
+    this.forecaster = forecaster;
+    this.requestNanos = requestNanos;
     this.nowMillis = nowMillis;
     this.epoch =
         samples.values().stream()
@@ -60,7 +72,7 @@ final class StatusAggregator {
         .orElse(null);
   }
 
-  SiteStatus buildStatus(List<SiteStatus.Node> nodes, @Nullable PromotionReport storedPromotion) {
+  SiteStatus buildStatus(@Nullable PromotionReport storedPromotion) {
     String source = directive.sourceSite();
     for (Sample sample : samples.values()) {
       if (sample.status().epoch() == epoch && epoch > directive.epoch()) {
@@ -82,7 +94,10 @@ final class StatusAggregator {
         Epochs.getNumber(epoch),
         Epochs.formatEpoch(epoch),
         source,
-        isSource ? null : combineProgress(ReplicationStatus::upstream, false),
+        isSource
+            ? null
+            : combineProgress(
+                source, /* isSource= */ false, ReplicationStatus::upstream, /* paused= */ false),
         isSource ? directive.remoteSites().stream().map(this::combineSink).toList() : List.of(),
         unavailable.isEmpty()
             && samples.values().stream().allMatch(sample -> sample.status().acceptingWrites()),
@@ -124,6 +139,8 @@ final class StatusAggregator {
     return new SiteStatus.Sink(
         site.name(),
         combineProgress(
+            site.name(),
+            /* isSource= */ true,
             status -> {
               ReplicationStatus.Sink report = findSink(status, site.name());
               return report == null ? null : report.progress();
@@ -131,19 +148,24 @@ final class StatusAggregator {
             site.paused()),
         reports.stream().mapToLong(ReplicationStatus.Sink::pendingWrites).sum(),
         reports.stream().mapToLong(ReplicationStatus.Sink::queueBytes).sum(),
-        reports.stream().mapToLong(ReplicationStatus.Sink::queueOverflowCount).max().orElse(0),
+        reports.stream().mapToLong(ReplicationStatus.Sink::queueOverflowCount).sum(),
         reports.stream().mapToLong(ReplicationStatus.Sink::fullsyncCount).min().orElse(0),
         reports.stream().mapToLong(ReplicationStatus.Sink::fullsyncKeysSent).sum());
   }
 
   private SiteStatus.Progress combineProgress(
-      Function<ReplicationStatus, ReplicationStatus.@Nullable Progress> getter, boolean paused) {
+      String remoteSite,
+      boolean isSource,
+      Function<ReplicationStatus, ReplicationStatus.@Nullable Progress> getter,
+      boolean paused) {
     State state = paused ? State.PAUSED : State.STREAMING;
     String cause = paused ? "paused by an operator" : "";
     long lagMillis = -1;
     long completeThroughMillis = Long.MAX_VALUE;
     int slowestPartition = 0;
     double repairedSum = 0;
+    long replayWriteCount = 0;
+    boolean replayLags = false;
     for (int partition = 0; partition < partitionCount; partition++) {
       ReplicationStatus.Progress progress = ageProgress(partition, getter);
       if (progress.state().compareTo(state) > 0) {
@@ -156,14 +178,51 @@ final class StatusAggregator {
       }
       completeThroughMillis = Math.min(completeThroughMillis, progress.completeThroughMillis());
       repairedSum += progress.repairedFraction();
+      if (progress.state() == State.STREAMING) {
+        replayWriteCount += getPendingWrites(partition, remoteSite);
+        replayLags |= progress.lagMillis() > LagForecaster.MAX_HEALTHY_LAG_MILLIS;
+      }
     }
+    var observation =
+        new LagForecaster.Observation(
+            requestNanos,
+            isSource,
+            epoch,
+            state,
+            lagMillis,
+            sumOverPartitions(status -> status.position().sequence()),
+            new LagForecaster.Backlog(
+                1 - repairedSum / partitionCount, replayWriteCount, replayLags),
+            combineLinks(remoteSite, isSource));
     return new SiteStatus.Progress(
         state,
         cause,
         lagMillis / 1000.0,
         Instant.ofEpochMilli(completeThroughMillis),
         slowestPartition,
-        repairedSum / partitionCount);
+        repairedSum / partitionCount,
+        forecaster.diagnoseLag(remoteSite, observation));
+  }
+
+  private long getPendingWrites(int partition, String sink) {
+    Sample sample = samples.get(partition);
+    ReplicationStatus.Sink report = sample == null ? null : findSink(sample.status(), sink);
+    return report == null ? 0 : report.pendingWrites();
+  }
+
+  private LagForecaster.Links combineLinks(String remoteSite, boolean isSource) {
+    List<SiteStatus.Link> links =
+        nodes.stream()
+            .flatMap(
+                node -> node.report() == null ? Stream.empty() : node.report().links().stream())
+            .filter(link -> link.site().equals(remoteSite))
+            .toList();
+    return new LagForecaster.Links(
+        links.size(),
+        links.stream().allMatch(SiteStatus.Link::connected),
+        links.stream()
+            .map(link -> isSource ? link.outbound() : link.inbound())
+            .reduce(TrafficTotals.ZERO, TrafficTotals::addTotals));
   }
 
   private ReplicationStatus.Progress ageProgress(

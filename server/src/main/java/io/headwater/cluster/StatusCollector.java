@@ -26,6 +26,7 @@ final class StatusCollector {
   private final LeaderDirectory directory;
   private final CallClient calls;
   private final SortedMap<Integer, Report> lastReports = new TreeMap<>();
+  private final LagForecaster forecaster = new LagForecaster();
 
   StatusCollector(
       ControlContext context, MetadataGroup metadata, LeaderDirectory directory, CallClient calls) {
@@ -36,8 +37,9 @@ final class StatusCollector {
   }
 
   /**
-   * Keeps the last answers recent, so that an election does not show as a large lag. The period
-   * grows with the site, so each node sends and answers at most 10 such requests a second.
+   * Keeps the last answers recent, so that an election does not show as a large lag and rates are
+   * known. The period grows with the site, so each node sends and answers at most 20 such requests
+   * a second.
    */
   void startRefreshing() {
     long periodMillis = Math.max(2000, 100L * metadata.getDocument().members().size());
@@ -46,17 +48,18 @@ final class StatusCollector {
         .scheduleRepeatedly(
             Duration.ofMillis(periodMillis),
             () -> {
-              var _ = queryPartitions(Procedures.GET_STATUS, STATUS_TIMEOUT);
+              var _ = getSiteStatus();
             });
   }
 
   CompletableFuture<SiteStatus> getSiteStatus() {
+    long requestNanos = context.clock().getNanoTime();
     List<Integer> liveNodeIds =
         metadata.getDocument().getNodeIds().stream().filter(directory::isReachable).toList();
     return queryPartitions(Procedures.GET_STATUS, STATUS_TIMEOUT)
         .thenCombine(
             calls.callNodes(Procedures.GET_NODE_REPORT, "", liveNodeIds, STATUS_TIMEOUT),
-            this::buildStatus);
+            (partitions, nodes) -> buildStatus(partitions, nodes, requestNanos));
   }
 
   /** Returns reports only from nodes that a majority confirmed as leaders after this call. */
@@ -84,7 +87,9 @@ final class StatusCollector {
   }
 
   private SiteStatus buildStatus(
-      CallResults<ReplicationStatus> partitionResults, CallResults<NodeReport> nodeResults) {
+      CallResults<ReplicationStatus> partitionResults,
+      CallResults<NodeReport> nodeResults,
+      long requestNanos) {
     SortedMap<Integer, StatusAggregator.Sample> samples = new TreeMap<>();
     lastReports.forEach(
         (partition, report) ->
@@ -111,7 +116,10 @@ final class StatusCollector {
             metadata.getDirective(),
             document.placement().replicas().size(),
             samples,
+            nodes,
+            forecaster,
+            requestNanos,
             context.clock().getWallTimeMillis())
-        .buildStatus(nodes, document.promotion());
+        .buildStatus(document.promotion());
   }
 }

@@ -195,6 +195,7 @@ final class ConfigParser {
             "fullsync_interval",
             "catch_up",
             "link_max_mbps",
+            "relay",
             "sites");
     List<String> siteNames = new ArrayList<>(List.of(localSite));
     List<RemoteSite> sites = new ArrayList<>();
@@ -219,6 +220,7 @@ final class ConfigParser {
         table.getDuration("fullsync_interval", DEFAULT_FULLSYNC_INTERVAL, MIN_INTERVAL),
         parseCatchUp(table),
         table.getNonNegativeNumber("link_max_mbps", 0),
+        table.getBoolean("relay", false),
         List.copyOf(sites));
   }
 

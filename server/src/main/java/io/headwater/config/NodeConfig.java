@@ -48,6 +48,7 @@ public record NodeConfig(
    * The {@code [replication]} table. Byte bounds are for the whole node.
    *
    * @param linkMaxMbps the cap on what the whole site sends to other sites, or 0 for none
+   * @param relay whether a source sends to its other sinks through the first of {@code sites}
    */
   public record Replication(
       String initialSource,
@@ -56,6 +57,7 @@ public record NodeConfig(
       Duration fullsyncInterval,
       CatchUp catchUp,
       double linkMaxMbps,
+      boolean relay,
       List<RemoteSite> sites) {
     /**
      * A 20-minute outage at 7,500 writes/s per node with five replicas takes about 10 GiB for the

@@ -1,7 +1,6 @@
 package io.headwater.link;
 
 import io.headwater.codec.Effort;
-import io.headwater.codec.FrameEncoder;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +9,14 @@ import org.jspecify.annotations.Nullable;
  * ahead of the link. Runs on the I/O scheduler, except for {@link #encodeBatch}.
  */
 final class FramePump {
+  /** The link whose packets are pumped. */
+  interface Owner {
+    /** Returns the bottleneck that the frame of {@code batch} reports to the gateway. */
+    Bottleneck getBottleneck(PacketQueue.Batch batch);
+
+    void onFrameEncoded(PacketQueue.Batch batch, LinkFrameEncoder.Frame frame);
+  }
+
   /** The least time between frames that are not full. Larger frames compress better. */
   private static final long BATCH_NANOS = 30_000_000;
 
@@ -29,10 +36,11 @@ final class FramePump {
   private final OutboundConnection connection;
   private final PacketQueue queue;
   private final CompressionRatios ratios;
+  private final Owner owner;
   private final FramePlanner planner = new FramePlanner();
 
   /** Confined to the encode scheduler. */
-  private @Nullable FrameEncoder encoder;
+  private @Nullable LinkFrameEncoder encoder;
 
   private long lastFrameNanos;
   private boolean encoding;
@@ -45,12 +53,14 @@ final class FramePump {
       SiteContext site,
       OutboundConnection connection,
       PacketQueue queue,
-      CompressionRatios ratios) {
+      CompressionRatios ratios,
+      Owner owner) {
     this.node = node;
     this.site = site;
     this.connection = connection;
     this.queue = queue;
     this.ratios = ratios;
+    this.owner = owner;
     lastFrameNanos = node.clock().getNanoTime() - BATCH_NANOS;
   }
 
@@ -68,6 +78,11 @@ final class FramePump {
     return !encoding && connection.isFlushed();
   }
 
+  /** Returns whether frames wait for the gateway's decoder. */
+  boolean isDecoderSlow() {
+    return connection.getUndecodedFrameCount() >= SLOW_DECODER_FRAME_COUNT;
+  }
+
   /** Starts to encode the next frame if it is due. */
   void pumpFrames() {
     if (closed || suspended || encoding) {
@@ -82,9 +97,7 @@ final class FramePump {
         || connection.getUndecodedFrameCount() >= MAX_UNDECODED_FRAME_COUNT) {
       return;
     }
-    boolean needsMaximum =
-        connection.isLinkLimited()
-            && connection.getUndecodedFrameCount() < SLOW_DECODER_FRAME_COUNT;
+    boolean needsMaximum = connection.isLinkLimited() && !isDecoderSlow();
     FramePlanner.Plan plan =
         planner.planFrame(
             linkBytesPerSecond, needsMaximum ? unsentSeconds : 0, queue.getFirstPacketBytes());
@@ -97,7 +110,8 @@ final class FramePump {
     lastFrameNanos = nowNanos;
     encoding = true;
     PacketQueue.Batch batch = queue.removeBatch(plan.maxBytes());
-    site.encodeScheduler().execute(() -> encodeBatch(batch, plan.effort()));
+    Bottleneck bottleneck = owner.getBottleneck(batch);
+    site.encodeScheduler().execute(() -> encodeBatch(batch, plan.effort(), bottleneck));
   }
 
   /** Closes the connection and releases its encoder. */
@@ -113,22 +127,22 @@ final class FramePump {
             });
   }
 
-  private void encodeBatch(PacketQueue.Batch batch, Effort effort) {
+  private void encodeBatch(PacketQueue.Batch batch, Effort effort, Bottleneck bottleneck) {
     if (encoder == null) {
-      encoder = new FrameEncoder();
+      encoder = new LinkFrameEncoder(connection.getHandshake());
     }
     long startNanos = node.clock().getNanoTime();
-    byte[] frame = encoder.encodeFrame(batch.packets(), effort);
+    LinkFrameEncoder.Frame frame = encoder.encodeFrame(batch.packets(), effort, bottleneck);
     long elapsedNanos = node.clock().getNanoTime() - startNanos;
-    site.sent().countPackets(batch.packets());
     node.ioScheduler()
         .execute(
             () -> {
               encoding = false;
               if (!closed) {
                 planner.recordFrame(effort, batch.getBytes(), elapsedNanos);
-                ratios.recordFrame(batch, frame.length);
-                connection.sendFrame(frame);
+                ratios.recordFrame(batch, frame.bytes().length);
+                owner.onFrameEncoded(batch, frame);
+                connection.sendFrame(frame.bytes());
                 pumpFrames();
               }
             });

@@ -18,13 +18,13 @@ final class Gateway {
 
   private final NodeContext node;
   private final Map<String, SiteContext> sites;
-  private final PacketRouter router;
+  private final FrameDispatcher dispatcher;
   private final Set<AcceptedSocket> sockets = new LinkedHashSet<>();
 
-  Gateway(NodeContext node, Map<String, SiteContext> sites, PacketRouter router) {
+  Gateway(NodeContext node, Map<String, SiteContext> sites, FrameDispatcher dispatcher) {
     this.node = node;
     this.sites = sites;
-    this.router = router;
+    this.dispatcher = dispatcher;
   }
 
   Network.Listener acceptConnection(Network.Connection connection) {
@@ -85,8 +85,9 @@ final class Gateway {
           throw new MalformedDataException(mismatch);
         }
         SiteContext site = validateHandshake(handshake);
-        inbound = new InboundConnection(node, site, router, connection);
         sendHandshakeReply("");
+        inbound = new InboundConnection(node, site, dispatcher, connection, handshake);
+        inbound.reportRelayCredits();
       } catch (MalformedDataException exception) {
         sendHandshakeReply(LogText.escape(String.valueOf(exception.getMessage())));
         close();

@@ -1,13 +1,13 @@
 package io.headwater.link;
 
 import io.headwater.binary.MalformedDataException;
-import io.headwater.codec.FrameDecoder;
-import io.headwater.codec.Packet;
 import io.headwater.link.LinkProtocol.Status;
 import io.headwater.transport.LogText;
 import io.headwater.transport.Network;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,9 +26,15 @@ final class InboundConnection {
 
   private final NodeContext node;
   private final SiteContext site;
-  private final PacketRouter router;
+  private final FrameDispatcher dispatcher;
   private final Network.Connection connection;
+  private final LinkProtocol.Handshake handshake;
   private final long startNanos;
+
+  /** By destination site; written by the decode scheduler. */
+  private final Map<String, Long> receivedBytes = new ConcurrentHashMap<>();
+
+  private @Nullable Map<String, RelayCredit> reportedCredits;
   private List<byte[]> chunks = new ArrayList<>();
   private long assembledBytes;
   private long undecodedBytes;
@@ -37,15 +43,20 @@ final class InboundConnection {
   private boolean closed;
 
   /** Confined to the decode scheduler. */
-  private @Nullable FrameDecoder decoder;
+  private @Nullable LinkFrameDecoder decoder;
 
   private boolean decoderFailed;
 
   InboundConnection(
-      NodeContext node, SiteContext site, PacketRouter router, Network.Connection connection) {
+      NodeContext node,
+      SiteContext site,
+      FrameDispatcher dispatcher,
+      Network.Connection connection,
+      LinkProtocol.Handshake handshake) {
     this.node = node;
     this.site = site;
-    this.router = router;
+    this.dispatcher = dispatcher;
+    this.handshake = handshake;
     this.connection = connection;
     startNanos = node.clock().getNanoTime();
   }
@@ -74,6 +85,20 @@ final class InboundConnection {
       submitFrame();
     }
     sendStatus((node.clock().getNanoTime() - startNanos) / 1000);
+  }
+
+  /** Tells the sender what this node can relay, if that has changed. */
+  void reportRelayCredits() {
+    if (node.config().relay()) {
+      Map<String, RelayCredit> credits =
+          handshake.relay()
+              ? dispatcher.createRelayCredits(handshake.senderSite(), receivedBytes)
+              : Map.of();
+      if (!credits.equals(reportedCredits)) {
+        reportedCredits = credits;
+        sendMessage(new LinkProtocol.RelayReport(credits));
+      }
+    }
   }
 
   void handleTick() {
@@ -124,12 +149,15 @@ final class InboundConnection {
       return;
     }
     if (decoder == null) {
-      decoder = new FrameDecoder();
+      decoder = new LinkFrameDecoder(handshake, node.config().relay());
     }
     try {
-      List<Packet> packets = decoder.decodeFrame(LinkProtocol.joinChunks(frameChunks));
-      site.received().countPackets(packets);
-      router.routePackets(site.site().name(), packets);
+      byte[] frame = LinkProtocol.joinChunks(frameChunks);
+      LinkFrameDecoder.Frame decoded = decoder.decodeFrame(frame);
+      dispatcher.dispatchFrame(decoded, frame.length);
+      for (RoutedPacket packet : decoded.packets()) {
+        receivedBytes.merge(packet.route().destinationSite(), packet.byteCount(), Long::sum);
+      }
     } catch (MalformedDataException exception) {
       decoderFailed = true;
       node.ioScheduler().execute(() -> closeAsMalformed(String.valueOf(exception.getMessage())));
@@ -143,10 +171,18 @@ final class InboundConnection {
 
   private void sendStatus(long arrivalMicros) {
     if (!closed) {
-      byte[] status = new Status(undecodedFrameCount, arrivalMicros).encode();
-      site.sent().countMessage(status);
-      sentSinceTick = true;
-      connection.send(status);
+      // A sender may leave after the status of its last frame, and needs that frame's credit first.
+      reportRelayCredits();
+      sendMessage(new Status(undecodedFrameCount, arrivalMicros));
     }
+  }
+
+  private void sendMessage(LinkProtocol.GatewayMessage message) {
+    byte[] bytes = message.encode();
+    site.sent().countMessage(bytes);
+    // An acknowledgement never waits for the cap, but this node's next chunks wait for its cost.
+    node.cap().chargeBytes(LinkCounters.getLinkBytes(bytes), node.clock().getNanoTime());
+    sentSinceTick = true;
+    connection.send(bytes);
   }
 }

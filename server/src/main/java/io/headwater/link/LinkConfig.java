@@ -6,10 +6,19 @@ import java.util.List;
  * The cross-site settings of one node.
  *
  * @param partitionCount must be equal at all sites
- * @param maxBytesPerSecond the cap on what this node sends to all sites together, or 0 for none
+ * @param maxBytesPerSecond the cap on what the whole site sends to all sites together, or 0 for
+ *     none
+ * @param relay whether a source sends to its other sinks through the first of {@code remoteSites}.
+ *     That nearly halves its link bytes for two sinks. It is off by default because it needs a link
+ *     between the sinks and adds a hop to the others' lag; turn it on when the source's link is the
+ *     bottleneck. See journal/relay.md.
  */
 public record LinkConfig(
-    String siteName, int partitionCount, List<RemoteSite> remoteSites, long maxBytesPerSecond) {
+    String siteName,
+    int partitionCount,
+    List<RemoteSite> remoteSites,
+    long maxBytesPerSecond,
+    boolean relay) {
   /** Another site, and the link addresses of its nodes. */
   public record RemoteSite(String name, List<String> linkAddresses) {
     public RemoteSite {
@@ -26,5 +35,10 @@ public record LinkConfig(
           "maxBytesPerSecond=" + maxBytesPerSecond + " must not be negative");
     }
     remoteSites = List.copyOf(remoteSites);
+  }
+
+  /** Returns whether {@code site} relays this site's packets while this site is the source. */
+  boolean isRelaySite(String site) {
+    return relay && remoteSites.size() > 1 && remoteSites.getFirst().name().equals(site);
   }
 }

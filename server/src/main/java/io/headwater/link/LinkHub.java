@@ -6,8 +6,11 @@ import io.headwater.transport.Network;
 import io.headwater.transport.PeerNetwork;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's links to all other sites, and its gateway for their traffic. It starts to connect when
@@ -22,6 +25,8 @@ public final class LinkHub {
 
   private final NodeContext node;
   private final Map<String, OutboundLink> links = new LinkedHashMap<>();
+  private final Map<String, RoutedLink> routedLinks = new LinkedHashMap<>();
+  private final BooleanSupplier isSource;
   private final PacketRouter router;
   private final Gateway gateway;
   private long ticksSinceDrain = DRAIN_PERIOD_TICKS;
@@ -32,6 +37,7 @@ public final class LinkHub {
    * @param schedulerFactory returns a new scheduler of {@code network} for a thread name; called
    *     once, and twice more for each remote site
    * @param leaders maps a partition to its leader's node id, or to -1; called on any thread
+   * @param isSource whether this site is the source; a sink never sends through a relay
    * @param receiver called on the remote site's decode scheduler
    */
   public LinkHub(
@@ -41,7 +47,9 @@ public final class LinkHub {
       Clock clock,
       Function<String, Scheduler> schedulerFactory,
       IntUnaryOperator leaders,
+      BooleanSupplier isSource,
       SiteLink.Receiver receiver) {
+    this.isSource = isSource;
     Scheduler ioScheduler = schedulerFactory.apply("link-io");
     var cap = new BandwidthCap(config.maxBytesPerSecond(), clock.getNanoTime());
     node = new NodeContext(config, peers.getLocalNodeId(), network, clock, ioScheduler, cap);
@@ -55,7 +63,11 @@ public final class LinkHub {
               new LinkCounters(),
               new LinkCounters());
       sites.put(remoteSite.name(), site);
-      links.put(remoteSite.name(), new OutboundLink(node, site));
+      var link =
+          new OutboundLink(
+              node, site, name -> Objects.requireNonNull(sites.get(name)), this::selectPaths);
+      links.put(remoteSite.name(), link);
+      routedLinks.put(remoteSite.name(), new RoutedLink(node, site, link));
     }
     router =
         new PacketRouter(
@@ -65,7 +77,8 @@ public final class LinkHub {
             leaders,
             receiver,
             () -> ioScheduler.execute(this::pauseForDrain));
-    gateway = new Gateway(node, sites, router);
+    gateway = new Gateway(node, sites, new FrameDispatcher(node, links, router));
+    ioScheduler.execute(() -> links.values().forEach(OutboundLink::startDialing));
     ioScheduler.scheduleRepeatedly(LinkProtocol.TICK_PERIOD, this::handleTick);
   }
 
@@ -84,8 +97,8 @@ public final class LinkHub {
     return findLink(remoteSite).getStatistics();
   }
 
-  private OutboundLink findLink(String remoteSite) {
-    OutboundLink link = links.get(remoteSite);
+  private RoutedLink findLink(String remoteSite) {
+    RoutedLink link = routedLinks.get(remoteSite);
     if (link == null) {
       throw new IllegalArgumentException(
           "site %s is not among the remote sites %s".formatted(remoteSite, links.keySet()));
@@ -93,9 +106,29 @@ public final class LinkHub {
     return link;
   }
 
+  /** Returns the link to the site that should relay this node's packets, or null if none should. */
+  private @Nullable OutboundLink findRelay() {
+    OutboundLink first = links.values().stream().findFirst().orElse(null);
+    return first != null
+            && node.config().isRelaySite(first.getSiteName())
+            && isSource.getAsBoolean()
+        ? first
+        : null;
+  }
+
+  private void selectPaths() {
+    OutboundLink relay = findRelay();
+    routedLinks.values().forEach(link -> link.selectPath(relay));
+  }
+
   private void handleTick() {
+    if (node.config().maxBytesPerSecond() > 0) {
+      node.cap().setSenderCount(router.findSenders().size());
+    }
     gateway.handleTick();
     links.values().forEach(OutboundLink::handleTick);
+    OutboundLink relay = findRelay();
+    routedLinks.values().forEach(link -> link.handleTick(relay));
     if (++ticksSinceDrain >= DRAIN_PERIOD_TICKS
         && links.values().stream().anyMatch(OutboundLink::isCongested)) {
       router.broadcastDrainRequest();

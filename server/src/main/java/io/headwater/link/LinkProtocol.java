@@ -5,20 +5,27 @@ import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.codec.FrameEncoder;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The messages of a link connection, which carries frames from a sender to a gateway.
  *
  * <pre>
  * sender:   "HWLK" | version:u8 | senderSite:string | gatewaySite:string | partitionCount:varint
+ *           | relay:u8
  * gateway:  refusal:string, empty if accepted
  * sender:   chunk = endsFrame:u8 | part of a frame; an empty part is a heartbeat
- * gateway:  status = undecodedFrameCount:varint | arrivalMicros:varint, absent in a heartbeat
+ * gateway:  status = 0:u8 | undecodedFrameCount:varint | arrivalMicros:varint, absent in a heartbeat
+ * gateway:  relay report = 1:u8 | list of (site:string | {@link RelayCredit})
  * </pre>
  *
  * The gateway answers each chunk with one status that has its arrival time, counted from the
- * gateway's receipt of the handshake.
+ * gateway's receipt of the handshake. A gateway with {@code replication.relay} also sends a report
+ * at the start, which shows that it accepts relayed packets, and whenever its content changes. The
+ * report is empty unless the handshake has {@code relay}. {@link LinkFrameEncoder} describes a
+ * frame.
  */
 final class LinkProtocol {
   /** The period of heartbeats. Timeouts count ticks, so that a local pause does not expire them. */
@@ -30,10 +37,10 @@ final class LinkProtocol {
   static final int CHUNK_HEADER_BYTES = 1;
 
   private static final int MAGIC = 0x48574C4B;
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
-  /** The first message of a connection. */
-  record Handshake(String senderSite, String gatewaySite, int partitionCount) {
+  /** The first message of a connection; {@code relay} enables reports and references. */
+  record Handshake(String senderSite, String gatewaySite, int partitionCount, boolean relay) {
     byte[] encode() {
       return new ByteWriter()
           .writeInt(MAGIC)
@@ -41,6 +48,7 @@ final class LinkProtocol {
           .writeString(senderSite)
           .writeString(gatewaySite)
           .writeVarint(partitionCount)
+          .writeBoolean(relay)
           .toByteArray();
     }
 
@@ -50,25 +58,57 @@ final class LinkProtocol {
         throw new MalformedDataException("this is a link_address; expected a link handshake");
       }
       reader.readFormatVersion("link handshake", FORMAT_VERSION);
-      return new Handshake(reader.readString(), reader.readString(), reader.readVarintAsInt());
+      return new Handshake(
+          reader.readString(), reader.readString(), reader.readVarintAsInt(), reader.readBoolean());
+    }
+  }
+
+  /** A message of a gateway after its reply to the handshake. */
+  sealed interface GatewayMessage {
+    byte[] encode();
+
+    static GatewayMessage decode(byte[] message) {
+      var reader = new ByteReader(message);
+      return reader.readBoolean() ? RelayReport.readFrom(reader) : Status.readFrom(reader);
+    }
+  }
+
+  /** What a gateway can relay to each third site. */
+  record RelayReport(Map<String, RelayCredit> credits) implements GatewayMessage {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter()
+          .writeBoolean(true)
+          .writeList(
+              credits.entrySet(),
+              (entry, writer) -> entry.getValue().writeTo(writer.writeString(entry.getKey())))
+          .toByteArray();
+    }
+
+    private static RelayReport readFrom(ByteReader reader) {
+      Map<String, RelayCredit> credits = new LinkedHashMap<>();
+      reader
+          .readList(input -> Map.entry(input.readString(), RelayCredit.readFrom(input)))
+          .forEach(entry -> credits.put(entry.getKey(), entry.getValue()));
+      return new RelayReport(credits);
     }
   }
 
   /** A gateway's acknowledgement or heartbeat. */
-  record Status(int undecodedFrameCount, long arrivalMicros) {
+  record Status(int undecodedFrameCount, long arrivalMicros) implements GatewayMessage {
     /** The {@code arrivalMicros} of a status that acknowledges nothing. */
     static final long NO_ARRIVAL = -1;
 
-    byte[] encode() {
-      var writer = new ByteWriter(16).writeVarint(undecodedFrameCount);
+    @Override
+    public byte[] encode() {
+      var writer = new ByteWriter(16).writeBoolean(false).writeVarint(undecodedFrameCount);
       if (arrivalMicros != NO_ARRIVAL) {
         writer.writeVarint(arrivalMicros);
       }
       return writer.toByteArray();
     }
 
-    static Status decode(byte[] message) {
-      var reader = new ByteReader(message);
+    private static Status readFrom(ByteReader reader) {
       return new Status(
           reader.readVarintAsInt(), reader.getRemaining() > 0 ? reader.readVarint() : NO_ARRIVAL);
     }

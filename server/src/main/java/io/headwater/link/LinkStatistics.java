@@ -1,10 +1,14 @@
 package io.headwater.link;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * This node's traffic with one other site. Counters start at zero with the process. Received
  * traffic is what this node handled as a gateway.
  *
  * @param gatewayAddress the node that this node sends to; empty while disconnected
+ * @param relaySite the site that relays this node's packets, or null if they go direct; the
+ *     gateway, queue, delays and rate are then those of the connection to that site
  * @param bytesSent bytes above TCP, acknowledgements and heartbeats included
  * @param uncompressedBytesSent the sum of {@link io.headwater.codec.Packet#estimateBytes}
  * @param queuedBytes uncompressed bytes that wait to be encoded
@@ -16,6 +20,7 @@ package io.headwater.link;
 public record LinkStatistics(
     boolean connected,
     String gatewayAddress,
+    @Nullable String relaySite,
     long bytesSent,
     long bytesReceived,
     long uncompressedBytesSent,
@@ -26,4 +31,6 @@ public record LinkStatistics(
     double roundTripMillis,
     double queueDelayMillis,
     long deliveryBytesPerSecond,
-    boolean linkLimited) {}
+    boolean linkLimited,
+    TrafficTotals outbound,
+    TrafficTotals inbound) {}

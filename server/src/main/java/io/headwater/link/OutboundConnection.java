@@ -7,6 +7,7 @@ import io.headwater.transport.LogText;
 import io.headwater.transport.Network;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Map;
 
 /** One connection to a gateway, which sends frames as paced chunks. Runs on the I/O scheduler. */
 final class OutboundConnection implements Network.Listener {
@@ -16,6 +17,9 @@ final class OutboundConnection implements Network.Listener {
 
     /** The connection may have room for another frame. */
     void onProgress(OutboundConnection connection);
+
+    /** {@link #getRelayCredits} has changed from {@code previousCredits}. */
+    void onRelayReport(OutboundConnection connection, Map<String, RelayCredit> previousCredits);
 
     /** The connection is closed; {@code refused} tells that the gateway rejected the handshake. */
     void onFailed(OutboundConnection connection, String cause, boolean refused);
@@ -38,9 +42,11 @@ final class OutboundConnection implements Network.Listener {
   private final int gatewayIndex;
   private final Owner owner;
   private final Network.Connection connection;
+  private final LinkProtocol.Handshake handshake;
   private final long startNanos;
   private final ArrayDeque<byte[]> unsentFrames = new ArrayDeque<>();
   private DelayWindow window;
+  private Map<String, RelayCredit> relayCredits = Map.of();
   private int frameOffset;
   private long unsentBytes;
   private long sentBytes;
@@ -52,6 +58,7 @@ final class OutboundConnection implements Network.Listener {
   private boolean sentSinceTick;
   private boolean timerScheduled;
   private boolean accepted;
+  private boolean relayAccepted;
   private boolean closed;
 
   OutboundConnection(NodeContext node, SiteContext site, int gatewayIndex, Owner owner) {
@@ -66,9 +73,25 @@ final class OutboundConnection implements Network.Listener {
     String address = site.site().linkAddresses().get(gatewayIndex);
     connection = node.network().connect(address, node.ioScheduler(), this);
     LinkConfig config = node.config();
-    connection.send(
-        new LinkProtocol.Handshake(config.siteName(), site.site().name(), config.partitionCount())
-            .encode());
+    String siteName = site.site().name();
+    handshake =
+        new LinkProtocol.Handshake(
+            config.siteName(), siteName, config.partitionCount(), config.isRelaySite(siteName));
+    connection.send(handshake.encode());
+  }
+
+  LinkProtocol.Handshake getHandshake() {
+    return handshake;
+  }
+
+  /** Returns whether the gateway takes packets that come from a third site. */
+  boolean isRelayAccepted() {
+    return relayAccepted;
+  }
+
+  /** Returns the gateway's last report, which is not modified later. */
+  Map<String, RelayCredit> getRelayCredits() {
+    return relayCredits;
   }
 
   int getGatewayIndex() {
@@ -151,7 +174,15 @@ final class OutboundConnection implements Network.Listener {
     site.received().countMessage(message);
     try {
       if (accepted) {
-        handleStatus(Status.decode(message));
+        switch (LinkProtocol.GatewayMessage.decode(message)) {
+          case Status status -> handleStatus(status);
+          case LinkProtocol.RelayReport report -> {
+            Map<String, RelayCredit> previousCredits = relayCredits;
+            relayCredits = report.credits();
+            relayAccepted = true;
+            owner.onRelayReport(this, previousCredits);
+          }
+        }
       } else {
         String refusal = new ByteReader(message).readString();
         handleHandshakeReply(

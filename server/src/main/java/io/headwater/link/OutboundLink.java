@@ -1,21 +1,28 @@
 package io.headwater.link;
 
 import io.headwater.codec.FrameEncoder;
-import io.headwater.codec.Packet;
+import io.headwater.link.SiteLink.Traffic;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The {@link SiteLink} to one site. It fails over between gateways, and returns to its preferred
- * one without losing a packet. Methods outside that interface run on the I/O scheduler.
+ * The queue and connection to one site. It fails over between gateways, and returns to its
+ * preferred one without losing a packet. Methods from {@link #handleTick} on run on the I/O
+ * scheduler; those before it are thread-safe.
  */
-final class OutboundLink implements SiteLink, OutboundConnection.Owner {
+final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutboundLink.class);
   private static final long RATE_PERIOD_NANOS = 1_000_000_000;
 
-  private record PathState(
+  /** The weight of one tick in {@link #backlogShare}, which therefore covers about 2 s. */
+  private static final double BACKLOG_WEIGHT_PER_TICK = 0.125;
+
+  /** The connection as of the last tick. */
+  record PathState(
       String gatewayAddress,
       double roundTripMillis,
       double queueDelayMillis,
@@ -26,11 +33,16 @@ final class OutboundLink implements SiteLink, OutboundConnection.Owner {
 
   private final NodeContext node;
   private final SiteContext site;
+  private final Function<String, SiteContext> sites;
+  private final Runnable relayListener;
+  private final SessionArbiter arbiter;
   private final CompressionRatios ratios = new CompressionRatios();
   private final PacketQueue queue;
   private final GatewayDialer dialer;
   private final AtomicLong connectionNumber = new AtomicLong();
   private volatile PathState pathState = PathState.DISCONNECTED;
+  private volatile Map<String, RelayCredit> relayCredits = Map.of();
+  private volatile boolean relayAccepted;
   private volatile double bytesPerSecond;
   private @Nullable FramePump pump;
 
@@ -41,70 +53,86 @@ final class OutboundLink implements SiteLink, OutboundConnection.Owner {
   private long ratePeriodStartNanos;
   private long ratePeriodStartBytes;
   private long deliveryBytesPerSecond;
+  private double backlogShare;
 
-  OutboundLink(NodeContext node, SiteContext site) {
+  /**
+   * {@code sites} finds the other ends of relayed packets. {@code relayListener} runs whenever the
+   * result of {@link #getRelayCredit} may have changed.
+   */
+  OutboundLink(
+      NodeContext node,
+      SiteContext site,
+      Function<String, SiteContext> sites,
+      Runnable relayListener) {
     this.node = node;
     this.site = site;
+    this.sites = sites;
+    this.relayListener = relayListener;
     queue = new PacketQueue(node.clock(), ratios);
+    arbiter = new SessionArbiter(node.clock(), queue);
     dialer = new GatewayDialer(node, site, this);
-    node.ioScheduler().execute(dialer::dialPreferredGateway);
   }
 
-  @Override
-  public boolean isConnected() {
+  SiteContext getSite() {
+    return site;
+  }
+
+  String getSiteName() {
+    return site.site().name();
+  }
+
+  boolean isConnected() {
     return queue.isOpen();
   }
 
-  @Override
-  public long getConnectionNumber() {
+  long getConnectionNumber() {
     return connectionNumber.get();
   }
 
-  @Override
-  public boolean hasCapacity(Traffic traffic) {
-    return queue.hasCapacity(traffic);
+  boolean hasCapacity(String destinationSite, int partition, Traffic traffic) {
+    RelayCredit credit = relayCredits.get(destinationSite);
+    return (credit == null || credit.hasCapacity(traffic, queue.getInFlightBytes(destinationSite)))
+        && arbiter.admitSession(destinationSite, partition, traffic);
   }
 
-  @Override
-  public void send(Packet packet, Traffic traffic) {
-    long byteCount = packet.estimateBytes();
-    if (byteCount > FrameEncoder.MAX_FRAME_BYTES) {
+  void sendPacket(RoutedPacket packet) {
+    if (packet.byteCount() > FrameEncoder.MAX_FRAME_BYTES) {
       throw new IllegalArgumentException(
           "packet has %d bytes; the limit is %d"
-              .formatted(byteCount, FrameEncoder.MAX_FRAME_BYTES));
+              .formatted(packet.byteCount(), FrameEncoder.MAX_FRAME_BYTES));
     }
-    if (queue.addPacket(packet, traffic, byteCount)) {
+    arbiter.chargeQueuedPacket(packet);
+    if (queue.addPacket(packet)) {
       node.ioScheduler().execute(this::advance);
     }
   }
 
-  @Override
-  public double getBytesPerSecond() {
+  double getBytesPerSecond() {
     return bytesPerSecond;
   }
 
-  @Override
-  public double getCompressionRatio(Traffic traffic) {
+  double getCompressionRatio(Traffic traffic) {
     return ratios.getRatio(traffic);
   }
 
-  /** Thread-safe. */
-  LinkStatistics getStatistics() {
-    PathState path = pathState;
-    return new LinkStatistics(
-        isConnected(),
-        path.gatewayAddress,
-        site.sent().linkBytes.get(),
-        site.received().linkBytes.get(),
-        site.sent().uncompressedBytes.get(),
-        site.received().uncompressedBytes.get(),
-        site.sent().statementCount.get(),
-        site.received().statementCount.get(),
-        queue.getBytes(),
-        path.roundTripMillis,
-        path.queueDelayMillis,
-        path.deliveryBytesPerSecond,
-        path.linkLimited);
+  long getQueuedBytes() {
+    return queue.getBytes();
+  }
+
+  PathState getPathState() {
+    return pathState;
+  }
+
+  /** Returns null unless this link's gateway can relay to {@code destinationSite}. */
+  @Nullable RelayCredit getRelayCredit(String destinationSite) {
+    RelayCredit credit = relayCredits.get(destinationSite);
+    return credit != null && credit.isReachable() ? credit : null;
+  }
+
+  /** Returns the credit for a source that relays over this link. */
+  RelayCredit createRelayCredit(long receivedBytes) {
+    return new RelayCredit(
+        receivedBytes, queue.getBytes(), relayAccepted ? queue.getThresholdBytes() : 0);
   }
 
   void handleTick() {
@@ -115,10 +143,65 @@ final class OutboundLink implements SiteLink, OutboundConnection.Owner {
       successor.handleTick();
     }
     if (pump != null) {
-      bytesPerSecond = pump.getConnection().getBytesPerSecond();
       pump.getConnection().handleTick();
     }
+    backlogShare += ((queue.isBacklogged() ? 1 : 0) - backlogShare) * BACKLOG_WEIGHT_PER_TICK;
     publishPathState();
+  }
+
+  void startDialing() {
+    dialer.dialPreferredGateway();
+  }
+
+  Bottleneck getBottleneck() {
+    if (pump == null || backlogShare < 0.5) {
+      return Bottleneck.NONE;
+    }
+    if (pump.getConnection().isLinkLimited()) {
+      return Bottleneck.LINK;
+    }
+    return pump.isDecoderSlow() ? Bottleneck.DECODER : Bottleneck.ENCODER;
+  }
+
+  /** Includes the first hop of relayed packets, which their destination cannot observe. */
+  @Override
+  public Bottleneck getBottleneck(PacketQueue.Batch batch) {
+    long nowNanos = node.clock().getNanoTime();
+    return batch.packets().stream()
+        .map(packet -> packet.route().originSite())
+        .distinct()
+        .filter(origin -> !origin.equals(node.config().siteName()))
+        .map(origin -> sites.apply(origin).received().getBottleneck(nowNanos))
+        .reduce(getBottleneck(), Bottleneck::max);
+  }
+
+  @Override
+  public void onFrameEncoded(PacketQueue.Batch batch, LinkFrameEncoder.Frame frame) {
+    LinkCounters.countFrame(
+        frame.bytes().length,
+        batch.packets(),
+        packet -> (double) packet.byteCount() * ratios.getRatio(packet.traffic()),
+        packet -> sites.apply(packet.route().destinationSite()).sent());
+    for (int index = 0; index < batch.packets().size(); index++) {
+      arbiter.chargeEncodedPacket(batch.packets().get(index), frame.literalBytes().get(index));
+    }
+  }
+
+  @Override
+  public void onRelayReport(
+      OutboundConnection connection, Map<String, RelayCredit> previousCredits) {
+    if (pump != null && connection.equals(pump.getConnection())) {
+      connection
+          .getRelayCredits()
+          .forEach(
+              (destinationSite, credit) -> {
+                RelayCredit previous = previousCredits.get(destinationSite);
+                queue.releaseInFlightBytes(
+                    destinationSite,
+                    credit.receivedBytes() - (previous == null ? 0 : previous.receivedBytes()));
+              });
+      publishRelayCredits();
+    }
   }
 
   /** Returns whether this node's data waits in a standing queue on the link. */
@@ -169,6 +252,7 @@ final class OutboundLink implements SiteLink, OutboundConnection.Owner {
       pump.close();
       pump = null;
       publishPathState();
+      publishRelayCredits();
       if (successor != null) {
         activateConnection(successor);
       } else {
@@ -196,13 +280,20 @@ final class OutboundLink implements SiteLink, OutboundConnection.Owner {
   private void activateConnection(OutboundConnection connection) {
     LOGGER.info("link to {} connected through {}", site.site().name(), connection.getAddress());
     successor = null;
-    pump = new FramePump(node, site, connection, queue, ratios);
+    pump = new FramePump(node, site, connection, queue, ratios, this);
     ratePeriodStartNanos = node.clock().getNanoTime();
     ratePeriodStartBytes = 0;
     deliveryBytesPerSecond = 0;
     publishPathState();
     queue.open();
+    publishRelayCredits();
     advance();
+  }
+
+  private void publishRelayCredits() {
+    relayCredits = pump == null ? Map.of() : pump.getConnection().getRelayCredits();
+    relayAccepted = pump != null && pump.getConnection().isRelayAccepted();
+    relayListener.run();
   }
 
   private void publishPathState() {
@@ -211,6 +302,7 @@ final class OutboundLink implements SiteLink, OutboundConnection.Owner {
       return;
     }
     OutboundConnection connection = pump.getConnection();
+    bytesPerSecond = connection.getBytesPerSecond();
     DelayWindow window = connection.getWindow();
     long elapsedNanos = node.clock().getNanoTime() - ratePeriodStartNanos;
     if (elapsedNanos >= RATE_PERIOD_NANOS) {

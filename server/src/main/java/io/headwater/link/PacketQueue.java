@@ -1,11 +1,12 @@
 package io.headwater.link;
 
-import io.headwater.codec.Packet;
 import io.headwater.link.SiteLink.Traffic;
 import io.headwater.runtime.Clock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The packets that wait to be encoded for one site, in FIFO order. Priority is applied on
@@ -25,17 +26,16 @@ final class PacketQueue {
   private static final double REPAIR_CREDIT_PER_STREAM_BYTE = 0.125;
 
   /** The packets of one frame. */
-  record Batch(List<Packet> packets, long streamBytes, long repairBytes) {
+  record Batch(List<RoutedPacket> packets, long streamBytes, long repairBytes) {
     long getBytes() {
       return streamBytes + repairBytes;
     }
   }
 
-  private record Entry(Packet packet, Traffic traffic, long byteCount) {}
-
   private final Clock clock;
   private final CompressionRatios ratios;
-  private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+  private final ArrayDeque<RoutedPacket> entries = new ArrayDeque<>();
+  private final Map<String, Long> inFlightBytes = new HashMap<>();
   private boolean open;
   private long streamBytes;
   private long repairBytes;
@@ -66,12 +66,14 @@ final class PacketQueue {
   /**
    * Adds {@code packet} unless the queue is closed or full. Returns whether it became non-empty.
    */
-  synchronized boolean addPacket(Packet packet, Traffic traffic, long byteCount) {
+  synchronized boolean addPacket(RoutedPacket packet) {
+    long byteCount = packet.byteCount();
     if (!open || getBytes() + byteCount > MAX_BYTES) {
       return false;
     }
-    entries.add(new Entry(packet, traffic, byteCount));
-    if (traffic == Traffic.STREAM) {
+    entries.add(packet);
+    inFlightBytes.merge(packet.route().destinationSite(), byteCount, Long::sum);
+    if (packet.traffic() == Traffic.STREAM) {
       streamBytes += byteCount;
       double creditBytes =
           byteCount
@@ -93,19 +95,19 @@ final class PacketQueue {
 
   /** Removes the oldest packet and as many more as fit in {@code maxBytes}. */
   synchronized Batch removeBatch(long maxBytes) {
-    List<Packet> packets = new ArrayList<>();
+    List<RoutedPacket> packets = new ArrayList<>();
     long streamBytesBefore = streamBytes;
     long repairBytesBefore = repairBytes;
     long remainingBytes = maxBytes;
     while (!entries.isEmpty()
-        && (packets.isEmpty() || entries.element().byteCount <= remainingBytes)) {
-      Entry entry = entries.remove();
-      packets.add(entry.packet);
-      remainingBytes -= entry.byteCount;
-      if (entry.traffic == Traffic.STREAM) {
-        streamBytes -= entry.byteCount;
+        && (packets.isEmpty() || entries.element().byteCount() <= remainingBytes)) {
+      RoutedPacket entry = entries.remove();
+      packets.add(entry);
+      remainingBytes -= entry.byteCount();
+      if (entry.traffic() == Traffic.STREAM) {
+        streamBytes -= entry.byteCount();
       } else {
-        repairBytes -= entry.byteCount;
+        repairBytes -= entry.byteCount();
       }
     }
     return new Batch(packets, streamBytesBefore - streamBytes, repairBytesBefore - repairBytes);
@@ -117,12 +119,32 @@ final class PacketQueue {
 
   /** Returns the size of the oldest packet, or 0 if there is none. */
   synchronized long getFirstPacketBytes() {
-    return entries.isEmpty() ? 0 : entries.element().byteCount;
+    return entries.isEmpty() ? 0 : entries.element().byteCount();
   }
 
   /** Sets the size above which {@link #hasCapacity} is false. */
   synchronized void setThresholdBytes(long byteCount) {
     thresholdBytes = Math.clamp(byteCount, MIN_THRESHOLD_BYTES, MAX_THRESHOLD_BYTES);
+  }
+
+  /** Returns whether the queue is about as long as senders may make it. */
+  synchronized boolean isBacklogged() {
+    return isStreamBacklogged() || getBytes() >= thresholdBytes / 2;
+  }
+
+  synchronized long getThresholdBytes() {
+    return thresholdBytes;
+  }
+
+  /**
+   * Returns the bytes added for {@code destinationSite} that no {@link RelayCredit} has covered.
+   */
+  synchronized long getInFlightBytes(String destinationSite) {
+    return inFlightBytes.getOrDefault(destinationSite, 0L);
+  }
+
+  synchronized void releaseInFlightBytes(String destinationSite, long byteCount) {
+    inFlightBytes.merge(destinationSite, -byteCount, Long::sum);
   }
 
   synchronized boolean isOpen() {
@@ -137,6 +159,7 @@ final class PacketQueue {
   synchronized void close() {
     open = false;
     entries.clear();
+    inFlightBytes.clear();
     streamBytes = 0;
     repairBytes = 0;
     repairCreditBytes = 0;

@@ -80,14 +80,19 @@ final class PacketRouter {
     batches.forEach(this::forwardBatch);
   }
 
-  /** Asks this node and all nodes that lead a partition to let the link's queue drain. */
-  void broadcastDrainRequest() {
+  /** Returns this node and all nodes that lead a partition. */
+  SortedSet<Integer> findSenders() {
     SortedSet<Integer> nodeIds = new TreeSet<>(List.of(peers.getLocalNodeId()));
     for (int partition = 0; partition < partitionCount; partition++) {
       nodeIds.add(leaders.applyAsInt(partition));
     }
+    return nodeIds.tailSet(0);
+  }
+
+  /** Asks {@link #findSenders} to let the link's queue drain. */
+  void broadcastDrainRequest() {
     byte[] message = startMessage(DRAIN_REQUEST).toByteArray();
-    nodeIds.tailSet(0).forEach(nodeId -> peers.send(nodeId, PeerNetwork.Channel.FORWARD, message));
+    findSenders().forEach(nodeId -> peers.send(nodeId, PeerNetwork.Channel.FORWARD, message));
   }
 
   private static ByteWriter startMessage(int type) {

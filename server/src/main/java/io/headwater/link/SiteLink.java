@@ -30,10 +30,11 @@ public interface SiteLink {
   long getConnectionNumber();
 
   /**
-   * Returns whether the caller should send more {@code traffic} now. Senders poll this every 25 ms,
-   * and before each packet, so the link buffers enough to stay full between polls.
+   * Returns whether the caller should send more {@code traffic} of {@code partition} now. Senders
+   * poll this every 25 ms, and before each packet, so the link buffers enough to stay full between
+   * polls.
    */
-  boolean hasCapacity(Traffic traffic);
+  boolean hasCapacity(int partition, Traffic traffic);
 
   /**
    * Queues {@code packet} behind all earlier ones, regardless of capacity; drops it if

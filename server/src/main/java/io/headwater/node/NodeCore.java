@@ -81,6 +81,7 @@ public final class NodeCore implements KeyValueService {
             clock,
             resources.linkSchedulers(),
             controlPlane::findLeader,
+            () -> controlPlane.getDirective().sourceSite().equals(config.cluster().site()),
             decorator.apply(this::deliverPacket));
     startPartitions(config, clock);
     mesh.listen(config.node().listenAddresses().peer().toString());
@@ -152,8 +153,6 @@ public final class NodeCore implements KeyValueService {
   }
 
   private static LinkConfig createLinkConfig(NodeConfig config) {
-    // Leaders are balanced, so each node that leads gets an equal share of the site's cap.
-    int senderCount = Math.min(config.cluster().nodes().size(), config.cluster().partitionCount());
     double siteBytesPerSecond = config.replication().linkMaxMbps() * 1e6 / Byte.SIZE;
     return new LinkConfig(
         config.cluster().site(),
@@ -164,7 +163,8 @@ public final class NodeCore implements KeyValueService {
                     new LinkConfig.RemoteSite(
                         site.name(), site.linkAddresses().stream().map(Address::toString).toList()))
             .toList(),
-        (long) Math.ceil(siteBytesPerSecond / senderCount));
+        (long) Math.ceil(siteBytesPerSecond),
+        config.replication().relay());
   }
 
   private SiteStatus.Link describeLink(String remoteSite) {
@@ -177,7 +177,10 @@ public final class NodeCore implements KeyValueService {
         statistics.queuedBytes(),
         statistics.roundTripMillis() / 1000,
         statistics.deliveryBytesPerSecond(),
-        statistics.linkLimited());
+        statistics.linkLimited(),
+        statistics.relaySite(),
+        statistics.outbound(),
+        statistics.inbound());
   }
 
   private void startPartitions(NodeConfig config, Clock clock) {

@@ -64,7 +64,9 @@ final class SendWindow {
 
   boolean hasCapacity(SiteLink.Traffic traffic) {
     long maxBytes = traffic == SiteLink.Traffic.STREAM ? MAX_STREAM_BYTES : MAX_REPAIR_BYTES;
-    return !closed && unconfirmedBytes < maxBytes && getLink().hasCapacity(traffic);
+    return !closed
+        && unconfirmedBytes < maxBytes
+        && getLink().hasCapacity(context.getReplica().getPartition(), traffic);
   }
 
   boolean isIdleFor(Duration duration) {

@@ -25,7 +25,7 @@ class StatusAggregatorTest {
     assertThat(sink.path("complete_through").asText()).isEqualTo("2027-01-15T07:59:59.000Z");
     assertThat(sink.path("pending_writes").asLong()).isEqualTo(20);
     assertThat(sink.path("fullsync_count").asLong()).isEqualTo(2);
-    assertThat(sink.path("queue_overflow_count").asLong()).isEqualTo(3);
+    assertThat(sink.path("queue_overflow_count").asLong()).isEqualTo(5);
   }
 
   @Test
@@ -55,8 +55,9 @@ class StatusAggregatorTest {
     var directive =
         new SiteDirective(1, 1, "a", false, List.of(new SiteDirective.RemoteSite("b", false, 0)));
     SiteStatus status =
-        new StatusAggregator("a", directive, 2, byPartition, NOW_MILLIS)
-            .buildStatus(List.of(), null);
+        new StatusAggregator(
+                "a", directive, 2, byPartition, List.of(), new LagForecaster(), 0, NOW_MILLIS)
+            .buildStatus(null);
     return Json.decodeValue(Json.encodeValue(status), JsonNode.class).path("sinks").path(0);
   }
 

@@ -99,7 +99,7 @@ class LinkHubTest {
       sites.network.partition(sites.getHosts("a"), sites.getHosts("b"));
       simulator.runUntil(() -> !link.isConnected(), Duration.ofMillis(2100));
       assertThat(link.getConnectionNumber()).isNotEqualTo(connectionNumber);
-      assertThat(link.hasCapacity(Traffic.STREAM)).isFalse();
+      assertThat(link.hasCapacity(0, Traffic.STREAM)).isFalse();
       link.send(createPacket(0, 0), Traffic.STREAM);
       simulator.runFor(Duration.ofMillis(cutMillis));
       sites.network.healAll();
@@ -166,11 +166,11 @@ class LinkHubTest {
   @Test
   void refusesHandshakeWithTheCause() {
     int count = SimulatedSites.PARTITION_COUNT;
-    assertThat(sendUntilClosed(new LinkProtocol.Handshake("a", "x", count).encode()))
+    assertThat(sendUntilClosed(new LinkProtocol.Handshake("a", "x", count, false).encode()))
         .contains("this is site b", "expected site x");
-    assertThat(sendUntilClosed(new LinkProtocol.Handshake("x", "b", count).encode()))
+    assertThat(sendUntilClosed(new LinkProtocol.Handshake("x", "b", count, false).encode()))
         .contains("does not list site x");
-    assertThat(sendUntilClosed(new LinkProtocol.Handshake("a", "b", 3).encode()))
+    assertThat(sendUntilClosed(new LinkProtocol.Handshake("a", "b", 3, false).encode()))
         .contains("partition_count is 120 at site b but 3 at site a");
     assertThat(sendUntilClosed(new byte[20])).contains("expected a link handshake");
   }
@@ -178,7 +178,7 @@ class LinkHubTest {
   @Test
   void malformedInputClosesOnlyItsConnection() {
     byte[] handshake =
-        new LinkProtocol.Handshake("a", "b", SimulatedSites.PARTITION_COUNT).encode();
+        new LinkProtocol.Handshake("a", "b", SimulatedSites.PARTITION_COUNT, false).encode();
     byte[] badFrame = {-1, -1, -1};
     sendUntilClosed(handshake, LinkProtocol.encodeChunk(badFrame, 0, badFrame.length));
     sendUntilClosed(handshake, LinkProtocol.encodeChunk(new byte[0], 0, 0));

@@ -63,6 +63,10 @@ final class LinkLoad {
   }
 
   Sender startSender(String host, String remoteSite, Traffic traffic) {
+    return startSender(host, remoteSite, Integer.parseInt(host.substring(1)), traffic);
+  }
+
+  Sender startSender(String host, String remoteSite, int partition, Traffic traffic) {
     var sender = new Sender();
     long senderId = senders.size();
     sender.measured = host.startsWith("a");
@@ -70,7 +74,6 @@ final class LinkLoad {
     SimulatedSites.Node node = sites.getNode(host);
     node.process().addCrashListener(() -> sender.measured = false);
     SiteLink link = node.hub().getLink(remoteSite);
-    int partition = Integer.parseInt(host.substring(1));
     node.process()
         .createScheduler()
         .scheduleRepeatedly(
@@ -80,7 +83,7 @@ final class LinkLoad {
                   sender.bytesPerSecond == 0
                       ? 0
                       : sender.pendingBytes + sender.bytesPerSecond * POLL_PERIOD.toMillis() / 1000;
-              while (sender.pendingBytes > 0 && link.hasCapacity(traffic)) {
+              while (sender.pendingBytes > 0 && link.hasCapacity(partition, traffic)) {
                 link.send(createPacket(partition, senderId), traffic);
                 sender.pendingBytes -= packetBytes;
               }

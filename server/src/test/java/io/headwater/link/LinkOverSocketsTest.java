@@ -42,12 +42,13 @@ class LinkOverSocketsTest {
     var remote = new LinkConfig.RemoteSite(remoteSite, linkAddresses.get(remoteSite));
     var hub =
         new LinkHub(
-            new LinkConfig(site, 1, List.of(remote), 0),
+            new LinkConfig(site, 1, List.of(remote), 0, /* relay= */ false),
             network,
             mesh,
             new SystemClock(),
             network::createScheduler,
             _ -> 1,
+            () -> true,
             (_, packet) -> deliveries.add(packet));
     hub.listen(linkAddresses.get(site).get(nodeId));
     nodes.add(new Node(network, hub));

@@ -126,6 +126,18 @@ class LinkPacingTest {
   }
 
   @Test
+  void partitionsShareFullLinkEquallyWhateverTheOrderOfTheirPolls() {
+    var load = new LinkLoad(startSites(MBPS), PACKET_BYTES);
+    for (int partition = 0; partition < 24; partition += 3) {
+      load.startSender("a0", "b", partition, Traffic.STREAM);
+    }
+    load.runSeconds(4);
+    Result result = load.measure("eight partitions on one connection", MBPS, 16);
+    assertPacingBounds(result);
+    assertThat(result.fairness()).isGreaterThan(0.85);
+  }
+
+  @Test
   void lastBusyConnectionTakesTheWholeLink() {
     var sites = startSites(MBPS);
     var load = new LinkLoad(sites, PACKET_BYTES);
@@ -141,15 +153,21 @@ class LinkPacingTest {
   }
 
   @Test
-  void configuredCapLimitsTheNodeAndIsSharedBySites() {
+  void configuredCapLimitsTheSiteAndIsSharedBySinks() {
     var sites = new SimulatedSites(1, 1000, 3, 3, 3);
-    sites.maxBytesPerSecond = SimulatedSites.toBytesPerSecond(MBPS / 3);
+    sites.maxBytesPerSecond = SimulatedSites.toBytesPerSecond(MBPS);
     var load = new LinkLoad(sites.startAll(), PACKET_BYTES).startSite("a");
     load.runSeconds(2);
     Result result = load.measure("configured cap", MBPS, 8);
     assertPacingBounds(result);
     assertThat(result.utilization()).isLessThan(1.01);
     assertThat(sites.getNode("a0").hub().getStatistics("b").linkLimited()).isTrue();
+
+    sites.getNode("a2").process().crash();
+    List.of("a0", "a1").forEach(host -> sites.leaderOverrides.put(host, leader -> leader % 2));
+    load.runSeconds(2);
+    assertThat(load.measure("configured cap, one node down", MBPS, 4).utilization())
+        .isBetween(0.95, 1.01);
   }
 
   @Test

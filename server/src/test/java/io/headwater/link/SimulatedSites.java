@@ -33,6 +33,7 @@ final class SimulatedSites {
   private final Map<String, Node> nodes = new LinkedHashMap<>();
   DeliveryListener deliveryListener = (_, _, _) -> {};
   long maxBytesPerSecond;
+  boolean relay;
 
   /** Maps a node's choice of leader to another, to simulate stale routing information. */
   final Map<String, IntUnaryOperator> leaderOverrides = new LinkedHashMap<>();
@@ -98,7 +99,7 @@ final class SimulatedSites {
     }
     var hub =
         new LinkHub(
-            new LinkConfig(site, PARTITION_COUNT, remoteSites, maxBytesPerSecond),
+            new LinkConfig(site, PARTITION_COUNT, remoteSites, maxBytesPerSecond, relay),
             processNetwork,
             mesh,
             process.getClock(),
@@ -107,6 +108,7 @@ final class SimulatedSites {
                 leaderOverrides
                     .getOrDefault(host, IntUnaryOperator.identity())
                     .applyAsInt(partition % nodeCount),
+            () -> site.equals("a"),
             (remoteSite, packet) -> deliveryListener.onDelivery(host, remoteSite, packet));
     hub.listen(host + ":link");
     var node = new Node(process, processNetwork, hub);

@@ -169,6 +169,7 @@ final class SiteNode {
             parameters.fullsyncInterval(),
             ReplicationConfig.CatchUp.AUTO,
             0,
+            /* relay= */ false,
             deployment.getOtherSites(site).stream()
                 .map(
                     other ->
