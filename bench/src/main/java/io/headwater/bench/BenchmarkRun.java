@@ -47,7 +47,7 @@ final class BenchmarkRun {
     this.sites = sites;
     this.progressInterval = progressInterval;
     this.output = output;
-    admin = new SourceAdmin(sites.getSourceAdminAddresses());
+    admin = new SourceAdmin(sites.getSourceAdminAddresses(), sites.getAdminCredentials());
   }
 
   /** {@code startTime} is that of the warm-up; null starts it after the preload. */

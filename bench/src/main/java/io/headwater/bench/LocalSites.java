@@ -6,6 +6,7 @@ import io.headwater.bench.recording.ResourceSample;
 import io.headwater.bench.recording.ResourceSample.LinkCounters;
 import io.headwater.bench.recording.ResourceSample.NodeUsage;
 import io.headwater.client.AdminClient;
+import io.headwater.client.ClientOptions;
 import io.headwater.client.ClusterClient;
 import io.headwater.local.DeploymentOptions;
 import io.headwater.local.DeploymentStatus;
@@ -93,7 +94,8 @@ final class LocalSites implements Sites {
               site,
               deployment.getClientAddresses(site).stream()
                   .map(ClusterClient::parseAddress)
-                  .toList()));
+                  .toList(),
+              ClientOptions.DEFAULT));
     }
     sourceAdminAddresses.addAll(deployment.getAdminAddresses(addresses.getFirst().name()));
   }

@@ -1,6 +1,7 @@
 package io.headwater.bench;
 
 import io.headwater.bench.recording.BenchmarkPlan;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,18 @@ final class RemoteOptions {
       paramLabel = "HOST:PORT",
       description = "Admin addresses of the running source, for status and fullsync.")
   List<String> adminAddresses = new ArrayList<>();
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "FILE",
+      description = "The credentials file of a read-write user, for sites with TLS.")
+  @Nullable Path credentialsFile;
+
+  @Option(
+      names = "--admin-credentials",
+      paramLabel = "FILE",
+      description = "The credentials file of an admin user, for --admin with TLS.")
+  @Nullable Path adminCredentialsFile;
 
   @Option(
       names = "--cut-command",
@@ -78,13 +91,19 @@ final class RemoteOptions {
     if ((cutCommand == null) != (healCommand == null)) {
       throw new IllegalArgumentException("--cut-command and --heal-command require each other");
     }
+    if (credentialsFile != null && !adminAddresses.isEmpty() && adminCredentialsFile == null) {
+      throw new IllegalArgumentException("--admin with --credentials requires --admin-credentials");
+    }
     if (sites.isEmpty()) {
       if (!adminAddresses.isEmpty()
+          || credentialsFile != null
+          || adminCredentialsFile != null
           || cutCommand != null
           || capCommand != null
           || restartCommand != null
           || linkBytesCommand != null) {
-        throw new IllegalArgumentException("--admin and the command options require --site");
+        throw new IllegalArgumentException(
+            "--admin and the credentials and command options require --site");
       }
     } else if (processIndex == 0
         && restartCommand == null

@@ -4,9 +4,12 @@ import io.headwater.bench.load.SiteAddresses;
 import io.headwater.bench.recording.BenchmarkPlan;
 import io.headwater.bench.recording.ResourceSample;
 import io.headwater.bench.recording.ResourceSample.LinkCounters;
+import io.headwater.client.ClientOptions;
 import io.headwater.client.ClusterClient;
+import io.headwater.client.Credentials;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,12 +25,16 @@ final class RemoteSites implements Sites {
   private final RemoteOptions options;
   private final BenchmarkPlan.Cluster cluster;
   private final List<SiteAddresses> addresses;
+  private final @Nullable Credentials adminCredentials;
   private boolean linkCut;
 
-  RemoteSites(RemoteOptions options, BenchmarkPlan.Cluster cluster) {
+  RemoteSites(RemoteOptions options, BenchmarkPlan.Cluster cluster) throws IOException {
     this.options = options;
     this.cluster = cluster;
-    addresses = options.sites.stream().map(RemoteSites::parseSite).toList();
+    adminCredentials = loadCredentials(options.adminCredentialsFile);
+    ClientOptions clientOptions =
+        ClientOptions.DEFAULT.withCredentials(loadCredentials(options.credentialsFile));
+    addresses = options.sites.stream().map(site -> parseSite(site, clientOptions)).toList();
   }
 
   @Override
@@ -38,6 +45,11 @@ final class RemoteSites implements Sites {
   @Override
   public List<String> getSourceAdminAddresses() {
     return options.processIndex == 0 ? options.adminAddresses : List.of();
+  }
+
+  @Override
+  public @Nullable Credentials getAdminCredentials() {
+    return adminCredentials;
   }
 
   @Override
@@ -128,7 +140,11 @@ final class RemoteSites implements Sites {
     return output;
   }
 
-  private static SiteAddresses parseSite(String option) {
+  private static @Nullable Credentials loadCredentials(@Nullable Path file) throws IOException {
+    return file == null ? null : Credentials.loadCredentials(file);
+  }
+
+  private static SiteAddresses parseSite(String option, ClientOptions clientOptions) {
     int separator = option.indexOf('=');
     if (separator < 1) {
       throw new IllegalArgumentException(
@@ -138,6 +154,7 @@ final class RemoteSites implements Sites {
         option.substring(0, separator),
         Arrays.stream(option.substring(separator + 1).split(",", -1))
             .map(ClusterClient::parseAddress)
-            .toList());
+            .toList(),
+        clientOptions);
   }
 }

@@ -2,8 +2,10 @@ package io.headwater.bench;
 
 import io.headwater.bench.load.SiteAddresses;
 import io.headwater.bench.recording.ResourceSample;
+import io.headwater.client.Credentials;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The sites under test, and the faults that a run injects into them. Thread-safe. */
 interface Sites extends AutoCloseable {
@@ -15,6 +17,11 @@ interface Sites extends AutoCloseable {
 
   /** Returns the admin addresses of the source's nodes; empty if this process does not use them. */
   List<String> getSourceAdminAddresses();
+
+  /** Returns the credentials for those addresses, or null if they use no TLS. */
+  default @Nullable Credentials getAdminCredentials() {
+    return null;
+  }
 
   /** Cuts the source off from all sinks, or ends that cut. */
   void setLinkCut(boolean cut) throws IOException, InterruptedException;

@@ -6,6 +6,7 @@ import io.headwater.bench.recording.Interval;
 import io.headwater.bench.recording.RunRecording.Fullsync;
 import io.headwater.bench.recording.StatusSample;
 import io.headwater.client.AdminClient;
+import io.headwater.client.Credentials;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The admin API of the source, through whichever of its nodes answers. Thread-safe. */
 final class SourceAdmin {
@@ -25,8 +27,11 @@ final class SourceAdmin {
   private final List<AdminClient> clients;
   private final AtomicInteger failureCount = new AtomicInteger();
 
-  SourceAdmin(List<String> addresses) {
-    clients = addresses.stream().map(address -> new AdminClient(address, STATUS_TIMEOUT)).toList();
+  SourceAdmin(List<String> addresses, @Nullable Credentials credentials) {
+    clients =
+        addresses.stream()
+            .map(address -> new AdminClient(address, STATUS_TIMEOUT, credentials))
+            .toList();
   }
 
   boolean hasAddresses() {

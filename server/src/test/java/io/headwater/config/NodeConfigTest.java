@@ -3,6 +3,7 @@ package io.headwater.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.headwater.resp.ClientLimits;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -100,6 +101,27 @@ class NodeConfigTest {
 
     assertThat(NodeConfig.parse(text, FILE).node().listenAddresses().client().host())
         .isEqualTo("0.0.0.0");
+  }
+
+  @Test
+  void parsesClientLimits() {
+    String text =
+        TEXT
+            + "[clients]\nmax_connections = 7\nmax_request_bytes = \"1MiB\"\nstall_timeout = \"5s\"\n";
+
+    assertThat(NodeConfig.parse(text, FILE).clients())
+        .extracting(
+            ClientLimits::maxConnections, ClientLimits::maxRequestBytes, ClientLimits::stallTimeout)
+        .containsExactly(7, 1 << 20, Duration.ofSeconds(5));
+    assertThatThrownBy(() -> NodeConfig.parse(text.replace("1MiB", "65MiB"), FILE))
+        .hasMessageContaining("clients.max_request_bytes = \"65MiB\"; expected at most 64MiB");
+  }
+
+  @Test
+  void requiresAllSecurityFilesOrNone() {
+    assertThatThrownBy(
+            () -> NodeConfig.parse(TEXT + "[security]\nusers_file = \"users.toml\"\n", FILE))
+        .hasMessageContaining("security.authority_file is missing");
   }
 
   @Test

@@ -3,10 +3,12 @@ package io.headwater.wal;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.headwater.binary.ParserFuzzer;
 import io.headwater.simulation.SimulatedDisk;
 import io.headwater.simulation.SimulatedHighWaterMark;
 import io.headwater.simulation.SimulatedProcess;
@@ -14,7 +16,10 @@ import io.headwater.simulation.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
@@ -233,6 +238,37 @@ class WriteAheadLogTest {
 
     assertEquals(0, group.getLastIndex());
     assertEquals(Integrity.UNPROVEN, group.getIntegrity());
+  }
+
+  /** A damaged log may lose a suffix, but never claims to be current or returns a wrong entry. */
+  @Test
+  void recoversAnIntactPrefixFromRandomlyMutatedSegments() {
+    appendEntries(group, 100);
+    SimulatedDisk original = disk.copy();
+    var random = new Random(ParserFuzzer.SEED);
+    Set<Long> lastIndexes = new HashSet<>();
+
+    for (int iteration = 0; iteration < ParserFuzzer.ITERATION_COUNT / 200; iteration++) {
+      disk = original.copy();
+      List<String> names = disk.listFiles();
+      String name = names.get(random.nextInt(names.size()));
+      byte[] content = new byte[disk.getFileSize(name)];
+      try (Disk.File file = disk.openFile(name)) {
+        file.read(0, content);
+        byte[] mutated = ParserFuzzer.mutateBytes(random, content);
+        disk.truncateFile(name, 0);
+        file.write(0, mutated, mutated.length);
+      }
+      mark = new SimulatedHighWaterMark();
+      restartProcess();
+
+      assertNotEquals(Integrity.CURRENT, group.getIntegrity());
+      lastIndexes.add(group.getLastIndex());
+      if (group.getLastIndex() > 0) {
+        assertPayloads(group, 1, group.getLastIndex());
+      }
+    }
+    assertTrue(lastIndexes.size() > 10, "distinct last indexes: " + lastIndexes);
   }
 
   private void reboot() {

@@ -49,7 +49,8 @@ final class KeyStream implements AutoCloseable {
     keys = new KeyTable(workload.getData(), plan.workload(), streamCount, sites.size());
     recording = LoadRecording.createEmpty(sites.stream().map(SiteAddresses::name).toList());
     eventLoop = ClusterClient.createEventLoop("load-" + streamIndex);
-    ClientOptions options = ClientOptions.DEFAULT.withTimeouts(REPLY_TIMEOUT, RETRY_DURATION);
+    ClientOptions options =
+        sites.getFirst().clientOptions().withTimeouts(REPLY_TIMEOUT, RETRY_DURATION);
     // Replies arrive in order, so reads on the connection of the writes would wait for their fsync.
     writeClient = new ClusterClient(sites.getFirst().clientAddresses(), options, eventLoop);
     ClientOptions readOptions = options.withReplicaReads(plan.load().replicaReads());

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.headwater.bench.recording.BenchmarkPlan;
 import io.headwater.bench.recording.LoadRecording;
-import io.headwater.client.ClientOptions;
 import io.headwater.client.ClusterClient;
 import io.headwater.client.Reply;
 import io.headwater.workload.GameData;
@@ -181,7 +180,7 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   private static ClusterClient createClient(SiteAddresses site) {
-    return new ClusterClient(site.clientAddresses(), ClientOptions.DEFAULT);
+    return new ClusterClient(site.clientAddresses(), site.clientOptions());
   }
 
   private static long requireInteger(CompletableFuture<Reply> result, String description)

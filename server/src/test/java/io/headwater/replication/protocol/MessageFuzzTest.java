@@ -1,0 +1,26 @@
+package io.headwater.replication.protocol;
+
+import static io.headwater.binary.ParserFuzzer.fuzzParser;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.record.LeafRange;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class MessageFuzzTest {
+  @Test
+  void rejectsOrPreservesEveryInput() {
+    Set<Message.Type> types =
+        fuzzParser(
+            input -> {
+              byte[] encoded = Message.decodeMessage(input).encodeMessage();
+              assertThat(Message.decodeMessage(encoded).encodeMessage()).isEqualTo(encoded);
+              return new ByteReader(encoded).readEnum(Message.Type.values());
+            },
+            new byte[64],
+            new SourceMessage.Sketch(1, LeafRange.ALL, new byte[40]).encodeMessage());
+
+    assertThat(types).containsExactlyInAnyOrder(Message.Type.values());
+  }
+}

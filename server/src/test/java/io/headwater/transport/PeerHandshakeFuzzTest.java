@@ -1,0 +1,23 @@
+package io.headwater.transport;
+
+import static io.headwater.binary.ParserFuzzer.fuzzParser;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class PeerHandshakeFuzzTest {
+  @Test
+  void rejectsOrPreservesEveryInput() {
+    Set<PeerNetwork.Channel> channels =
+        fuzzParser(
+            input -> {
+              PeerHandshake handshake = PeerHandshake.decode(input);
+              assertThat(PeerHandshake.decode(handshake.encode())).isEqualTo(handshake);
+              return handshake.channel();
+            },
+            new PeerHandshake("site-a", 1, 2, PeerNetwork.Channel.CONTROL).encode());
+
+    assertThat(channels).containsExactlyInAnyOrder(PeerNetwork.Channel.values());
+  }
+}
