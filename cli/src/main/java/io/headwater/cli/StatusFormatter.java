@@ -43,18 +43,17 @@ final class StatusFormatter {
 
   static String formatPromotion(JsonNode report) {
     JsonNode window = report.path("loss_window");
-    String previousSource = report.path("previous_source").asText();
     String text =
         String.format(
             Locale.ROOT,
             "epoch %d, from %s%nLoss window: %s to %s (%s)%nKeys adopted from other sinks: %,d%n",
             report.path("epoch").asInt(),
-            previousSource,
+            report.path("previous_source").asText(),
             window.path("start").asText(),
             window.path("end").asText(),
             window.path("source_fenced").asBoolean()
-                ? previousSource + " is fenced"
-                : "the end is provisional until " + previousSource + " is fenced",
+                ? "every earlier source is fenced"
+                : "the end is provisional until every earlier source is fenced",
             report.path("adopted_key_count").asLong());
     JsonNode awaitedSites = report.path("awaited_sites");
     return awaitedSites.isEmpty() ? text : text + "Not yet heard from: " + awaitedSites + "\n";

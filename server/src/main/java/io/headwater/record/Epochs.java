@@ -33,6 +33,11 @@ public final class Epochs {
         + ((Math.max(0, getNumber(otherEpoch) - getNumber(epoch)) + 1L) << IDENTIFIER_BITS);
   }
 
+  /** Returns whether one epoch came from the other by {@link #raiseAbove}, or they are equal. */
+  public static boolean hasSameIdentifier(long epoch, long otherEpoch) {
+    return getIdentifier(epoch) == getIdentifier(otherEpoch);
+  }
+
   /** Returns the number that operators see: 1 for the first epoch of a deployment. */
   public static int getNumber(long epoch) {
     return (int) (epoch >>> IDENTIFIER_BITS);
@@ -40,6 +45,10 @@ public final class Epochs {
 
   /** Returns the number and the identifier, for example {@code 2.9f3c01a2b4}. */
   public static String formatEpoch(long epoch) {
-    return "%d.%010x".formatted(getNumber(epoch), epoch & ((1L << IDENTIFIER_BITS) - 1));
+    return "%d.%010x".formatted(getNumber(epoch), getIdentifier(epoch));
+  }
+
+  private static long getIdentifier(long epoch) {
+    return epoch & ((1L << IDENTIFIER_BITS) - 1);
   }
 }

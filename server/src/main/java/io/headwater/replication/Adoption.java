@@ -103,7 +103,7 @@ final class Adoption {
         () -> {
           if (undecidableKey != null) {
             sink.refuseSession(
-                "tombstones beyond replication.tombstone_max_bytes were purged, so it may have shown a newer state of key "
+                "tombstones were purged beyond replication.tombstone_max_bytes or by a reset, so it may have shown a newer state of key "
                     + undecidableKey
                     + "; discard its data with `sink reset`");
           } else if (firstHash == 0) {

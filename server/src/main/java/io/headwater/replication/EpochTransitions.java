@@ -16,8 +16,10 @@ final class EpochTransitions {
 
   /** Changes the evaluated state; the caller commits it. */
   static void changeEpoch(LeaderContext context, long epoch, String sourceSite) {
-    if (sourceSite.equals(context.getConfig().siteName())) {
-      becomeSource(context, epoch);
+    boolean promoted = sourceSite.equals(context.getConfig().siteName());
+    boolean passesUnknownEpoch = passesUnknownEpoch(context, epoch, promoted);
+    if (promoted) {
+      becomeSource(context, epoch, passesUnknownEpoch);
     } else if (context.leader().getState().role() == Role.SOURCE) {
       fenceSource(context, sourceSite);
     } else {
@@ -28,6 +30,9 @@ final class EpochTransitions {
     context.state().drainRevision = 0;
     Set<String> unfencedSources = context.state().unfencedSources;
     unfencedSources.add(context.state().sourceSite);
+    if (passesUnknownEpoch) {
+      context.getDirective().remoteSites().forEach(site -> unfencedSources.add(site.name()));
+    }
     unfencedSources.removeIf(site -> context.getDirective().findRemoteSite(site) == null);
     context.state().epoch = epoch;
     context.state().sourceSite = sourceSite;
@@ -51,7 +56,24 @@ final class EpochTransitions {
         awaitedSites);
   }
 
-  private static void becomeSource(LeaderContext context, long epoch) {
+  /**
+   * Returns whether {@code epoch} shows that an epoch exists that this partition has not accepted:
+   * its number skips one, or an operator has promoted the current source. Any other site may be the
+   * source of that epoch. A restore's window starts at its backup instead.
+   */
+  private static boolean passesUnknownEpoch(LeaderContext context, long epoch, boolean promoted) {
+    ReplicationState state = context.state();
+    // A reset raises the epoch and keeps its identifier.
+    if (state.history.isEmpty()
+        || state.restorePending
+        || Epochs.hasSameIdentifier(epoch, state.epoch)) {
+      return false;
+    }
+    return Epochs.getNumber(epoch) > Epochs.getNumber(state.epoch) + 1
+        || (promoted && context.leader().getState().role() == Role.SOURCE);
+  }
+
+  private static void becomeSource(LeaderContext context, long epoch, boolean passesUnknownEpoch) {
     ReplicationState state = context.state();
     PartitionState partition = context.leader().getState();
     long nowMillis = context.getClock().getWallTimeMillis();
@@ -81,6 +103,12 @@ final class EpochTransitions {
       }
     } else if (state.previousSource.isEmpty() && Epochs.getNumber(epoch) > 1) {
       recordLossWindow(state, context.getConfig().siteName(), nowMillis, nowMillis);
+    }
+    if (passesUnknownEpoch) {
+      // The unknown epoch began after all sites last followed one source.
+      long startMillis = takesOver ? state.lossStartMillis : nowMillis;
+      recordLossWindow(
+          state, state.previousSource, Math.min(startMillis, state.agreementMillis), nowMillis);
     }
     for (SinkRecord record : state.sinks.values()) {
       // A source that raises its epoch may pass that of another site, which its sinks have

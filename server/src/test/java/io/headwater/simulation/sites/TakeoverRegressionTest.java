@@ -214,6 +214,18 @@ final class TakeoverRegressionTest {
   }
 
   @Test
+  void includesAPassedEpochInTheLossWindowOfASource() {
+    var sites = ScriptedSites.startSites(1);
+    checkWindowOfPassedEpoch(sites, sites.siteA);
+  }
+
+  @Test
+  void includesAPassedEpochInTheLossWindowOfASink() {
+    var sites = ScriptedSites.startSites(1);
+    checkWindowOfPassedEpoch(sites, sites.siteC);
+  }
+
+  @Test
   void keepsTombstonesForASinkThatConfirmedAnEarlierEpoch() {
     var sites = ScriptedSites.startSites(1);
     sites.isolateSite(sites.siteA);
@@ -247,6 +259,24 @@ final class TakeoverRegressionTest {
 
       assertThat(sites.getSinkProgress(sites.siteA, sites.siteB).lagSeconds()).isLessThan(2);
     }
+  }
+
+  /** Promotes {@code site} above an epoch of site B that it has not heard of. */
+  private static void checkWindowOfPassedEpoch(ScriptedSites sites, Site site) {
+    sites.isolateSite(sites.siteB);
+    sites.promoteSite(sites.siteB, 0);
+    int lostWrite = sites.writeKey(sites.siteB, sites.getKey(0));
+    sites.runForSeconds(10);
+
+    PromotionReport.LossWindow window = sites.promoteSite(site, 2).lossWindow();
+    sites.runForSeconds(3);
+
+    assertThat(Duration.between(window.start(), window.end()))
+        .isBetween(Duration.ofSeconds(10), Duration.ofSeconds(20));
+    assertThat(sites.getStatus(site).promotion().lossWindow().sourceFenced()).isFalse();
+    sites.checkConvergence();
+    assertThat(sites.getStatus(site).promotion().lossWindow().sourceFenced()).isTrue();
+    assertThat(sites.listLostWrites(sites.siteB)).containsExactly(lostWrite);
   }
 
   /** Leaves site A rejoining site B, and returns its unrepaired write of key 0. */
