@@ -43,6 +43,7 @@ and the interesting bugs are behind them.
 | A source that raised its epoch purged tombstones on a confirmation from before, and a sink then needed a reset. | A sink that awaits adoption has confirmed nothing. |
 | An idle forwarding connection to a node that had lost power stayed open. When that node led again, the first replies to it were lost, and a sink fell more than 2 s behind. | When one connection to a peer fails, its idle ones are closed. |
 | A sink's purged delete from an abandoned epoch sorted below the common prefix, so it listed no keys and a later source revived the key. | It lists its keys unless the source's history contains its last purged tombstone. |
+| `promote --above-epoch` reported a final window that omitted the epoch it passed; at a source the window was empty. | Such a window starts when all sites last agreed, and stays open until every other site is fenced. A skipped epoch number counts too. |
 | A superseded switchover waited 2 minutes. | It fails at once. |
 
 Raft and the log had no violation.
@@ -59,10 +60,30 @@ Raft and the log had no violation.
 - Too weak: a streaming sink was compared only on the keys that it changed. An injected bug passed.
   After a jump of the position, all keys are compared.
 
+## Review of the checkers
+
+A checker that is changed after a failure can hide a bug, so each change was reviewed again against
+the promises.
+
+| Change | Verdict |
+|---|---|
+| The final phase waits for commands and for a fresh lag. | Sound. The wait has a timeout, and the 2 s comparison is unchanged. |
+| "Has ever received" keeps the highest version. | Sound only together with `MonotonicSinkReads`, which catches a state that goes back. A report is older than its delivery, so the current state cannot be used. |
+| A replaced tombstone is not a write that the site inherited. | Sound. It is a lost write of an earlier promotion. |
+| Lag and windows tolerate clock jumps at any site. | Too wide. Only an earlier source's clock enters another site's times, through the age in its marks. Now the reporter and earlier sources count, so a first promotion depends on no remote clock. |
+| An earlier reset may make another necessary. | Sound in principle: without the tombstones, refusing is the only answer that cannot revive a key. But any request excused any partition. Now the partition of the refused key must have carried out a reset, or exceeded its own bound. The refusal names both causes. |
+| Reads may go back after a reset. | Too wide. A request excused every later rejoining of that site. Now it excuses only the one that the reset caused. |
+| A read may return a change that no replica has applied yet. | Too weak. Later operations had to see some newer state, not the one that was read. Now they must see that one or a later one. |
+
+Also, only `promote` had its window checked, and it usually returns before the old source is fenced.
+Now every `status` checks the window, including its final end.
+
 ## Known limits
 
-A loss window covers the sources that a partition has heard of. A source
-that raises its own epoch with `--above-epoch` reports no window for the epochs that it passes.
+A loss window covers the epochs that a partition has heard of or passes with `--above-epoch`. A
+plain promotion cannot know of a simultaneous one, whose writes are exported when that site rejoins.
+Covering it would start every window at the last agreement of all sites: a day ago, if the other
+sink has been down for a day.
 
 ## Cost
 

@@ -29,7 +29,10 @@ final class ClientOperation implements Operation {
   final List<KeyHistory> keys;
 
   /** By key: {@link KeyHistory.Timeline#observedIndex} when the operation was submitted. */
-  final int[] minIndexes;
+  private final int[] minIndexes;
+
+  /** Likewise {@link KeyHistory.Timeline#lastEarlyRead}. */
+  private final EarlyRead[] precedingEarlyReads;
 
   boolean readUnappliedEntry;
 
@@ -60,10 +63,20 @@ final class ClientOperation implements Operation {
     this.onCompleted = onCompleted;
     minIndexes =
         keys.stream().mapToInt(key -> key.getTimeline(partitionLog.site).observedIndex).toArray();
+    precedingEarlyReads =
+        keys.stream()
+            .map(key -> key.getTimeline(partitionLog.site).lastEarlyRead)
+            .toArray(EarlyRead[]::new);
     initialGapBatchCount = partitionLog.isStreaming() ? partitionLog.gapBatchCount : -1;
     initialEpoch = partitionLog.position.epoch();
     readRecords = new byte[keys.size()][];
     writtenRecords = new byte[keys.size()][];
+  }
+
+  /** Returns the index of the oldest state of a key that this operation may observe. */
+  int findMinIndex(int keyIndex) {
+    EarlyRead preceding = precedingEarlyReads[keyIndex];
+    return Math.max(minIndexes[keyIndex], preceding == null ? 0 : preceding.findStateIndex());
   }
 
   boolean isCompleted() {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Records what each site commits, and passes each new change to the checkers. */
 final class CommitHistory {
@@ -32,6 +33,23 @@ final class CommitHistory {
 
     /** Whether a site has become the source while its leaves were at different positions. */
     boolean promotedWithGap;
+
+    /** Whether some site has carried out a {@code sink reset}, which discards tombstones. */
+    boolean resetStarted;
+
+    /**
+     * Returns the size of the clock jumps that can affect a time that {@code reporter} reports
+     * about {@code epoch}: its own, and those of earlier sources, whose marks it falls back to when
+     * the epoch changes.
+     */
+    long getClockToleranceNanos(Site reporter, long epoch) {
+      return Stream.concat(
+              Stream.of(reporter),
+              epochs.headMap(epoch).values().stream().map(earlier -> earlier.source.site))
+          .distinct()
+          .mapToLong(Site::getClockSpreadNanos)
+          .sum();
+    }
   }
 
   final RunLog log;
@@ -99,8 +117,14 @@ final class CommitHistory {
     if (header.index() <= partitionLog.appliedIndex) {
       return;
     }
+    var replication = StoredReplicationState.decodeState(header.replicationState());
     Role role = header.state().role();
-    boolean hidden = partitionLog.role == Role.REJOINING || role == Role.REJOINING;
+    boolean reset =
+        partitionLog.site.resetRequested
+            && replication.resetId() != partitionLog.replication.resetId();
+    partitionLog.resetInProgress |= reset;
+    partition.resetStarted |= reset;
+    boolean hidden = reset || partitionLog.role == Role.REJOINING || role == Role.REJOINING;
     List<KeyHistory> changedKeys = new ArrayList<>();
     for (KeyChange change : changes.subList(recordedCount, changes.size())) {
       partitionLog.changeHashes.add(DurableLinearizableSource.hashChange(change));
@@ -113,20 +137,22 @@ final class CommitHistory {
         recordChange(partitionLog, changedKeys.getLast(), change.next, hidden);
       }
     }
-    if (partitionLog.role == Role.REJOINING && role != Role.REJOINING) {
+    if ((partitionLog.role == Role.REJOINING || reset) && role != Role.REJOINING) {
       log.countEvent("rejoins");
       monotonicReads.checkRejoinedPartition(partitionLog);
+      partitionLog.resetInProgress = false;
     }
     boolean onlyStreamed =
         partitionLog.isStreaming()
             && header.state().position().sequence() - partitionLog.position.sequence()
                 == changedKeys.size();
-    recordHeader(partitionLog, header);
+    recordHeader(partitionLog, header, replication);
     transactions.checkStreamingSink(partitionLog, onlyStreamed ? changedKeys : partition.keys);
     BoundedResources.checkQueue(partitionLog, header.state(), parameters, log);
   }
 
-  private void recordHeader(PartitionLog partitionLog, AppliedHeader header) {
+  private void recordHeader(
+      PartitionLog partitionLog, AppliedHeader header, StoredReplicationState replication) {
     PartitionState state = header.state();
     if (state.role() == Role.SOURCE) {
       partitions.get(partitionLog.partition).promotedWithGap |=
@@ -139,7 +165,6 @@ final class CommitHistory {
           .computeIfAbsent(
               state.position().epoch(), _ -> new EpochHistory(partitionLog, state.position()));
     }
-    var replication = StoredReplicationState.decodeState(header.replicationState());
     if (state.role() != partitionLog.role || !replication.equals(partitionLog.replication)) {
       log.traceEvent(
           () ->

@@ -18,8 +18,8 @@ import java.util.function.BooleanSupplier;
 /**
  * Promise 2. Once all faults have ended, the sites agree on one source, every sink streams, and 2 s
  * after the last write every replica of every site returns the source's record for every key. A
- * sink may need {@code sink reset} only if some replica's tombstones really exceeded their bound,
- * or an earlier reset discarded some.
+ * sink may need {@code sink reset} only if, in the partition of the key that the refusal names,
+ * some replica's tombstones really exceeded their bound or an earlier reset discarded some.
  */
 final class Convergence {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
@@ -32,13 +32,13 @@ final class Convergence {
   private final CommitHistory history;
   private final Map<Site, Long> resetTimesNanos = new HashMap<>();
   private final long startNanos;
-  private final boolean earlierReset;
+  private final boolean earlierResetRequested;
   private String obstacle = "";
 
   Convergence(Deployment deployment) {
     this.deployment = deployment;
     this.history = deployment.history;
-    this.earlierReset = deployment.sites.stream().anyMatch(site -> site.resetRequested);
+    this.earlierResetRequested = deployment.sites.stream().anyMatch(site -> site.resetRequested);
     this.startNanos = deployment.simulator.getNanoTime();
   }
 
@@ -152,9 +152,15 @@ final class Convergence {
         continue;
       }
       boolean tombstonesDiscarded =
-          earlierReset
-              || history.partitions.stream()
-                  .anyMatch(partition -> partition.tombstoneBoundExceeded);
+          history.partitions.stream()
+              .filter(
+                  partition ->
+                      partition.keys.stream()
+                          .anyMatch(key -> cause.contains("key " + key.key + ";")))
+              .anyMatch(
+                  partition ->
+                      partition.tombstoneBoundExceeded
+                          || (earlierResetRequested && partition.resetStarted));
       if (!cause.contains("tombstone_max_bytes") || !tombstonesDiscarded) {
         deployment.log.reportViolation(
             Convergence.class, "a reset is needed although no bound was exceeded: " + cause);

@@ -19,10 +19,6 @@ final class DurableLinearizableSource {
   /** Whether an operator has asked for lost writes to be committed a second time. */
   boolean lostWritesApplied;
 
-  /** A read that must match a state of its key at or after {@code firstStateIndex}. */
-  private record EarlyRead(ClientOperation operation, int firstStateIndex) {}
-
-  /** A leader may return a committed change before any replica has applied, and so recorded, it. */
   private final List<EarlyRead> earlyReads = new ArrayList<>();
 
   private final CommitHistory history;
@@ -105,9 +101,8 @@ final class DurableLinearizableSource {
     byte[] read = operation.readRecords[keyIndex];
     byte[] written = operation.writtenRecords[keyIndex];
     boolean changes = !Arrays.equals(read, written);
-    for (int index = operation.minIndexes[keyIndex];
-        index + (changes ? 1 : 0) < states.size();
-        index++) {
+    int minIndex = operation.findMinIndex(keyIndex);
+    for (int index = minIndex; index + (changes ? 1 : 0) < states.size(); index++) {
       KeyHistory.State state = states.get(index);
       boolean expired =
           changes
@@ -131,24 +126,22 @@ final class DurableLinearizableSource {
         return;
       }
     }
-    if (operation.readUnappliedEntry) {
-      earlyReads.add(new EarlyRead(operation, states.size()));
+    if (operation.readUnappliedEntry && operation.kind == ClientOperation.Kind.READ) {
+      timeline.lastEarlyRead = new EarlyRead(operation, keyIndex, states.size());
+      earlyReads.add(timeline.lastEarlyRead);
       timeline.observedIndex = states.size();
       return;
     }
     reportViolation(
         operation.partitionLog,
-        "%s matches no state of %s from index=%d"
-            .formatted(operation, key, operation.minIndexes[keyIndex]));
+        "%s matches no state of %s from index=%d".formatted(operation, key, minIndex));
   }
 
   /** Call this once every committed entry is applied. */
   void checkEarlyReads() {
     for (EarlyRead read : earlyReads) {
-      ClientOperation operation = read.operation;
-      if (operation.keys.getFirst().getTimeline(operation.partitionLog.site).states.stream()
-          .skip(read.firstStateIndex)
-          .noneMatch(state -> Arrays.equals(state.record, operation.readRecords[0]))) {
+      ClientOperation operation = read.operation();
+      if (read.findStateIndex() == read.getStates().size()) {
         reportViolation(operation.partitionLog, operation + " matches no current or later state");
       }
     }

@@ -1,5 +1,7 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.partition.Role;
+import io.headwater.record.Epochs;
 import io.headwater.record.Version;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +12,10 @@ final class EpochHistory {
   final Version start;
 
   /** The highest epoch that the source knew before, and the epoch of its data. */
-  final List<Long> previousEpochs;
+  private final List<Long> previousEpochs;
+
+  /** Whether {@code --above-epoch} or a skipped number told the source of epochs in between. */
+  private final boolean passesEpochs;
 
   /** The size of the source's log at the start and after each position of the epoch. */
   final List<Integer> changeCounts = new ArrayList<>();
@@ -19,7 +24,18 @@ final class EpochHistory {
     this.source = source;
     this.start = start;
     this.previousEpochs = List.of(source.replication.epoch(), source.position.epoch());
+    long knownEpoch = source.replication.epoch();
+    this.passesEpochs =
+        !Epochs.hasSameIdentifier(start.epoch(), knownEpoch)
+            && (source.role == Role.SOURCE
+                || Epochs.getNumber(start.epoch()) > Epochs.getNumber(knownEpoch) + 1);
     changeCounts.add(source.changeHashes.size());
+  }
+
+  /** Returns whether the loss window of this epoch must cover the writes of {@code epoch}. */
+  boolean coversEpoch(long epoch) {
+    return previousEpochs.contains(epoch)
+        || (passesEpochs && epoch > previousEpochs.getFirst() && epoch < start.epoch());
   }
 
   long getLastSequence() {

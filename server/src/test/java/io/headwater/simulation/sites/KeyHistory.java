@@ -42,6 +42,9 @@ final class KeyHistory {
     /** The index in {@link #states} that completed operations prove the site to have reached. */
     int observedIndex;
 
+    /** The last completed read whose state was not recorded yet, or null. */
+    EarlyRead lastEarlyRead;
+
     /** The original version of the newest write that the site has made readable. */
     Version shownVersion = Version.ZERO;
 

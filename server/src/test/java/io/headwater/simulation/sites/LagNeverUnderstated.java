@@ -7,8 +7,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * Promise 5, first half. A sink holds every write that the source of the reported epoch had
  * acknowledged at the reported {@code complete_through}, and at the time of the report minus the
- * reported lag. A time that survives a restart is a wall-clock time, so the tolerance is the range
- * through which the clocks inside the sites have jumped. Offsets between sites get no tolerance.
+ * reported lag. A time that survives a restart is a wall-clock time, so jumps of some clocks are
+ * tolerated; see {@link CommitHistory.Partition#getClockToleranceNanos}. Offsets between sites get
+ * no tolerance.
  */
 final class LagNeverUnderstated {
   private LagNeverUnderstated() {}
@@ -35,13 +36,11 @@ final class LagNeverUnderstated {
         progress.completeThrough().toEpochMilli()
             - deployment.wallTimeOriginMillis
             - reporter.maxClockOffsetMillis;
-    long toleranceNanos = deployment.sites.stream().mapToLong(Site::getClockSpreadNanos).sum();
     // Wall-clock times are rounded down to milliseconds.
     long timeNanos =
         Math.max(
                 TimeUnit.MILLISECONDS.toNanos(completeMillis),
                 deployment.simulator.getNanoTime() - (long) (progress.lagSeconds() * 1e9))
-            - toleranceNanos
             - 1_000_000;
     deployment.log.countEvent("lag reports checked");
     for (CommitHistory.Partition partition : deployment.history.partitions) {
@@ -49,8 +48,9 @@ final class LagNeverUnderstated {
         if (!Epochs.formatEpoch(epoch.start.epoch()).equals(epochId)) {
           continue;
         }
+        long toleranceNanos = partition.getClockToleranceNanos(reporter, epoch.start.epoch());
         for (KeyHistory key : partition.keys) {
-          SourceWrite write = epoch.findAcknowledgedWrite(key, timeNanos);
+          SourceWrite write = epoch.findAcknowledgedWrite(key, timeNanos - toleranceNanos);
           if (write != null && !key.hasReceived(sink, write)) {
             deployment.log.reportViolation(
                 LagNeverUnderstated.class,

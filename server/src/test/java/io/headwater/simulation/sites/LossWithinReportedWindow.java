@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
@@ -26,40 +25,42 @@ final class LossWithinReportedWindow {
     this.history = history;
   }
 
-  /**
-   * The window is on the clock of {@code site}, and the tolerance is that of {@link
-   * LagNeverUnderstated}.
-   */
+  /** A report without partitions, as in {@code status}, states one window for all of them. */
   void checkReport(Site site, PromotionReport report, long wallTimeOriginMillis) {
-    for (PromotionReport.Partition window : report.partitions()) {
-      CommitHistory.Partition partition = history.partitions.get(window.partition());
-      long toleranceNanos =
-          partition.logs.stream().mapToLong(log -> log.site.getClockSpreadNanos()).sum();
+    for (int index = 0; index < history.partitions.size(); index++) {
+      CommitHistory.Partition partition = history.partitions.get(index);
+      PromotionReport.LossWindow window = getWindow(report, index);
+      long startNanos =
+          TimeUnit.MILLISECONDS.toNanos(
+              window.start().toEpochMilli() - wallTimeOriginMillis - site.maxClockOffsetMillis);
+      long endNanos =
+          TimeUnit.MILLISECONDS.toNanos(
+              window.end().toEpochMilli() + 1 - wallTimeOriginMillis - site.minClockOffsetMillis);
       for (EpochHistory promoted : partition.epochs.values()) {
-        if (promoted.source.site.equals(site)
-            && Epochs.getNumber(promoted.start.epoch()) == report.epoch()) {
-          long startNanos =
-              TimeUnit.MILLISECONDS.toNanos(
-                  window.start().toEpochMilli() - wallTimeOriginMillis - site.maxClockOffsetMillis);
-          long endNanos =
-              TimeUnit.MILLISECONDS.toNanos(
-                  window.end().toEpochMilli()
-                      + 1
-                      - wallTimeOriginMillis
-                      - site.minClockOffsetMillis);
-          promoted.previousEpochs.stream()
-              .map(partition.epochs::get)
-              .filter(Objects::nonNull)
-              .forEach(
-                  previous ->
-                      checkWindow(
-                          site,
-                          previous,
-                          startNanos - toleranceNanos,
-                          window.sourceFenced() ? endNanos : Long.MAX_VALUE));
+        if (!promoted.source.site.equals(site)
+            || Epochs.getNumber(promoted.start.epoch()) != report.epoch()) {
+          continue;
         }
+        partition.epochs.forEach(
+            (epoch, previous) -> {
+              if (promoted.coversEpoch(epoch)) {
+                checkWindow(
+                    site,
+                    previous,
+                    startNanos - partition.getClockToleranceNanos(site, epoch),
+                    window.sourceFenced() ? endNanos : Long.MAX_VALUE);
+              }
+            });
       }
     }
+  }
+
+  private static PromotionReport.LossWindow getWindow(PromotionReport report, int partition) {
+    if (report.partitions().isEmpty()) {
+      return report.lossWindow();
+    }
+    PromotionReport.Partition window = report.partitions().get(partition);
+    return new PromotionReport.LossWindow(window.start(), window.end(), window.sourceFenced());
   }
 
   private void checkWindow(Site site, EpochHistory previous, long startNanos, long endNanos) {

@@ -8,7 +8,8 @@ import io.headwater.record.Version;
  * checks that reads at all nodes follow those states.
  *
  * <p>There are two exemptions, both only at the moment when a site finishes rejoining: a key whose
- * last shown write is the site's own as a source, and any key after {@code sink reset}.
+ * last shown write is the site's own as a source, and any key if a {@code sink reset} caused that
+ * rejoining.
  */
 final class MonotonicSinkReads {
   private final CommitHistory history;
@@ -55,7 +56,7 @@ final class MonotonicSinkReads {
     for (KeyHistory key : history.partitions.get(log.partition).keys) {
       KeyHistory.Timeline timeline = key.getTimeline(log.site);
       KeyHistory.State state = timeline.states.getLast();
-      if (log.site.resetRequested || history.isOwnEpoch(log, timeline.shownVersion.epoch())) {
+      if (log.resetInProgress || history.isOwnEpoch(log, timeline.shownVersion.epoch())) {
         timeline.shownVersion = state.record == null ? Version.ZERO : state.write.version;
       } else if (state.hidden) {
         checkShownState(log, key, findLastShownState(timeline).record != null, state);

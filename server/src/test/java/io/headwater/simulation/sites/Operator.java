@@ -79,7 +79,13 @@ final class Operator {
   CompletableFuture<SiteStatus> requestStatus(Site site) {
     return checkResult(
         submitCommand(site, SiteOperations::getStatus),
-        status -> LagNeverUnderstated.checkStatus(deployment, site, status));
+        status -> {
+          LagNeverUnderstated.checkStatus(deployment, site, status);
+          if (status.promotion() != null) {
+            deployment.history.loss.checkReport(
+                site, status.promotion(), deployment.wallTimeOriginMillis);
+          }
+        });
   }
 
   CompletableFuture<PromotionReport> promoteSite(Site site, int aboveEpoch) {

@@ -21,12 +21,15 @@ final class PartitionLog {
   long appliedIndex;
   Role role = Role.SINK;
   Version position = Version.ZERO;
-  StoredReplicationState replication = new StoredReplicationState(Epochs.NONE, true, false);
+  StoredReplicationState replication = new StoredReplicationState(Epochs.NONE, true, false, 0);
 
   /** The number of batches after which the partition was not a sink without a gap. */
   long gapBatchCount;
 
   long maxQueueRowBytes;
+
+  /** Whether the partition has started a {@code sink reset} and not finished rejoining since. */
+  boolean resetInProgress;
 
   PartitionLog(Site site, int partition) {
     this.site = site;

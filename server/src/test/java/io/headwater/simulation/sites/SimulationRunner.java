@@ -12,8 +12,11 @@ public final class SimulationRunner {
   private static final String USAGE =
       "usage: scripts/simulate FIRST_SEED [SEED_COUNT [THREAD_COUNT]] | scripts/simulate --trace SEED";
 
+  private static final int PROGRESS_INTERVAL_SEEDS = 5000;
+
   private final SortedMap<String, Long> counts = new TreeMap<>();
   private int failureCount;
+  private int completedCount;
 
   private SimulationRunner() {}
 
@@ -66,6 +69,9 @@ public final class SimulationRunner {
     counts.merge("events", deployment.simulator.getEventCount(), Long::sum);
     counts.merge(
         "simulated seconds", deployment.simulator.getNanoTime() / 1_000_000_000, Long::sum);
+    if (++completedCount % PROGRESS_INTERVAL_SEEDS == 0) {
+      System.err.println(completedCount + " seeds completed");
+    }
     if (failure != null) {
       failureCount++;
       long seed = deployment.simulator.getSeed();
