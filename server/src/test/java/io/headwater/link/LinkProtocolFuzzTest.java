@@ -7,6 +7,7 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.codec.Packet;
 import io.headwater.codec.Statement;
+import io.headwater.link.LinkProtocol.GatewayMessage;
 import io.headwater.link.LinkProtocol.Handshake;
 import io.headwater.link.LinkProtocol.Status;
 import io.headwater.record.Key;
@@ -27,16 +28,16 @@ class LinkProtocolFuzzTest {
           assertThat(Handshake.decode(handshake.encode())).isEqualTo(handshake);
           return handshake.senderSite().length();
         },
-        new Handshake("site-a", "site-b", 256).encode());
+        new Handshake("site-a", "site-b", 256, false).encode());
   }
 
   @Test
-  void rejectsOrPreservesEveryStatus() {
+  void rejectsOrPreservesEveryGatewayMessage() {
     fuzzParser(
         input -> {
-          Status status = Status.decode(input);
-          assertThat(Status.decode(status.encode())).isEqualTo(status);
-          return status.arrivalMicros() == Status.NO_ARRIVAL;
+          GatewayMessage message = GatewayMessage.decode(input);
+          assertThat(GatewayMessage.decode(message.encode())).isEqualTo(message);
+          return message instanceof Status status && status.arrivalMicros() == Status.NO_ARRIVAL;
         },
         new Status(1, 1000).encode());
   }
