@@ -55,3 +55,11 @@ the queue overflowed, and catch-up used signatures: 27.1 bytes per missed write.
 |---|---|---|
 | Kept | 260,043 bytes | 262,033 |
 | Purged, so sketches find the deletes | 309,036 | 313,371 |
+
+## Which gives way, the snapshot or the queue
+
+Both share the queue's bound. At first the queue always gave way. With `uniform` writers and a tight
+bound, the useless snapshot pushed the queue out and then passed its own limit, so both were lost:
+89 bytes per missed write and 1.84 times the cut, on virtual machines. With `catch_up = "replay"` the
+backlog was dropped after 37 s of a 120 s cut that would have fitted. Now the queue gives way only
+if the share of rewrites so far would make the partition repair anyway.

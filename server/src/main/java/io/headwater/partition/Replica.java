@@ -47,7 +47,7 @@ public final class Replica {
   /**
    * Creates a replica, which does nothing before {@link #startGroup}.
    *
-   * @param retainedMaxBytes the bound of the {@link RetainedSnapshot}
+   * @param retainedMaxBytes the bound of the {@link RetainedSnapshot} and the queue together
    * @param listenerFactory called whenever the replica becomes the leader
    */
   public Replica(

@@ -40,7 +40,10 @@ public final class RetainedSnapshot {
   private @Nullable Lease lease;
   private Version position = Version.ZERO;
   private long retainedBytes;
+  private long changeCount;
+  private long rewriteCount;
 
+  /** The snapshot may take half of {@code maxBytes}, and all of it together with the queue. */
   RetainedSnapshot(PartitionStore store, long maxBytes) {
     this.store = store;
     this.maxBytes = maxBytes;
@@ -63,8 +66,19 @@ public final class RetainedSnapshot {
     return lease != null;
   }
 
+  /** Returns the share of the changes since the snapshot that overwrote another of them. */
+  public double getRewriteShare() {
+    return (double) rewriteCount / Math.max(1, changeCount);
+  }
+
   void recordOverwrite(@Nullable KeyMetadata previous) {
-    if (lease != null && previous != null && !previous.version().isAfter(position)) {
+    if (lease == null) {
+      return;
+    }
+    changeCount++;
+    if (previous != null && previous.version().isAfter(position)) {
+      rewriteCount++;
+    } else if (previous != null) {
       retainedBytes += previous.recordBytes();
     }
   }
@@ -73,7 +87,9 @@ public final class RetainedSnapshot {
    * Moves the snapshot forward once the sinks have passed it. The store must be at {@code state}.
    */
   void updateSnapshot(PartitionState state) {
-    if (state.role() != Role.SOURCE || retainedBytes > maxBytes) {
+    if (state.role() != Role.SOURCE
+        || 2 * retainedBytes > maxBytes
+        || retainedBytes + state.getQueueBytes() > maxBytes) {
       discardSnapshot();
     } else if (!position.isAfter(state.confirmedPosition()) && state.position().isAfter(position)) {
       discardSnapshot();
@@ -88,5 +104,7 @@ public final class RetainedSnapshot {
       lease = null;
     }
     retainedBytes = 0;
+    changeCount = 0;
+    rewriteCount = 0;
   }
 }

@@ -2,6 +2,7 @@ package io.headwater.replication;
 
 import io.headwater.partition.Change;
 import io.headwater.partition.ChangeQueue;
+import io.headwater.partition.RetainedSnapshot;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.SinkMessage;
 
@@ -29,6 +30,18 @@ final class CatchUpPolicy {
   private static final int SAMPLE_BYTES = 4096;
 
   private CatchUpPolicy() {}
+
+  /**
+   * Returns the part of the queue's bound that the retained snapshot may take from the queue. If a
+   * replay would be chosen, that is none, and the snapshot goes when the two no longer fit.
+   */
+  static long getReservedBytes(LeaderContext context) {
+    RetainedSnapshot snapshot = context.getReplica().getRetainedSnapshot();
+    boolean repairs =
+        context.getConfig().catchUp() == ReplicationConfig.CatchUp.AUTO
+            && snapshot.getRewriteShare() > MIN_REWRITE_SHARE_WITH_SNAPSHOT;
+    return repairs ? snapshot.getRetainedBytes() : 0;
+  }
 
   /**
    * Returns whether the stream should resume at the position of {@code hello}, which the queue

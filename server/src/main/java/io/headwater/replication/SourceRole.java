@@ -138,7 +138,7 @@ final class SourceRole implements SiteRole {
     long maxBytes =
         bound
             - Math.min(bound / 4, MAX_QUEUE_MARGIN_BYTES)
-            - context.getReplica().getRetainedSnapshot().getRetainedBytes();
+            - CatchUpPolicy.getReservedBytes(context);
     PartitionState evaluated = context.leader().getState();
     PartitionState applied = context.getAppliedState();
     if (evaluated.getQueueBytes() <= maxBytes

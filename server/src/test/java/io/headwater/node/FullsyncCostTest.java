@@ -96,6 +96,22 @@ class FullsyncCostTest {
     }
   }
 
+  @Test
+  void retainedSnapshotGivesWayToAQueueThatWillBeReplayed() {
+    // Per partition, the snapshot keeps 40% of the bound, and the queue then grows to 70%.
+    Sites sites = new Sites("queue_max_bytes = \"1000KiB\"\n", 1_000);
+    sites.runCut(
+        () -> {
+          sites.writeKeys(0, 1_000, index -> editValue(index, 1));
+          sites.writeKeys(1_000, 2_500, FullsyncCostTest::createValue);
+        });
+
+    sites.measureCatchUp();
+
+    assertThat(sites.getSink().queueOverflowCount()).isZero();
+    assertThat(sites.readAtSink(2_499)).isEqualTo(createValue(2_499));
+  }
+
   /** Returns the bytes, in both directions, that repair 500 edits, 500 deletes and 500 new keys. */
   private static long measureRepair(int keyCount, String tombstoneBound) {
     Sites sites =
