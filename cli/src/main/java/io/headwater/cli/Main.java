@@ -55,6 +55,7 @@ import picocli.CommandLine.ScopeType;
       KeyCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      ImportCommand.class,
       HelpCommand.class,
     })
 public final class Main {

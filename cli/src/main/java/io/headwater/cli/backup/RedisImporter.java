@@ -1,0 +1,116 @@
+package io.headwater.cli.backup;
+
+import static io.headwater.cli.backup.TransactionClient.createCommand;
+
+import io.headwater.cli.backup.RedisReader.Entry;
+import io.headwater.client.Reply;
+import io.headwater.record.Key;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Copies the keys of a Redis or Valkey server or cluster to a source site. Each key is replaced by
+ * one transaction, so a retry or a second import gives the same result.
+ */
+public final class RedisImporter {
+  /** Longer than an election or a restart of a node. */
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final List<String> PERMANENT_ERRORS = List.of("READONLY", "NOAUTH", "NOPERM");
+
+  private final TransactionClient redis;
+  private final TransactionClient target;
+  private final ImportReport report;
+
+  public RedisImporter(TransactionClient redis, TransactionClient target, ImportReport report) {
+    this.redis = redis;
+    this.target = target;
+    this.report = report;
+  }
+
+  /** Unless {@code overwrite} is set, it refuses a target that has keys. */
+  public void importKeys(boolean overwrite) throws IOException, InterruptedException {
+    for (InetSocketAddress node : target.listPrimaries()) {
+      if (!overwrite && target.runCommand(node, "DBSIZE").getLong() > 0) {
+        throw new IOException(
+            "the target site has keys, and an import replaces those of the same name; confirm with --overwrite");
+      }
+    }
+    List<InetSocketAddress> primaries = redis.listPrimaries();
+    List<RedisReader> readers = new ArrayList<>();
+    for (InetSocketAddress node : primaries) {
+      readers.add(new RedisReader(redis, node, report));
+    }
+    List<String> ownership = readSlotOwnership(primaries);
+    for (RedisReader reader : readers) {
+      reader.readAllKeys(this::writeEntries);
+    }
+    if (!readSlotOwnership(primaries).equals(ownership)
+        || ownership.stream().anyMatch(slots -> slots.contains("["))) {
+      report.addWarning(
+          "slots moved during the import, so the scan may have missed keys; repeat the import");
+    }
+  }
+
+  /** Returns each node's own slots, with those in migration in brackets; none without a cluster. */
+  private List<String> readSlotOwnership(List<InetSocketAddress> primaries) throws IOException {
+    List<String> ownership = new ArrayList<>();
+    for (InetSocketAddress node : primaries) {
+      if (redis.readInfo(node, "cluster").contains("cluster_enabled:1")) {
+        String.valueOf(redis.runCommand(node, "CLUSTER", "NODES").getText())
+            .lines()
+            .filter(line -> line.contains("myself"))
+            .forEach(line -> ownership.add(line.replaceFirst(".*connected", "")));
+      }
+    }
+    return ownership;
+  }
+
+  private void writeEntries(List<Entry> entries) throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+    List<Entry> remaining = entries;
+    while (!remaining.isEmpty()) {
+      var replies =
+          remaining.stream()
+              .map(entry -> target.sendTransaction(null, createCommands(entry)))
+              .toList();
+      List<Entry> failed = new ArrayList<>();
+      for (int index = 0; index < remaining.size(); index++) {
+        Entry entry = remaining.get(index);
+        Reply reply = replies.get(index).join();
+        if (reply.isSuccess()) {
+          report.countImportedKey(entry.type.computeValueBytes(entry.elements));
+        } else if (reply.error().contains("exceeds the limit")) {
+          report.skipKey(entry.key, "too large: " + reply.error());
+        } else if (System.nanoTime() - deadlineNanos > 0
+            || PERMANENT_ERRORS.stream().anyMatch(reply.error()::startsWith)) {
+          throw new IOException(
+              "writing key %s failed: %s".formatted(new Key(entry.key), reply.error()));
+        } else {
+          failed.add(entry);
+        }
+      }
+      remaining = failed;
+      if (!remaining.isEmpty()) {
+        Thread.sleep(RETRY_DELAY);
+        target.refreshSlots();
+      }
+    }
+  }
+
+  private static List<byte[][]> createCommands(Entry entry) {
+    List<byte[][]> commands = new ArrayList<>();
+    if (entry.type != RedisType.STRING) {
+      commands.add(createCommand("DEL", entry.key));
+    }
+    commands.addAll(entry.type.createWriteCommands(entry.key, entry.elements));
+    if (entry.expiryMillis >= 0) {
+      commands.add(createCommand("PEXPIREAT", entry.key, Long.toString(entry.expiryMillis)));
+    }
+    return commands;
+  }
+}

@@ -1,0 +1,271 @@
+package io.headwater.cli.backup;
+
+import static io.headwater.cli.backup.TransactionClient.createCommand;
+import static io.headwater.cli.backup.TransactionClient.requireSuccess;
+import static io.headwater.client.ClusterClient.encodeCommand;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.headwater.client.Reply;
+import io.headwater.record.Key;
+import io.headwater.record.Records;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the keys of database 0 of one Redis or Valkey server, and changes nothing there. Each page
+ * of the scan takes three pipelined rounds: types, sizes, and values with their expiry times.
+ */
+final class RedisReader {
+  /** A value as its type's read command returns it. {@code expiryMillis} is negative for none. */
+  static final class Entry {
+    final byte[] key;
+    final RedisType type;
+    long estimatedBytes;
+    List<byte[]> elements = List.of();
+    long expiryMillis;
+
+    Entry(byte[] key, RedisType type) {
+      this.key = key;
+      this.type = type;
+    }
+  }
+
+  /** Receives the values of about {@link #MAX_BATCH_BYTES}, or one larger value. */
+  interface BatchHandler {
+    void handleBatch(List<Entry> entries) throws IOException, InterruptedException;
+  }
+
+  private static final String PAGE_SIZE = "2000";
+  private static final long MAX_BATCH_BYTES = 8 << 20;
+
+  /** An upper bound of Redis's memory per element beyond twice the element's bytes. */
+  private static final long ELEMENT_OVERHEAD_BYTES = 256;
+
+  /** The estimate for a server that does not permit {@code MEMORY USAGE}. */
+  private static final long DEFAULT_ELEMENT_BYTES = 1024;
+
+  private static final Pattern DATABASE_LINE = Pattern.compile("db(\\d+):keys=(\\d+)");
+  private static final Pattern FIELD_EXPIRY_COUNT =
+      Pattern.compile("(subexpiry|keys_with_volatile_items)=[1-9]");
+
+  private final TransactionClient client;
+  private final InetSocketAddress node;
+  private final ImportReport report;
+  private final boolean hasFieldExpiry;
+
+  /** Redis has {@code PEXPIRETIME} from version 7. */
+  private final boolean hasExpiryTime;
+
+  RedisReader(TransactionClient client, InetSocketAddress node, ImportReport report)
+      throws IOException {
+    this.client = client;
+    this.node = node;
+    this.report = report;
+    String keyspace = client.readInfo(node, "keyspace");
+    hasFieldExpiry = FIELD_EXPIRY_COUNT.matcher(keyspace).find();
+    Reply probe = client.sendCommand(node, encodeCommand("PEXPIRETIME", "")).join();
+    hasExpiryTime = probe.isSuccess() || probe.error().startsWith("MOVED ");
+    for (MatchResult database : DATABASE_LINE.matcher(keyspace).results().toList()) {
+      if (database.group(1).equals("0")) {
+        report.addExpectedKeys(Long.parseLong(database.group(2)));
+      } else {
+        report.addWarning(
+            "database %s of %s has %s keys, but only database 0 is imported"
+                .formatted(database.group(1), node, database.group(2)));
+      }
+    }
+  }
+
+  void readAllKeys(BatchHandler handler) throws IOException, InterruptedException {
+    String cursor = "0";
+    do {
+      List<?> page = client.runCommand(node, "SCAN", cursor, "COUNT", PAGE_SIZE).getList();
+      cursor = new String(convertElements(page.get(0)).getFirst(), US_ASCII);
+      List<Entry> batch = new ArrayList<>();
+      long batchBytes = 0;
+      for (Entry entry : readSizes(readTypes(convertElements(page.get(1))))) {
+        if (batchBytes + entry.estimatedBytes > MAX_BATCH_BYTES) {
+          handler.handleBatch(readValues(batch));
+          batch.clear();
+          batchBytes = 0;
+        }
+        batch.add(entry);
+        batchBytes += entry.estimatedBytes;
+      }
+      handler.handleBatch(readValues(batch));
+    } while (!cursor.equals("0"));
+  }
+
+  private List<Entry> readTypes(List<byte[]> keys) throws IOException {
+    var replies =
+        keys.stream().map(key -> client.sendCommand(node, createCommand("TYPE", key))).toList();
+    List<Entry> entries = new ArrayList<>();
+    for (int index = 0; index < keys.size(); index++) {
+      byte[] key = keys.get(index);
+      Reply reply = replies.get(index).join();
+      if (!checkReply(key, reply)) {
+        continue;
+      }
+      String name = String.valueOf(reply.getText());
+      RedisType type = RedisType.findType(name);
+      if (name.equals("none")) {
+        report.countVanishedKey();
+      } else if (type == null) {
+        report.skipKey(key, "unsupported type " + name);
+      } else if (key.length > Key.MAX_BYTES) {
+        report.skipKey(
+            key,
+            "too large: the key has %d bytes; the limit is %d"
+                .formatted(key.length, Key.MAX_BYTES));
+      } else {
+        entries.add(new Entry(key, type));
+      }
+    }
+    return entries;
+  }
+
+  /** Skips the values that are certainly too large, so that they are never transferred. */
+  private List<Entry> readSizes(List<Entry> entries) throws IOException {
+    var lengths =
+        entries.stream()
+            .map(entry -> client.sendCommand(node, entry.type.createLengthCommand(entry.key)))
+            .toList();
+    var usages = entries.stream().map(this::requestMemoryUsage).toList();
+    List<Entry> accepted = new ArrayList<>();
+    for (int index = 0; index < entries.size(); index++) {
+      Entry entry = entries.get(index);
+      Reply lengthReply = lengths.get(index).join();
+      if (!checkReply(entry.key, lengthReply)) {
+        continue;
+      }
+      long length = lengthReply.getLong();
+      long minBytes = length;
+      entry.estimatedBytes =
+          entry.type == RedisType.STRING ? length : length * DEFAULT_ELEMENT_BYTES;
+      long usage = usages.get(index).join();
+      if (usage > 0) {
+        minBytes = Math.max(length, (usage - length * ELEMENT_OVERHEAD_BYTES) / 2);
+        entry.estimatedBytes = usage;
+      }
+      if (checkSize(entry, minBytes)) {
+        accepted.add(entry);
+      }
+    }
+    return accepted;
+  }
+
+  /**
+   * Returns the memory use of a collection; 0 for a string, or if the server does not report it.
+   */
+  private CompletableFuture<Long> requestMemoryUsage(Entry entry) {
+    if (entry.type == RedisType.STRING) {
+      return CompletableFuture.completedFuture(0L);
+    }
+    byte[][] command = encodeCommand("MEMORY", "USAGE", "", "SAMPLES", "0");
+    command[2] = entry.key;
+    return client
+        .sendCommand(node, command)
+        .thenApply(reply -> reply.value() instanceof Long usage ? usage : 0L);
+  }
+
+  private List<Entry> readValues(List<Entry> entries) throws IOException {
+    String expiryCommand = hasExpiryTime ? "PEXPIRETIME" : "PTTL";
+    var replies =
+        entries.stream()
+            .map(
+                entry ->
+                    client
+                        .sendTransaction(
+                            node,
+                            List.of(
+                                entry.type.createReadCommand(entry.key),
+                                createCommand(expiryCommand, entry.key)))
+                        .thenApply(reply -> storeValue(entry, reply)))
+            .toList();
+    List<Entry> accepted = new ArrayList<>();
+    for (int index = 0; index < entries.size(); index++) {
+      Entry entry = entries.get(index);
+      if (!checkReply(entry.key, replies.get(index).join())) {
+        continue;
+      }
+      if (entry.elements.isEmpty()) {
+        report.countVanishedKey();
+      } else if (checkSize(entry, entry.type.computeValueBytes(entry.elements))
+          && checkFieldExpiry(entry)) {
+        accepted.add(entry);
+      }
+    }
+    return accepted;
+  }
+
+  private Reply storeValue(Entry entry, Reply reply) {
+    if (reply.isSuccess()) {
+      entry.elements = convertElements(reply.getList().get(0));
+      long expiry = (Long) reply.getList().get(1);
+      entry.expiryMillis =
+          expiry < 0 || hasExpiryTime ? expiry : System.currentTimeMillis() + expiry;
+    }
+    return reply;
+  }
+
+  private boolean checkSize(Entry entry, long valueBytes) {
+    boolean fits = valueBytes <= Records.MAX_PAYLOAD_BYTES;
+    if (!fits) {
+      report.skipKey(
+          entry.key,
+          "too large: the value has at least %d bytes; the limit is %d"
+              .formatted(valueBytes, Records.MAX_PAYLOAD_BYTES));
+    }
+    return fits;
+  }
+
+  /** Skips a hash with expiring fields, which would otherwise never expire. */
+  private boolean checkFieldExpiry(Entry entry) throws IOException {
+    if (!hasFieldExpiry || entry.type != RedisType.HASH) {
+      return true;
+    }
+    int fieldCount = entry.elements.size() / 2;
+    byte[][] command =
+        Arrays.copyOf(
+            createCommand("HPTTL", entry.key, "FIELDS", Integer.toString(fieldCount)),
+            4 + fieldCount);
+    for (int field = 0; field < fieldCount; field++) {
+      command[4 + field] = entry.elements.get(2 * field);
+    }
+    Reply reply = client.sendCommand(node, command).join();
+    if (!checkReply(entry.key, reply)) {
+      return false;
+    }
+    boolean persistent = reply.getList().stream().allMatch(Long.valueOf(-1)::equals);
+    if (!persistent) {
+      report.skipKey(entry.key, "unsupported: the hash has fields with expiry times");
+    }
+    return persistent;
+  }
+
+  /** Returns whether {@code reply} succeeded. An error that is not about this key is thrown. */
+  private boolean checkReply(byte[] key, Reply reply) throws IOException {
+    if (Stream.of("WRONGTYPE", "MOVED ", "ASK ").anyMatch(reply.error()::startsWith)) {
+      report.skipKey(key, "it changed its type or node during the import; repeat the import");
+      return false;
+    }
+    requireSuccess(reply, "reading key " + new Key(key) + " at " + node);
+    return true;
+  }
+
+  private static List<byte[]> convertElements(@Nullable Object value) {
+    return switch (value) {
+      case null -> List.of();
+      case List<?> elements -> elements.stream().map(byte[].class::cast).toList();
+      default -> List.of((byte[]) value);
+    };
+  }
+}

@@ -1,0 +1,85 @@
+package io.headwater.cli.backup;
+
+import static io.headwater.cli.backup.TransactionClient.createCommand;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The value types that an import takes, and the commands that copy them. */
+enum RedisType {
+  STRING("STRLEN", "GET", "SET"),
+  HASH("HLEN", "HGETALL", "HSET"),
+  LIST("LLEN", "LRANGE", "RPUSH", "0", "-1"),
+  SET("SCARD", "SMEMBERS", "SADD"),
+  ZSET("ZCARD", "ZRANGE", "ZADD", "0", "-1", "WITHSCORES");
+
+  /** Even, so that no pair is split, and below a request's limit of arguments. */
+  private static final int MAX_COMMAND_ELEMENTS = 1 << 19;
+
+  private final String lengthCommand;
+  private final String readCommand;
+  private final String writeCommand;
+  private final String readArguments;
+
+  RedisType(
+      String lengthCommand, String readCommand, String writeCommand, String... readArguments) {
+    this.lengthCommand = lengthCommand;
+    this.readCommand = readCommand;
+    this.writeCommand = writeCommand;
+    this.readArguments = String.join(" ", readArguments);
+  }
+
+  /** Returns the type that {@code TYPE} calls {@code name}, or null if it is not supported. */
+  static @Nullable RedisType findType(String name) {
+    return Stream.of(values())
+        .filter(type -> type.name().equalsIgnoreCase(name))
+        .findFirst()
+        .orElse(null);
+  }
+
+  byte[][] createLengthCommand(byte[] key) {
+    return createCommand(lengthCommand, key);
+  }
+
+  byte[][] createReadCommand(byte[] key) {
+    return readArguments.isEmpty()
+        ? createCommand(readCommand, key)
+        : createCommand(readCommand, key, readArguments.split(" ", -1));
+  }
+
+  /** Returns the commands that create {@code key} from the {@code elements} that were read. */
+  List<byte[][]> createWriteCommands(byte[] key, List<byte[]> elements) {
+    List<byte[][]> commands = new ArrayList<>();
+    for (int start = 0; start < elements.size(); start += MAX_COMMAND_ELEMENTS) {
+      int count = Math.min(MAX_COMMAND_ELEMENTS, elements.size() - start);
+      byte[][] command = Arrays.copyOf(createCommand(writeCommand, key), 2 + count);
+      for (int index = 0; index < count; index++) {
+        // ZRANGE returns each score after its member, and ZADD takes it before.
+        command[2 + index] = elements.get(start + (this == ZSET ? index ^ 1 : index));
+      }
+      commands.add(command);
+    }
+    return commands;
+  }
+
+  /** Returns the size of the stored value, which the value limit applies to. */
+  long computeValueBytes(List<byte[]> elements) {
+    if (this == STRING) {
+      return elements.getFirst().length;
+    }
+    long bytes =
+        computeVarintBytes(this == HASH || this == ZSET ? elements.size() / 2 : elements.size());
+    for (int index = 0; index < elements.size(); index++) {
+      int length = this == ZSET && index % 2 == 1 ? Double.BYTES : elements.get(index).length;
+      bytes += computeVarintBytes(length) + length;
+    }
+    return bytes;
+  }
+
+  private static int computeVarintBytes(int value) {
+    return Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(value | 1), 7);
+  }
+}

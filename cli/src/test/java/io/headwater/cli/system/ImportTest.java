@@ -1,0 +1,203 @@
+package io.headwater.cli.system;
+
+import static io.headwater.cli.system.ExpectedData.createKeys;
+import static io.headwater.cli.system.TestDeployment.SOURCE;
+import static io.headwater.cli.system.TestDeployment.awaitCondition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.headwater.client.Reply;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Imports from real Valkey servers. */
+@Timeout(value = 10, unit = TimeUnit.MINUTES)
+class ImportTest {
+  private static final int MAX_VALUE_BYTES = 16 << 20;
+  private static final String BINARY_TEXT = "a\0\r\n\u00ff";
+
+  @RegisterExtension final TestDeployment deployment = new TestDeployment();
+
+  @Test
+  void importsEveryTypeAndReportsWhatItCannotTake() throws IOException {
+    String address = startValkey();
+    deployment.start(1, 1);
+    SiteClient valkey = deployment.registerResource(new SiteClient(List.of(address)));
+    var strings = new ExpectedData(valkey);
+    List<String> keys = createKeys("key", 5000);
+    strings.writeKeys(keys, 100);
+    runCommand(valkey, "SET", BINARY_TEXT, BINARY_TEXT, "PXAT", "4000000000123");
+    runCommand(valkey, "SET", "empty", "");
+    runCommand(valkey, "HSET", "hash", "field", BINARY_TEXT);
+    runCommand(valkey, "PEXPIREAT", "hash", "4000000000456");
+    runCommand(valkey, "RPUSH", "list", "b", "a", "b", "");
+    runCommand(valkey, "SADD", "set", "1", "2", "3");
+    runCommand(valkey, "ZADD", "zset", "0.1", "a", "-inf", "b", "1e300", "c");
+    runCommand(valkey, "RPUSH", "largest-list", "x".repeat(MAX_VALUE_BYTES - 5));
+    runCommand(valkey, "RPUSH", "large-list", "x".repeat(MAX_VALUE_BYTES - 4));
+    runCommand(valkey, "SETRANGE", "large-string", Integer.toString(MAX_VALUE_BYTES), "x");
+    runCommand(valkey, "XADD", "stream\n", "*", "field", "value");
+
+    CommandResult first = runImport(address);
+    runImport(address).assertError(1, "--overwrite");
+    runCommand(valkey, "LPOP", "list");
+    CommandResult second = runImport(address, "--overwrite");
+
+    for (CommandResult result : List.of(first, second)) {
+      assertThat(result.exitCode()).as("%s", result).isEqualTo(1);
+      assertThat(result.errors())
+          .contains(
+              "skipped large-list: too large",
+              "skipped large-string: too large",
+              "skipped stream\\x0a: unsupported type stream");
+      assertThat(result.parseOutput().required("imported_count").asInt())
+          .isEqualTo(keys.size() + 7);
+      assertThat(result.parseOutput().required("skipped_keys")).hasSize(3);
+    }
+    SiteClient site = deployment.getClient(SOURCE);
+    strings.assertMatches(site.readValues(keys));
+    for (String command :
+        List.of(
+            "GET " + BINARY_TEXT,
+            "PEXPIRETIME " + BINARY_TEXT,
+            "GET empty",
+            "PEXPIRETIME empty",
+            "HGETALL hash",
+            "PEXPIRETIME hash",
+            "LRANGE list 0 -1",
+            "SMEMBERS set",
+            "ZRANGE zset 0 -1 WITHSCORES",
+            "LLEN largest-list")) {
+      assertThat(runCommand(site, command.split(" ", -1)))
+          .as(command)
+          .isEqualTo(runCommand(valkey, command.split(" ", -1)));
+    }
+    assertThat(runCommand(site, "EXISTS", "large-list")).isEqualTo("0");
+  }
+
+  @Test
+  void importsAllPrimariesOfACluster() throws IOException {
+    List<String> addresses =
+        List.of(startValkey("--cluster-enabled", "yes"), startValkey("--cluster-enabled", "yes"));
+    deployment.start(1, 3);
+    SiteClient valkey = deployment.registerResource(new SiteClient(addresses));
+    List<InetSocketAddress> nodes = valkey.getNodes();
+    valkey.sendToNode(nodes.get(0), "CLUSTER", "ADDSLOTSRANGE", "0", "7999").join();
+    valkey.sendToNode(nodes.get(1), "CLUSTER", "ADDSLOTSRANGE", "8000", "16383").join();
+    int port = nodes.get(1).getPort();
+    valkey
+        .sendToNode(
+            nodes.get(0),
+            "CLUSTER",
+            "MEET",
+            "127.0.0.1",
+            Integer.toString(port),
+            Integer.toString(port + 1))
+        .join();
+    awaitCondition()
+        .until(
+            () ->
+                nodes.stream()
+                    .allMatch(
+                        node ->
+                            valkey
+                                .sendToNode(node, "CLUSTER", "INFO")
+                                .join()
+                                .getText()
+                                .contains("cluster_state:ok")));
+    var data = new ExpectedData(valkey);
+    data.writeKeys(createKeys("key", 5000), 100);
+
+    JsonNode report = runImport(addresses.getFirst()).parseJson();
+
+    assertThat(report.required("imported_count").asInt()).isEqualTo(5000);
+    deployment.assertConvergence(data);
+  }
+
+  @Test
+  void importsWithAPasswordFromAServerWithoutNewerCommands() throws IOException {
+    String address =
+        startValkey("--rename-command", "PEXPIRETIME", "", "--rename-command", "MEMORY", "");
+    deployment.start(1, 1);
+    SiteClient valkey = deployment.registerResource(new SiteClient(List.of(address)));
+    runCommand(valkey, "SADD", "set", "member");
+    runCommand(valkey, "PEXPIREAT", "set", "4000000000000");
+    runCommand(valkey, "COPY", "set", "set", "DB", "2");
+    runCommand(valkey, "CONFIG", "SET", "requirepass", "secret");
+    Path passwordFile =
+        Files.writeString(deployment.getScratchDirectory().resolve("password"), "secret\n");
+
+    runImport(address).assertError(1, "NOAUTH");
+    long startMillis = System.currentTimeMillis();
+    CommandResult result = runImport(address, "--from-password-file=" + passwordFile);
+    long elapsedMillis = System.currentTimeMillis() - startMillis;
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errors()).contains("warning: database 2", "has 1 keys");
+    assertThat(
+            Long.parseLong(runCommand(deployment.getClient(SOURCE), "PEXPIRETIME", "set"))
+                - 4_000_000_000_000L)
+        .isBetween(0L, elapsedMillis);
+  }
+
+  private CommandResult runImport(String address, String... options) throws IOException {
+    return deployment.runAdmin(
+        SOURCE,
+        Stream.concat(Stream.of("import", "--json", "--from", address), Stream.of(options))
+            .toArray(String[]::new));
+  }
+
+  /** Asserts that {@code command} succeeds, and returns its reply as text. */
+  private static String runCommand(SiteClient client, String... command) {
+    Reply reply = client.sendCommand(command).join();
+    assertThat(reply.error()).as(command[0]).isEmpty();
+    return formatValue(reply.value());
+  }
+
+  private static String formatValue(Object value) {
+    return switch (value) {
+      case byte[] bytes -> SiteClient.decodeValue(bytes);
+      case List<?> elements -> elements.stream().map(ImportTest::formatValue).toList().toString();
+      case null, default -> String.valueOf(value);
+    };
+  }
+
+  /** Starts a server on a free port, with its cluster bus on the next, and returns its address. */
+  private String startValkey(String... options) throws IOException {
+    var program = ExternalProgram.findProgram("valkey-server", deployment.getScratchDirectory());
+    int port = deployment.reservePorts(1, 1);
+    Path directory = Files.createTempDirectory(deployment.getScratchDirectory(), "valkey-");
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                program.executable().toString(),
+                "--bind",
+                "127.0.0.1",
+                "--save",
+                "",
+                "--port",
+                Integer.toString(port),
+                "--cluster-port",
+                Integer.toString(port + 1)));
+    command.addAll(List.of(options));
+    Path logFile = directory.resolve("output.log");
+    Process process =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(logFile.toFile())
+            .start();
+    deployment.registerResource(process::destroyForcibly);
+    awaitCondition().until(() -> Files.readString(logFile).contains("Ready to accept connections"));
+    return "127.0.0.1:" + port;
+  }
+}
