@@ -59,7 +59,9 @@ final class ImportCommand extends AdminCommand {
     InetSocketAddress redisSeed = parseRedisAddress();
     ClientOptions redisOptions = createRedisOptions();
     var report = new ImportReport(spec.commandLine().getErr());
-    try (var target = new TransactionClient(findClientAddress(), ClientOptions.DEFAULT);
+    try (var target =
+            new TransactionClient(
+                findClientAddress(), ClientOptions.DEFAULT.withCredentials(loadCredentials()));
         var redis = new TransactionClient(redisSeed, redisOptions)) {
       new RedisImporter(redis, target, report).importKeys(overwrite);
     }
@@ -89,7 +91,7 @@ final class ImportCommand extends AdminCommand {
     }
     String password =
         passwordFile == null ? null : Files.readString(passwordFile).replaceFirst("\\R\\z", "");
-    return ClientOptions.DEFAULT.withSecurity(password, context);
+    return ClientOptions.DEFAULT.withSecurity(userName, password, context);
   }
 
   private InetSocketAddress findClientAddress() throws IOException {

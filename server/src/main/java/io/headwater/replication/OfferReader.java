@@ -50,7 +50,10 @@ final class OfferReader {
     boolean purgedUnknownDelete =
         purged.isAfter(commonPrefix)
             || (purged.isAfter(Version.ZERO) && !sourceHistory.containsVersion(purged));
-    this.listsKeys = changesEpoch && state.seeded && purgedUnknownDelete;
+    // A restored source has keys whose deletes this sink learned only as absences.
+    Version inherited = state.limitToForeignDeletes(state.inheritedHorizon, applied.position());
+    boolean deletesUnknown = purgedUnknownDelete || inherited.isAfter(commonPrefix);
+    this.listsKeys = changesEpoch && state.seeded && deletesUnknown;
     // A key list shows every purged delete as an absence, a former source's own deletes too.
     this.tombstoneHorizon =
         listsKeys

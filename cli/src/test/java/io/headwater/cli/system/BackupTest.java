@@ -143,7 +143,7 @@ class BackupTest {
 
   @Test
   void restoredSourceAdoptsWhatItsSinkHasShown() throws IOException {
-    deployment.start(2, 1, PARTITIONS, "--set=replication.tombstone_max_bytes=1KiB");
+    deployment.start(2, 1, PARTITIONS, "--cut", "--set=replication.tombstone_max_bytes=1KiB");
     SiteClient client = deployment.getClient(SOURCE);
     var data = new ExpectedData(client);
     List<String> keys = createKeys("key", 1000);
@@ -154,8 +154,13 @@ class BackupTest {
     data.writeKeys(List.of(keys.getLast()), 100);
     // The sink ends up in a later epoch of the lost site, of which the backup knows nothing.
     deployment.runAdmin(SOURCE, "promote", "--yes", "--above-epoch=4").assertSuccess();
-    data.writeKeys(keys.subList(0, 100), 100);
+    // The sink never gets these keys or their tombstones, so it knows the deletes only as absences.
     data.deleteKeys(keys.subList(100, 300));
+    awaitCondition()
+        .until(() -> deployment.getSiteStatus(SOURCE).required("tombstone_bytes").asLong() <= 1024);
+    deployment.runLocal("link", "heal");
+    deployment.assertConvergence(data);
+    data.writeKeys(keys.subList(0, 100), 100);
     data.writeKeys(createKeys("new", 100), 100);
     deployment.assertConvergence(data);
 

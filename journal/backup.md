@@ -1,0 +1,53 @@
+# Backup, restore and import
+
+## Problem
+
+Sending 6 TB over the link takes 13 hours, so a new sink must start from a copy. A site that has lost
+all its disks must come back from one without damaging the sinks that survived, which are usually
+newer than any backup.
+
+## Decisions
+
+**A restore goes through the log.** Writing the data directories offline would be faster, since it
+skips the log and runs on all nodes at once. But a replica whose store has data that its log never
+had is only safe if every replica got the same files: one node started empty would replay the log and
+differ silently. It would also need its own way to agree on an epoch. Through the log, replicas,
+restarts and node counts need no new code. The offline design was not built, so its gain is unknown.
+
+**A restored partition is a sink that was cut off.** It gets the backup's history, position, versions,
+tombstones and tombstone horizon, and nothing else of the old state: no queue, sink records or stream
+identifiers, which describe sessions that this site never had. `--as source` promotes that sink in the
+same log entry, so adoption, the loss window and fullsync are the existing ones. While it loads, it
+ignores the site's epoch and all packets. Partitions enter service only after all have loaded, so a
+damaged load never raises a sink's epoch.
+
+**A restored source waits for adoption without a timeout.** A promotion holds writes for at most 2 s.
+That is wrong after a restore, even without clients: a key whose expiry was extended after the backup
+expires at once, and that delete is a write of the new epoch, which beats the sink's newer record.
+
+**It never reuses an epoch.** If the lost site raised its epoch after the backup, a sink announces
+that epoch and names this site. Accepting it, as after a switchover, would give new writes versions
+that the sink already holds. The restored source goes above it instead.
+
+**A seeded sink starts with a gap and serves nothing.** The source refuses a sink at a position that
+it never sent, because that means that the source has lost writes. A seeded sink is always in that
+state. Since it has shown nothing, the source may overwrite it, and it offers nothing for adoption;
+otherwise a former source's backup would bring lost writes back. The gap also protects readers of a
+re-created site from the backup's older values.
+
+**Chunks hold keys, not storage rows.** The exporter of Raft snapshots includes the queue and the
+store's header, and may change with any release. Chunks travel in parts of 256 KiB through the control
+channel, so any node's admin address works. The cost is Base64 and one relay: one command moves all
+data, which bounds its rate. Reading from each leader directly is the next step for sites of terabytes.
+
+**Import uses ordinary commands.** `PSYNC` would give a snapshot and follow later writes, but needs an
+RDB parser for every encoding and a permission that hosted services withhold. A scan works everywhere,
+and requires stopping the writers for the last run.
+
+## What failed
+
+The test of a restored source failed on a loaded machine: 50 deleted keys came back. The sink had been
+so far behind that it never received those keys, and their tombstones were purged before its fullsync.
+It listed its keys for adoption only if it had purged tombstones itself. It now also does so for the
+horizon that it inherits from its source. With a cut that forces this order, all 200 deleted keys came
+back before the change.
