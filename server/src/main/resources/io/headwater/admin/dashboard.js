@@ -3,7 +3,8 @@
 
 /**
  * @typedef {{state: string, cause: string, lag_seconds: number, complete_through: string,
- *   fullsync_progress: number, pending_writes?: number, queue_bytes?: number}} Progress
+ *   fullsync_progress: number, pending_writes?: number, queue_bytes?: number,
+ *   catch_up_seconds?: number}} Progress
  * @typedef {{site: string, connected: boolean, round_trip_seconds: number, saturated: boolean}} Link
  * @typedef {{name: string, zone: string, client_address: string, reachable: boolean,
  *   leader_count?: number, replica_count?: number, recovering_replica_count?: number,
@@ -111,7 +112,8 @@ function createSinkCard(status, name, sink, rows) {
       createBadge(SEVERITIES.get(sink.state) ?? "error", sink.state),
       [known ? formatQuantity(sink.lag_seconds, SECONDS) : "unknown", "lag"],
       [["Complete through", known ? `${sink.complete_through.slice(0, 19).replace("T", " ")} UTC` : "unknown"],
-        ...rows]);
+        ...rows,
+        ...(sink.catch_up_seconds ? [["Current in about", formatQuantity(sink.catch_up_seconds, SECONDS)]] : [])]);
   if (sink.state === "fullsync") {
     const bar = createElement("progress", "");
     bar.setAttribute("value", String(sink.fullsync_progress));
