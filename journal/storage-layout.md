@@ -119,6 +119,6 @@ compaction bytes, and uncached reads to dominate.
 
 ## Known limit
 
-A corrupt block fails only the reads that touch it, and that replica is replaced. But the file stays
-until a compaction reads it, which stops the whole database. The node then restarts itself, sets the
+A corrupt block fails only the reads that touch it, and that replica is replaced. But the file stays.
+Once the site is healthy, or when a compaction reads the file, the node restarts itself, sets the
 database aside and refills every partition; see [promise-check.md](promise-check.md).

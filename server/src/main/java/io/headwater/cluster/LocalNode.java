@@ -44,6 +44,8 @@ public interface LocalNode {
 
   boolean isDiskFull();
 
+  boolean hasCorruptFile();
+
   /** Declares all recovering replicas current, and returns how many there were. */
   CompletableFuture<Integer> overrideRecovery();
 }

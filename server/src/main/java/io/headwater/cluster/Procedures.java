@@ -127,6 +127,7 @@ final class Procedures {
         (int) groups.stream().filter(group -> group.getStatus().recovering()).count(),
         scrubs.getRemainingReplicaCount(),
         node.isDiskFull(),
+        node.hasCorruptFile(),
         metadata.getDurableRevision(),
         node.getLinks());
   }

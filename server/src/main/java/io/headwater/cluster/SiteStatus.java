@@ -115,6 +115,7 @@ public record SiteStatus(
    *
    * @param recoveringReplicaCount replicas that must catch up before they count toward a quorum
    * @param pendingScrubCount replicas that the running tree rebuild has not finished
+   * @param corruptFile whether the store has a corrupt file and awaits its replacement
    */
   public record NodeReport(
       int leaderCount,
@@ -122,6 +123,7 @@ public record SiteStatus(
       int recoveringReplicaCount,
       int pendingScrubCount,
       boolean diskFull,
+      boolean corruptFile,
       long metadataRevision,
       List<Link> links) {}
 

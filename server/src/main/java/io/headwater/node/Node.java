@@ -55,6 +55,7 @@ public final class Node implements AutoCloseable {
   private final Deque<Runnable> stopSteps;
 
   private final NodeCore core;
+  private final RocksEngine engine;
 
   private Node(
       NodeConfig config,
@@ -69,6 +70,7 @@ public final class Node implements AutoCloseable {
     DataDirectory directory = DataDirectory.openDirectory(config);
     stopSteps.push(directory::close);
     OpenStore opened = openStore(config, directory.getStoreDirectory(), storeListener);
+    engine = opened.engine();
     stopSteps.push(opened.store()::close);
     var metrics = new ClientMetrics();
     var threads = new NodeThreads(config, metrics, security, Node::haltProcess);
@@ -156,6 +158,7 @@ public final class Node implements AutoCloseable {
                 },
                 "shutdown"));
     try {
+      StoreReplacement.watchStore(config, node.engine, node.core);
       new CountDownLatch(1).await();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -253,5 +253,10 @@ public final class NodeCore implements KeyValueService {
     public boolean isDiskFull() {
       return NodeCore.this.isDiskFull();
     }
+
+    @Override
+    public boolean hasCorruptFile() {
+      return resources.store().hasCorruptFile();
+    }
   }
 }

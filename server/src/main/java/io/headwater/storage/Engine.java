@@ -18,6 +18,11 @@ public interface Engine extends EngineView, AutoCloseable {
 
   Snapshot openSnapshot();
 
+  /** Returns whether a read has found a corrupt file since the engine was opened. */
+  default boolean hasCorruptFile() {
+    return false;
+  }
+
   /** Returns the part of the memory budget that the engine leaves to the store's record cache. */
   long getRecordCacheBytes();
 

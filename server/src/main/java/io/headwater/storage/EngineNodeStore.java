@@ -60,6 +60,11 @@ public final class EngineNodeStore implements NodeStore {
   }
 
   @Override
+  public boolean hasCorruptFile() {
+    return engine.hasCorruptFile();
+  }
+
+  @Override
   public void close() {
     engine.close();
     cache.close();

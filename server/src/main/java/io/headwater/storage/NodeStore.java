@@ -5,6 +5,9 @@ public interface NodeStore extends AutoCloseable {
   /** Opens the partition of the Raft group {@code groupId} without scanning its data. */
   PartitionStore openPartition(int groupId);
 
+  /** See {@link Engine#hasCorruptFile}. */
+  boolean hasCorruptFile();
+
   @Override
   void close();
 }

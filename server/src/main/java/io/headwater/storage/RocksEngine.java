@@ -130,6 +130,19 @@ public final class RocksEngine implements Engine {
   }
 
   @Override
+  public boolean hasCorruptFile() {
+    return health.getCorruption() != null;
+  }
+
+  /** If {@link #hasCorruptFile}, reports it to the listener as a compaction that read it would. */
+  public void abandonDatabase() {
+    RocksDBException corruption = health.getCorruption();
+    if (corruption != null) {
+      health.reportFailure(corruption);
+    }
+  }
+
+  @Override
   public long getRecordCacheBytes() {
     return budget.getRecordCacheBytes();
   }

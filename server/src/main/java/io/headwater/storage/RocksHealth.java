@@ -22,6 +22,7 @@ final class RocksHealth {
   private final RocksEngine.FailureListener listener;
   private final AtomicBoolean failed = new AtomicBoolean();
   private final AtomicBoolean diskFull = new AtomicBoolean();
+  private volatile @Nullable RocksDBException corruption;
 
   RocksHealth(Path directory, RocksEngine.FailureListener listener) {
     this.directory = directory;
@@ -30,9 +31,16 @@ final class RocksHealth {
 
   RuntimeException translateException(RocksDBException exception) {
     String message = "database in %s: %s".formatted(directory, exception.getMessage());
-    return isCorruption(exception.getStatus())
-        ? new DamagedDataException(message)
-        : new UncheckedIOException(message, new IOException(exception));
+    if (!isCorruption(exception.getStatus())) {
+      return new UncheckedIOException(message, new IOException(exception));
+    }
+    corruption = exception;
+    return new DamagedDataException(message);
+  }
+
+  /** Returns the last corruption that a call has found, if any. */
+  @Nullable RocksDBException getCorruption() {
+    return corruption;
   }
 
   /** RocksDB reports a missing manifest as an I/O error. */
@@ -73,7 +81,7 @@ final class RocksHealth {
   }
 
   /** Other failing writers wait here, so the listener decides how the process ends. */
-  private synchronized void reportFailure(RocksDBException exception) {
+  synchronized void reportFailure(RocksDBException exception) {
     if (!failed.getAndSet(true)) {
       RuntimeException failure = translateException(exception);
       LOGGER.error("Storage failed: {}", failure.getMessage());

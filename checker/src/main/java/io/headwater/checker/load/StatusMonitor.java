@@ -115,6 +115,7 @@ public final class StatusMonitor implements AutoCloseable {
             .allMatch(
                 node ->
                     node.path("reachable").asBoolean()
+                        && !node.path("corrupt_file").asBoolean()
                         && node.path("recovering_replica_count").asInt() == 0)
         && (isSink(status)
             ? status.path("state").asText().equals("streaming")
