@@ -1,0 +1,246 @@
+package io.headwater.checker.promises;
+
+import static io.headwater.checker.history.Operation.Action.APPEND;
+import static io.headwater.checker.history.Operation.Action.DELETE;
+import static io.headwater.checker.history.Operation.Action.INCREMENT;
+import static io.headwater.checker.history.Operation.Action.SET;
+import static io.headwater.checker.history.Operation.Action.SET_EXPIRING;
+import static io.headwater.checker.promises.HistoryBuilder.toMicros;
+
+import io.headwater.checker.history.Event;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each history is accepted up to its last events, which break one promise. */
+final class CheckersTest {
+  @Test
+  void rejectsALostAcknowledgedWrite() {
+    var checker = new Durability();
+    new HistoryBuilder("register")
+        .addSet("a", 1, "x")
+        .addWrite(10, SET, "y", null)
+        .addRead("a", 20, "x")
+        .addSet("a", 30, "z")
+        .assertAccepted(checker)
+        .addRead("a", 40, "x")
+        .assertRejected(checker, "misses the acknowledged");
+  }
+
+  @Test
+  void rejectsAVisibleRefusedWrite() {
+    var checker = new RefusedWritesHaveNoEffect();
+    new HistoryBuilder("register")
+        .addRefusedSet(1, "x")
+        .addRead("a", 10, "")
+        .assertAccepted(checker)
+        .addRead("b", 20, "x")
+        .assertRejected(checker, "returns the refused");
+  }
+
+  @Test
+  void rejectsAWriteAtASinkOrARejoinedSource() {
+    var checker = new SinksRefuseWrites();
+    new HistoryBuilder("register")
+        .addSet("b", 1, "x")
+        .assertRejected(checker, "a sink acknowledged");
+    new HistoryBuilder("register")
+        .addPromotion(10, 0)
+        .addSet("a", 20, "x")
+        .addEvent(new Event.Rejoin("a", toMicros(30)))
+        .addRefusedSet(40, "y")
+        .assertAccepted(checker)
+        .addSet("a", 50, "z")
+        .assertRejected(checker, "a sink acknowledged");
+  }
+
+  @Test
+  void rejectsADifferingUnreadOrExtraKeyAtTheEnd() {
+    var checker = new Convergence();
+    createFinalPhase().assertRejected(checker, "b has no final read");
+    createFinalPhase()
+        .addRead("b", 40, "")
+        .assertAccepted(checker)
+        .addRead("b", 50, "x")
+        .assertRejected(checker, "differs from");
+    createFinalPhase()
+        .addRead("b", 40, "")
+        .addEvent(new Event.KeyListing("b", List.of("run:register:1")))
+        .assertRejected(checker, "SCAN at b");
+    new HistoryBuilder("register").addSet("a", 1, "x").assertRejected(checker, "no final phase");
+  }
+
+  @Test
+  void rejectsAnOlderSinkReadAndARevivedDelete() {
+    var checker = new MonotonicSinkReads();
+    createTwoWrites()
+        .addRead("b", 20, "x")
+        .addRead("b", 30, "y")
+        .assertAccepted(checker)
+        .addRead("b", 40, "x")
+        .assertRejected(checker, "is older than");
+    createTwoWrites()
+        .addWrite(15, DELETE, "", "1")
+        .addRead("b", 20, "x")
+        .addRead("b", 30, "")
+        .assertAccepted(checker)
+        .addRead("b", 40, "y")
+        .assertRejected(checker, "is older than");
+    createTwoWrites()
+        .addRead("b", 20, "x")
+        .addRead("b", 30, "")
+        .assertRejected(checker, "is older than");
+    new HistoryBuilder("counter")
+        .addWrite(1, INCREMENT, "", "1")
+        .addWrite(5, INCREMENT, "", null)
+        .addWrite(10, INCREMENT, "", "3")
+        .addRead("b", 20, "2")
+        .addRead("b", 30, "3")
+        .assertAccepted(checker)
+        .addRead("b", 40, "1")
+        .assertRejected(checker, "is older than");
+  }
+
+  @Test
+  void rejectsARevivedExpiredKey() {
+    var checker = new MonotonicSinkReads();
+    new HistoryBuilder("expiring")
+        .addWrite(1, SET_EXPIRING, "x", "")
+        .addRead("b", 20, "x")
+        .addRead("b", 500, "")
+        .assertAccepted(checker)
+        .addRead("b", 600, "x")
+        .assertRejected(checker, "had been replaced");
+  }
+
+  @Test
+  void permitsOnlyAFormerSourceOrAResetSinkToGoBack() {
+    var checker = new MonotonicSinkReads();
+    createTwoWrites()
+        .addRead("a", 20, "y")
+        .addRead("c", 20, "y")
+        .addPromotion(30, 5)
+        .addRead("a", 40, "y")
+        .addRead("a", 50, "x")
+        .addRead("c", 50, "y")
+        .assertAccepted(checker)
+        .addRead("c", 60, "x")
+        .assertRejected(checker, "is older than");
+    createTwoWrites()
+        .addRead("c", 20, "y")
+        .addPromotion(30, 5)
+        .addEvent(new Event.SinkReset("c", toMicros(40), toMicros(45)))
+        .addRead("c", 50, "x")
+        .addSet("b", 60, "z")
+        .addRead("c", 70, "z")
+        .assertAccepted(checker)
+        .addRead("c", 80, "x")
+        .assertRejected(checker, "is older than");
+  }
+
+  @Test
+  void rejectsALossBeforeOrAfterTheWindow() {
+    var checker = new LossWithinReportedWindow();
+    createTwoWrites()
+        .addPromotion(30, 5)
+        .addRead("b", 40, "x")
+        .assertAccepted(checker)
+        .addEvent(
+            new Event.StatusSample(
+                "b",
+                toMicros(50),
+                toMicros(50),
+                2,
+                0,
+                List.of(),
+                new Event.LossWindow(toMicros(5), toMicros(8), true)))
+        .assertRejected(checker, "began after the final");
+    createTwoWrites()
+        .addPromotion(30, 15)
+        .addRead("b", 40, "x")
+        .assertRejected(checker, "the loss window starts");
+  }
+
+  @Test
+  void rejectsInventedAndReorderedValues() {
+    var checker = new NothingInventedOrReordered();
+    createTwoWrites()
+        .addRead("b", 20, "x")
+        .assertAccepted(checker)
+        .addRead("b", 30, "z")
+        .assertRejected(checker, "no client wrote");
+    new HistoryBuilder("counter")
+        .addWrite(1, INCREMENT, "", null)
+        .addRead("b", 10, "1")
+        .assertAccepted(checker)
+        .addRead("b", 20, "2")
+        .assertRejected(checker, "no client wrote");
+    new HistoryBuilder("list")
+        .addWrite(1, APPEND, "x", null)
+        .addWrite(5, APPEND, "y", null)
+        .addRead("a", 10, "y,x")
+        .assertAccepted(checker)
+        .addRead("b", 20, "x,y")
+        .assertRejected(checker, "the order of");
+  }
+
+  @Test
+  void rejectsASourceThatRefusesWritesDuringACut() {
+    var checker = new SourceAvailability();
+    new HistoryBuilder("register")
+        .addCut(0, 9000)
+        .addRefusedSet(10, "x")
+        .assertRejected(checker, "acknowledged no write");
+    new HistoryBuilder("register")
+        .addCut(0, 9000)
+        .addSet("a", 10, "x")
+        .addRefusedSet(20, "y")
+        .assertAccepted(checker)
+        .addRefusedSet(8000, "z")
+        .assertRejected(checker, "all writes failed");
+  }
+
+  @Test
+  void rejectsUnderstatedLagAtEitherEnd() {
+    var checker = new LagNeverUnderstated();
+    for (String site : List.of("a", "b")) {
+      createTwoWrites()
+          .addStatus(site, 30, 25, 5, 1)
+          .addRead("b", 40, "x")
+          .assertAccepted(checker)
+          .addStatus(site, 35, 30, 15, 1)
+          .assertRejected(checker, "misses");
+      createTwoWrites()
+          .addStatus(site, 30, 1, 5, 1)
+          .addRead("b", 40, "x")
+          .assertRejected(checker, "misses");
+    }
+    createTwoWrites()
+        .addCut(0, 100)
+        .addStatus("a", 30, 30, 0, 2)
+        .assertAccepted(checker)
+        .addStatus("a", 40, 40, 0, 1)
+        .assertRejected(checker, "2 writes were acknowledged");
+  }
+
+  @Test
+  void rejectsAFailedRecoveryAndAnEmptyRun() {
+    var checker = new Recovery();
+    createTwoWrites()
+        .assertAccepted(checker)
+        .addEvent(new Event.Failure(20, "site-a-1 exited"))
+        .assertRejected(checker, "site-a-1 exited");
+    new HistoryBuilder("register").assertRejected(checker, "no acknowledged write");
+  }
+
+  private static HistoryBuilder createTwoWrites() {
+    return new HistoryBuilder("register").addSet("a", 1, "x").addSet("a", 10, "y");
+  }
+
+  private static HistoryBuilder createFinalPhase() {
+    return new HistoryBuilder("register")
+        .addSet("a", 1, "x")
+        .addWrite(10, DELETE, "", "1")
+        .addEvent(new Event.FinalPhase(toMicros(20)))
+        .addRead("a", 30, "");
+  }
+}

@@ -1,0 +1,73 @@
+package io.headwater.cli.system;
+
+import static io.headwater.cli.system.TestDeployment.SOURCE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.headwater.checker.history.Event;
+import io.headwater.checker.history.Recorder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CheckCommandTest {
+  @TempDir Path directory;
+
+  @Test
+  void shortRunKeepsAllPromisesAndItsHistoryGivesTheSameReport() {
+    JsonNode report =
+        runCheck(
+                "--dir=" + directory,
+                "--faults=kill,silent-cut,promote-sink-unreachable",
+                "--duration=1s",
+                "--fault-duration=2s",
+                "--rate=100",
+                "--set=cluster.partition_count=6")
+            .parseJson();
+
+    assertThat(report.required("faults")).hasSize(3);
+    assertThat(report.required("checkers"))
+        .allSatisfy(
+            checker ->
+                assertThat(checker.required("checked_count").asLong())
+                    .as("%s", checker)
+                    .isPositive());
+    assertThat(runCheck("--history=" + directory.resolve("history.jsonl.gz")).parseJson())
+        .isEqualTo(report);
+    assertThat(directory.resolve("sites")).doesNotExist();
+  }
+
+  @Test
+  void exitsWithOneOnAViolation() throws IOException {
+    Path file = directory.resolve("history.jsonl.gz");
+    try (var recorder = new Recorder(file, 1, List.of(SOURCE), Duration.ZERO)) {
+      recorder.recordEvent(new Event.Failure(recorder.getTimeMicros(), "site-a-1 exited"));
+    }
+
+    CommandResult result = runCheck("--history=" + file);
+
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.parseOutput().required("valid").asBoolean()).isFalse();
+    assertThat(result.output()).contains("site-a-1 exited");
+  }
+
+  @Test
+  void reportsInvalidOptionsAndFiles() throws IOException {
+    runCheck("--faults=flood").assertError(2, "unknown fault 'flood'");
+    runCheck("--nodes=2").assertError(2, "--nodes is 2");
+    runCheck("--rate=0").assertError(2, "--rate is 0");
+    runCheck("--site=site-a").assertError(2, "NAME=HOST:PORT");
+    runCheck("--history=" + Files.writeString(directory.resolve("text"), "text"))
+        .assertError(1, "is unreadable");
+  }
+
+  private static CommandResult runCheck(String... options) {
+    return CommandResult.runCommand(
+        Stream.concat(Stream.of("check", "--json"), Stream.of(options)).toList());
+  }
+}
