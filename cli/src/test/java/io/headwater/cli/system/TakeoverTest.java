@@ -122,7 +122,7 @@ class TakeoverTest {
     deployment.runAdmin(SOURCE, "lost-writes", "apply", "--yes", "--overwrite").assertSuccess();
     assertThat(listLostKeys()).isEmpty();
 
-    switchSource(TARGET, SOURCE);
+    switchSource(/* source= */ TARGET, /* target= */ SOURCE);
     setValues(former, "back", "created");
     awaitData(TARGET, Map.of("updated", "lost", "created", "back", "conflicting", "lost"));
   }
@@ -149,7 +149,7 @@ class TakeoverTest {
 
     switchSource(SOURCE, TARGET);
     loads.get(TARGET).awaitWrites(200);
-    switchSource(TARGET, SOURCE);
+    switchSource(/* source= */ TARGET, /* target= */ SOURCE);
     loads.get(SOURCE).awaitWrites(200);
 
     loads.values().forEach(WriteLoad::stop);
