@@ -44,6 +44,22 @@ data, which bounds its rate. Reading from each leader directly is the next step 
 RDB parser for every encoding and a permission that hosted services withhold. A scan works everywhere,
 and requires stopping the writers for the last run.
 
+## Measurements
+
+Single runs with 100,000 incompressible values of 2,000 bytes in 24 partitions and default options, on
+32 cores with a load average of 110 to 200 from other work. They are lower bounds, not capacities.
+
+| Command | Nodes | Time | Rate |
+|---|---|---|---|
+| `import` from Valkey | 3 | 43.0 s | 2,300 keys/s |
+| `backup` | 3 | 53.8 s | 4 MB/s |
+| `backup` | 1 | 9.0 s | 23 MB/s |
+| `restore`, verification included | 1 | 9.0 s | 23 MB/s |
+
+Whether the load or the relay slowed the three-node backup was not determined. At 23 MB/s, 6 TB of
+incompressible data would take three days, so the transfer must be measured on idle machines, and
+probably spread over the nodes, before seeding beats the link in time as well as in bytes.
+
 ## What failed
 
 The test of a restored source failed on a loaded machine: 50 deleted keys came back. The sink had been
