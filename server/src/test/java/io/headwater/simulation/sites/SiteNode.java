@@ -169,7 +169,7 @@ final class SiteNode {
             parameters.fullsyncInterval(),
             ReplicationConfig.CatchUp.AUTO,
             0,
-            /* relay= */ false,
+            /* relay= */ deployment.simulator.getSeed() % 4 == 3,
             deployment.getOtherSites(site).stream()
                 .map(
                     other ->
