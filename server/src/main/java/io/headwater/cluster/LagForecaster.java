@@ -26,6 +26,9 @@ final class LagForecaster {
   /** Bounds the history, however often status is requested. */
   private static final long MIN_SPACING_NANOS = 500_000_000;
 
+  /** A backlogged stream takes nine tenths of the link, so one below this share is not. */
+  private static final double MIN_OVERLOAD_STREAM_SHARE = 0.75;
+
   /**
    * The work that a sink has left.
    *
@@ -125,11 +128,18 @@ final class LagForecaster {
     TrafficTotals before = start.links.traffic;
     TrafficTotals after = current.links.traffic;
     long statementCount = after.streamStatementCount() - before.streamStatementCount();
-    boolean countsRepairs =
-        !current.isSource && (start.state == State.FULLSYNC || current.state == State.FULLSYNC);
-    return statementCount <= 0 || countsRepairs
+    long streamBytes = after.streamBytes() - before.streamBytes();
+    // Fullsync withholds writes to keys that await repair, so the streamed ones are a biased
+    // sample.
+    // It is used only if it fills the link. A sink cannot separate it from the repairs.
+    boolean hasGap = start.state == State.FULLSYNC || current.state == State.FULLSYNC;
+    boolean fillsLink =
+        current.isSource
+            && streamBytes
+                >= MIN_OVERLOAD_STREAM_SHARE * (after.frameBytes() - before.frameBytes());
+    return statementCount <= 0 || (hasGap && !fillsLink)
         ? null
-        : (double) (after.streamBytes() - before.streamBytes()) / statementCount;
+        : (double) streamBytes / statementCount;
   }
 
   private static LagCause findCause(Observation current, boolean overloaded) {

@@ -40,7 +40,7 @@ class LagForecasterTest {
     streamedPerSecond = writesPerSecond;
     observeSeconds(1, State.FULLSYNC, new Backlog(0.9, 0, false));
     assertThat(observeSeconds(10, State.FULLSYNC, new Backlog(0.8, 0, false)))
-        .isEqualTo(new Diagnosis(LagCause.FULLSYNC, 100.0, 8.0, null, 80.0));
+        .isEqualTo(new Diagnosis(LagCause.FULLSYNC, null, 8.0, null, 80.0));
     isSource = false;
     assertThat(observeSeconds(2, State.FULLSYNC, new Backlog(0.78, 0, false)))
         .isEqualTo(new Diagnosis(LagCause.FULLSYNC, null, 8.0, null, 78.0));
@@ -52,6 +52,15 @@ class LagForecasterTest {
     observeSeconds(1, State.FULLSYNC, new Backlog(1, 0, false));
     assertThat(observeSeconds(2, State.FULLSYNC, new Backlog(0.99, 0, false)))
         .isEqualTo(new Diagnosis(LagCause.LINK_FULL, 100.0, 8.0, 20.0, null));
+  }
+
+  @Test
+  void reportsNoOverloadWhileRepairsGetMostOfTheLink() {
+    writesPerSecond = 25_000;
+    streamedPerSecond = 4000;
+    observeSeconds(1, State.FULLSYNC, new Backlog(0.9, 0, false));
+    assertThat(observeSeconds(10, State.FULLSYNC, new Backlog(0.8, 0, false)))
+        .isEqualTo(new Diagnosis(LagCause.FULLSYNC, null, 8.0, null, 80.0));
   }
 
   @Test
