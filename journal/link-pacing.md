@@ -84,6 +84,23 @@ always on. The budget remains as `replication.link_max_mbps`, for leaving capaci
   1 Mbit/s from 495 to 1223 ms, probably because the queue refills so slowly after a drain that
   connections mistake it for spare capacity.
 
+## Faster convergence to equal shares
+
+The tables above predate this rule. A change of two bytes per frame made two fairness tests fail,
+and other seeds showed that they had passed by chance: a connection that started late gained only
+about 15% of its deficit per second. The window now adds three times the part of its deviation from
+the target that has lasted for 2 s. Ranges are over 12 seeds before and 6 after; utilization stayed
+at 0.98 or more.
+
+| Fairness | Before | Gain 1.5, 0.5 s | Gain 2, 1 s | **Gain 3, 2 s** |
+|---|---|---|---|---|
+| 4-8 s after a heal | 0.17-0.76 | 0.55-0.70 | 0.66-0.88 | 0.78-0.92 |
+| 4-10 s after a rise from 5 to 100 Mbit/s | 0.37-0.51 | 0.80-0.93 | 0.84-0.89 | 0.79-0.90 |
+| 4-10 s after a fall from 20 to 5 Mbit/s | 0.46-0.81 | 0.57-0.87 | 0.48-0.79 | 0.62-0.88 |
+
+The same change exposed a stale rate: until its first tick, a new connection reported the rate of
+its predecessor. Repair chunks sized by it delayed live writes by 2 to 3.4 s on a link of 50 KB/s.
+
 ## Limits
 
 - Shares converge over several seconds. From 2 to 4 s after a heal the slowest connection had 0.12
