@@ -2,6 +2,7 @@ package io.headwater.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -9,7 +10,13 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "sink",
     description = "Controls, at the source, the replication to one sink.",
-    subcommands = {SinkCommand.Pause.class, SinkCommand.Resume.class, SinkCommand.Reset.class})
+    subcommands = {
+      SinkCommand.Add.class,
+      SinkCommand.Remove.class,
+      SinkCommand.Pause.class,
+      SinkCommand.Resume.class,
+      SinkCommand.Reset.class
+    })
 final class SinkCommand {
   private SinkCommand() {}
 
@@ -21,6 +28,33 @@ final class SinkCommand {
       return printResult(
           runOperation("/v1/sink/" + spec.name(), options.put("sink", sink)),
           _ -> sink + " " + outcome + ".");
+    }
+  }
+
+  @Command(name = "add", description = "Adds a site, or changes its link addresses.")
+  static final class Add extends SinkChange {
+    @Option(
+        names = "--link-addresses",
+        required = true,
+        split = ",",
+        paramLabel = "HOST:PORT",
+        description = "The link addresses of the sink's nodes.")
+    List<String> linkAddresses;
+
+    @Override
+    public Integer call() throws IOException {
+      return changeSink(createOptions().putPOJO("link_addresses", linkAddresses), "is a sink");
+    }
+  }
+
+  @Command(name = "remove", description = "Removes a site from the deployment. It keeps its data.")
+  static final class Remove extends SinkChange {
+    @Option(names = "--yes", description = "Accept that the site gets no further writes.")
+    boolean confirmed;
+
+    @Override
+    public Integer call() throws IOException {
+      return changeSink(createOptions().put("yes", confirmed), "is removed");
     }
   }
 

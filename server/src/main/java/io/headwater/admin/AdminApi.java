@@ -1,7 +1,10 @@
 package io.headwater.admin;
 
 import io.headwater.cluster.DataOperations;
+import io.headwater.cluster.MembershipOperations;
 import io.headwater.cluster.SiteOperations;
+import io.headwater.config.Addresses;
+import io.headwater.config.NodeConfig;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
@@ -13,6 +16,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The routes of the admin API. docs/operations.md lists their options. */
 final class AdminApi {
@@ -57,6 +61,7 @@ final class AdminApi {
         });
     addRoleOperations(operations);
     addSinkOperations(operations);
+    addMembershipOperations(operations.getMembership());
     addLostWriteOperations(operations);
     addDataOperations(operations.getDataOperations());
   }
@@ -127,6 +132,49 @@ final class AdminApi {
           options.requireConfirmation("a reset overwrites the sink's data with this site's");
           return operations.resetSink(options.requireString("sink"));
         });
+  }
+
+  private void addMembershipOperations(MembershipOperations membership) {
+    List<String> nodeOptions =
+        List.of("node", "zone", "client_address", "admin_address", "peer_address", "link_address");
+    addOperation(
+        "/v1/node/list", List.of("wait"), options -> membership.listNodes(options.getFlag("wait")));
+    addOperation(
+        "/v1/node/add", nodeOptions, options -> membership.addNode(parseNode(options), null));
+    addOperation(
+        "/v1/node/replace",
+        Stream.concat(nodeOptions.stream(), Stream.of("replaces")).toList(),
+        options -> membership.addNode(parseNode(options), options.requireString("replaces")));
+    addOperation(
+        "/v1/node/remove",
+        List.of("nodes", "wait"),
+        options ->
+            membership.removeNodes(options.requireStrings("nodes"), options.getFlag("wait")));
+    addOperation(
+        "/v1/sink/add",
+        List.of("sink", "link_addresses"),
+        options ->
+            membership.addSink(
+                options.requireName("sink"), options.requireAddresses("link_addresses")));
+    addOperation(
+        "/v1/sink/remove",
+        List.of("sink", "yes"),
+        options -> {
+          options.requireConfirmation(
+              "a removed sink gets no further writes, and the records that only it holds are never adopted");
+          return membership.removeSink(options.requireString("sink"));
+        });
+  }
+
+  private static NodeConfig.ClusterNode parseNode(RequestOptions options) {
+    return new NodeConfig.ClusterNode(
+        options.requireName("node"),
+        new Addresses(
+            options.requireAddress("client_address"),
+            options.requireAddress("admin_address"),
+            options.requireAddress("peer_address"),
+            options.requireAddress("link_address")),
+        options.findString("zone") == null ? "" : options.requireName("zone"));
   }
 
   private void addLostWriteOperations(SiteOperations operations) {

@@ -69,7 +69,7 @@ public final class AdminServer implements AutoCloseable {
       ClientMetrics clientMetrics,
       @Nullable NodeSecurity security) {
     Address address = config.node().listenAddresses().admin();
-    Address advertised = config.cluster().nodes().get(config.getNodeId()).addresses().admin();
+    Address advertised = config.getLocalNode().addresses().admin();
     api =
         new AdminApi(
             operations,

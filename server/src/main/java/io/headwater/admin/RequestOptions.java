@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.cluster.Json;
 import io.headwater.cluster.OperationException;
+import io.headwater.config.Address;
+import io.headwater.config.NodeConfig;
 import io.headwater.config.Units;
 import java.io.IOException;
 import java.time.Duration;
@@ -75,6 +77,32 @@ final class RequestOptions {
     return value;
   }
 
+  String requireName(String name) {
+    String value = requireString(name);
+    if (!NodeConfig.isValidName(value)) {
+      throw createError(
+          "%s=%s; expected 1 to 63 letters, digits, '-', '_' or '.'"
+              .formatted(name, options.path(name)));
+    }
+    return value;
+  }
+
+  List<String> requireStrings(String name) {
+    JsonNode array = options.path(name);
+    if (!array.isArray() || array.isEmpty() || !array.valueStream().allMatch(JsonNode::isTextual)) {
+      throw createError("the option \"%s\" must be a non-empty array of strings".formatted(name));
+    }
+    return array.valueStream().map(JsonNode::textValue).toList();
+  }
+
+  Address requireAddress(String name) {
+    return parseAddress(name, requireString(name));
+  }
+
+  List<Address> requireAddresses(String name) {
+    return requireStrings(name).stream().map(text -> parseAddress(name, text)).toList();
+  }
+
   Duration getDuration(String name, Duration defaultValue, Duration maximum) {
     String text = findString(name);
     try {
@@ -103,6 +131,14 @@ final class RequestOptions {
       throw createError("%s=%s; expected %s".formatted(name, value, expected));
     }
     return value;
+  }
+
+  private static Address parseAddress(String name, String text) {
+    try {
+      return Address.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw createError(name + ": " + e.getMessage());
+    }
   }
 
   private static OperationException createError(String message) {

@@ -31,9 +31,12 @@ final class CallClient {
 
   private final ControlContext context;
   private final IntUnaryOperator leaderLookup;
+  private final IntFunction<String> nameLookup;
   private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
 
-  CallClient(ControlContext context, IntUnaryOperator leaderLookup) {
+  CallClient(
+      ControlContext context, IntUnaryOperator leaderLookup, IntFunction<String> nameLookup) {
+    this.nameLookup = nameLookup;
     this.context = context;
     this.leaderLookup = leaderLookup;
   }
@@ -90,7 +93,7 @@ final class CallClient {
   }
 
   private String describeNode(int nodeId) {
-    return "node " + context.getNodeName(nodeId);
+    return "node " + nameLookup.apply(nodeId);
   }
 
   private static final class Attempt {

@@ -1,9 +1,10 @@
 package io.headwater.cluster;
 
+import io.headwater.config.Addresses;
 import io.headwater.config.NodeConfig;
 import io.headwater.runtime.Clock;
 import io.headwater.runtime.Scheduler;
-import io.headwater.transport.PeerNetwork;
+import io.headwater.transport.PeerMesh;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -16,11 +17,7 @@ import java.util.random.RandomGenerator;
  * @param scheduler the control scheduler, on which nothing blocks
  */
 public record ControlContext(
-    NodeConfig config,
-    Clock clock,
-    RandomGenerator random,
-    Scheduler scheduler,
-    PeerNetwork network) {
+    NodeConfig config, Clock clock, RandomGenerator random, Scheduler scheduler, PeerMesh network) {
   private static final Duration POLL_PERIOD = Duration.ofMillis(50);
 
   String getSiteName() {
@@ -31,9 +28,13 @@ public record ControlContext(
     return network.getLocalNodeId();
   }
 
-  /** Describes {@code nodeId} for an operator. */
-  String getNodeName(int nodeId) {
-    return config.cluster().nodes().get(nodeId).name();
+  /** The configuration overrides the metadata, so that a restart can change addresses. */
+  Addresses resolveAddresses(Member member) {
+    return config.cluster().nodes().stream()
+        .filter(node -> node.name().equals(member.name()))
+        .map(NodeConfig.ClusterNode::addresses)
+        .findFirst()
+        .orElse(member.addresses());
   }
 
   long computeDeadline(Duration timeout) {

@@ -3,6 +3,7 @@ package io.headwater.cluster;
 import io.headwater.cluster.ControlMessage.Announcement;
 import io.headwater.cluster.ControlMessage.Request;
 import io.headwater.cluster.ControlMessage.Response;
+import io.headwater.config.Address;
 import io.headwater.keyspace.Topology;
 import io.headwater.raft.Consensus;
 import io.headwater.replication.SiteDirective;
@@ -10,13 +11,17 @@ import io.headwater.runtime.Scheduler;
 import io.headwater.storage.NodeStore;
 import io.headwater.transport.PeerNetwork;
 import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The control plane of one node. Construct it, start the partitions of {@link #getPlacement} on
- * {@link #getConsensus}, then call {@link #start}. Do all three in one task of the control
- * scheduler. Other methods are thread-safe.
+ * The control plane of one node. Construct it and call {@link #start} in one task of the control
+ * scheduler; it then starts and deletes the replicas of its {@link LocalNode}. Other methods are
+ * thread-safe.
  */
 public final class ControlPlane {
   private static final Duration TICK_PERIOD = Duration.ofMillis(50);
@@ -39,6 +44,12 @@ public final class ControlPlane {
   private final CallClient calls;
   private final MetadataReconciler reconciler;
   private final StatusCollector collector;
+  private final LocalNode node;
+  private final MetadataDiscovery discovery;
+  private final ReplicaReconciler replicas;
+  private final MoveExecutor moves;
+  private final MembershipController controller;
+  private final SiteGossip gossip;
   private final ScrubScheduler scrubs;
   private final SiteOperations operations;
   private final AtomicLong queuedMessageBytes = new AtomicLong();
@@ -47,8 +58,7 @@ public final class ControlPlane {
   private volatile boolean initiallyBalanced;
 
   /**
-   * Starts the local replica of the metadata group.
-   *
+   * @param stored the content of {@code store}
    * @param storeScheduler runs the metadata state machine, which may block on the disk
    * @param node not called before {@link #start}
    */
@@ -56,28 +66,62 @@ public final class ControlPlane {
       ControlContext context,
       Consensus host,
       NodeStore store,
+      @Nullable StoredMetadata stored,
       Scheduler storeScheduler,
       LocalNode node) {
     this.context = context;
+    this.node = node;
     consensus = new LeadershipObserver(host, this::handleLeadershipChange);
     metadata =
         new MetadataGroup(
-            context, consensus, store.openPartition(MetadataGroup.GROUP_ID), storeScheduler);
+            context,
+            consensus,
+            store.openPartition(MetadataGroup.GROUP_ID),
+            storeScheduler,
+            stored == null ? null : stored.document(),
+            this::handleNewDocument);
     directory = new LeaderDirectory(context, metadata);
     leadership = new LocalLeadership(context, metadata, directory, node);
     server = new CallServer(context);
-    calls = new CallClient(context, directory::findLeader);
+    calls =
+        new CallClient(
+            context,
+            directory::findLeader,
+            nodeId -> metadata.getDocument().layout().getNode(nodeId).name());
     var metadataClient = new MetadataClient(metadata, calls);
-    reconciler = new MetadataReconciler(context, metadata, metadataClient, directory);
+    discovery = new MetadataDiscovery(context, metadata, directory);
+    replicas =
+        new ReplicaReconciler(
+            context, metadata, metadataClient, store, storeScheduler, node, stored);
+    moves = new MoveExecutor(context, metadata, metadataClient, node);
+    controller = new MembershipController(context, metadata, directory);
+    gossip = new SiteGossip(context, metadata, directory, node);
+    reconciler =
+        new MetadataReconciler(
+            context,
+            metadata,
+            metadataClient,
+            directory,
+            List.of(moves::computeDocument, gossip::computeDocument, controller::computeDocument));
     collector = new StatusCollector(context, metadata, directory, calls);
     scrubs = new ScrubScheduler(context, node);
-    operations = new SiteOperations(context, metadata, metadataClient, collector, calls);
+    operations =
+        new SiteOperations(
+            context,
+            metadata,
+            metadataClient,
+            collector,
+            calls,
+            new MembershipOperations(context, metadata, metadataClient, directory));
     new Procedures(context, metadata, scrubs, node).registerHandlers(server);
   }
 
-  /** Starts to announce this node and to answer other nodes. */
+  /** Starts the stored replicas, announces this node and answers other nodes. */
   public void start() {
     context.network().setReceiver(PeerNetwork.Channel.CONTROL, this::receiveMessage);
+    metadata.resumeSite();
+    replicas.startReplicas();
+    discovery.handleTick();
     balanceDeadlineNanos = context.computeDeadline(INITIAL_BALANCE_TIMEOUT);
     context.scheduler().scheduleRepeatedly(TICK_PERIOD, this::handleTick);
     collector.startRefreshing();
@@ -90,8 +134,14 @@ public final class ControlPlane {
     return consensus;
   }
 
-  public Placement getPlacement() {
-    return metadata.getDocument().placement();
+  /** Completes, with a message, once this node has been removed and has deleted its replicas. */
+  public CompletableFuture<String> getRemoval() {
+    return replicas.getRemoval();
+  }
+
+  /** Handles a message that another site passed to {@link LocalNode#sendSiteMessage}. */
+  public void receiveSiteMessage(String remoteSite, byte[] message) {
+    submitMessage(message, () -> gossip.handleMessage(remoteSite, message));
   }
 
   public SiteDirective getDirective() {
@@ -134,6 +184,37 @@ public final class ControlPlane {
     return context.runOperation(leadership::handOverLeadership);
   }
 
+  private Placement getPlacement() {
+    return metadata.getDocument().placement();
+  }
+
+  private void handleNewDocument() {
+    SiteMetadata document = metadata.getDocument();
+    SiteLayout layout = document.layout();
+    for (Member member : layout.members()) {
+      context
+          .network()
+          .setNodeAddress(member.nodeId(), context.resolveAddresses(member).peer().toString());
+    }
+    layout.formerMembers().forEach(member -> context.network().removeNode(member.nodeId()));
+    SiteDirective directive = document.toDirective();
+    SortedMap<String, List<String>> linkAddresses = new TreeMap<>();
+    for (SiteEntry site : document.sites()) {
+      linkAddresses.put(
+          site.name(),
+          directive.findRemoteSite(site.name()) == null
+              ? List.of()
+              : SiteGossip.resolveAddresses(site, context.config()).stream()
+                  .map(Address::toString)
+                  .toList());
+    }
+
+    node.applySettings(new LocalNode.Settings(linkAddresses, layout.getMaxReplicasPerNode()));
+    directory.publishChanges();
+    context.scheduler().execute(replicas::reconcileReplicas);
+    schedulePublication();
+  }
+
   private boolean hasServingLeaders() {
     return getPlacement().getPartitions().stream().allMatch(directory::hasServingLeader);
   }
@@ -150,6 +231,10 @@ public final class ControlPlane {
 
   private void receiveMessage(int senderNodeId, byte[] bytes) {
     ControlMessage message = ControlMessage.decode(bytes);
+    submitMessage(bytes, () -> handleMessage(senderNodeId, message));
+  }
+
+  private void submitMessage(byte[] bytes, Runnable handler) {
     long size = (long) bytes.length + MESSAGE_OVERHEAD_BYTES;
     if (queuedMessageBytes.get() > MAX_QUEUED_MESSAGE_BYTES) {
       return; // Announcements and requests are repeated.
@@ -160,7 +245,7 @@ public final class ControlPlane {
         .execute(
             () -> {
               queuedMessageBytes.addAndGet(-size);
-              handleMessage(senderNodeId, message);
+              handler.run();
             });
   }
 
@@ -201,6 +286,11 @@ public final class ControlPlane {
     publishState();
     server.expireExecutions();
     leadership.balanceLeaders();
+    discovery.handleTick();
+    replicas.reconcileReplicas();
+    controller.handleTick();
+    moves.handleTick();
+    gossip.handleTick();
     reconciler.reconcileDocument();
     if (!initiallyBalanced) {
       if (leadership.isReplaying()

@@ -3,13 +3,13 @@ package io.headwater.cluster;
 import io.headwater.cluster.ControlMessage.Announcement;
 import io.headwater.cluster.ControlMessage.Claim;
 import io.headwater.config.Address;
-import io.headwater.config.NodeConfig;
 import io.headwater.keyspace.Topology;
 import io.headwater.raft.RaftGroup;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -116,37 +116,42 @@ final class LeaderDirectory {
       SiteMetadata document,
       Map<Integer, Peer> livePeers,
       Map<Integer, Leader> leaders) {
-    // The configuration overrides the metadata, so that a restart can change addresses.
-    Map<String, Address> configuredAddresses = new HashMap<>();
-    for (NodeConfig.ClusterNode node : context.config().cluster().nodes()) {
-      configuredAddresses.put(node.name(), node.addresses().client());
-    }
     Map<Integer, Topology.Node> nodes = new LinkedHashMap<>();
-    for (SiteMetadata.Member member : document.members()) {
-      Address address =
-          configuredAddresses.computeIfAbsent(
-              member.name(), _ -> Address.parse(member.clientAddress()));
-      int nodeId = member.nodeId();
-      boolean reachable = nodeId == context.getLocalNodeId() || livePeers.containsKey(nodeId);
-      nodes.put(
-          nodeId,
-          new Topology.Node(nodeId, member.name(), address.host(), address.port(), reachable));
+    for (Member member : document.members()) {
+      nodes.put(member.nodeId(), createNode(context, member, livePeers));
     }
     List<Topology.Partition> partitions = new ArrayList<>();
     for (List<Integer> replicas : document.placement().replicas()) {
       Leader leader = leaders.getOrDefault(partitions.size(), NO_LEADER);
+      // Clients stop reading from a replica before it leaves the group.
+      Move move = document.layout().findMove(partitions.size());
+      var serving = new LinkedHashSet<>(replicas);
+      if (move != null) {
+        serving.remove(move.fromNodeId());
+      }
+      if (nodes.containsKey(leader.nodeId())) {
+        serving.add(leader.nodeId());
+      }
       partitions.add(
           new Topology.Partition(
               nodes.get(leader.nodeId()),
               leader.term(),
-              replicas.stream().map(nodeId -> requireNode(nodes, nodeId)).toList()));
+              serving.stream().map(nodeId -> requireNode(nodes, nodeId)).toList()));
     }
     return new Topology(
         context.getSiteName(),
         !document.sourceSite().equals(context.getSiteName()),
-        requireNode(nodes, context.getLocalNodeId()),
+        createNode(context, document.layout().getNode(context.getLocalNodeId()), livePeers),
         List.copyOf(nodes.values()),
         List.copyOf(partitions));
+  }
+
+  private static Topology.Node createNode(
+      ControlContext context, Member member, Map<Integer, Peer> livePeers) {
+    Address address = context.resolveAddresses(member).client();
+    int nodeId = member.nodeId();
+    boolean reachable = nodeId == context.getLocalNodeId() || livePeers.containsKey(nodeId);
+    return new Topology.Node(nodeId, member.name(), address.host(), address.port(), reachable);
   }
 
   private static Topology.Node requireNode(Map<Integer, Topology.Node> nodes, int nodeId) {

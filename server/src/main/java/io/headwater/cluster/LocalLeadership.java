@@ -66,6 +66,7 @@ final class LocalLeadership {
 
   /** Announces this node's state if it has changed or the announcement period has passed. */
   void announceState() {
+    forgetDeletedReplicas();
     List<Claim> claims = new ArrayList<>();
     termsByGroup.forEach(
         (groupId, term) -> {
@@ -89,6 +90,7 @@ final class LocalLeadership {
 
   /** Starts the leadership transfers that are due. */
   void balanceLeaders() {
+    forgetDeletedReplicas();
     int transferCount = 0;
     for (int groupId : termsByGroup.keySet()) {
       HostedReplica replica = node.getReplicas().get(groupId);
@@ -132,6 +134,14 @@ final class LocalLeadership {
         .anyMatch(replica -> replica.getRaftGroup().getStatus().replaying());
   }
 
+  private void forgetDeletedReplicas() {
+    termsByGroup
+        .keySet()
+        .removeIf(
+            groupId ->
+                groupId != MetadataGroup.GROUP_ID && !node.getReplicas().containsKey(groupId));
+  }
+
   private boolean hasOtherLeader(int groupId) {
     int leader = directory.findLeader(groupId);
     return leader != RaftGroup.NO_LEADER && leader != context.getLocalNodeId();
@@ -143,24 +153,27 @@ final class LocalLeadership {
 
   private Optional<Integer> chooseSuccessor(int groupId, RaftGroup group) {
     int localNodeId = context.getLocalNodeId();
-    int preferred =
-        groupId == MetadataGroup.GROUP_ID
-            ? localNodeId
-            : metadata.getDocument().placement().getPreferredLeader(groupId);
+    RaftGroup.Status status = group.getStatus();
+    List<Integer> voters = status.membership().voters();
+    boolean metadataGroup = groupId == MetadataGroup.GROUP_ID;
+    List<Integer> target =
+        metadataGroup ? voters : metadata.getDocument().layout().getTargetReplicas(groupId, voters);
+    int preferred = metadataGroup ? localNodeId : target.getFirst();
     if (preferred == localNodeId && !mustHandOver()) {
       return Optional.empty();
     }
-    RaftGroup.Status status = group.getStatus();
     List<Integer> candidates =
         status.currentNodeIds().stream()
             .filter(nodeId -> nodeId != localNodeId && directory.acceptsLeadership(nodeId))
-            .filter(status.membership().voters()::contains)
+            .filter(
+                nodeId -> voters.contains(nodeId) && (mustHandOver() || target.contains(nodeId)))
             .sorted(Comparator.naturalOrder())
             .toList();
     if (candidates.contains(preferred)) {
       return Optional.of(preferred);
     }
-    return mustHandOver() && !candidates.isEmpty()
+    boolean replaced = !target.contains(localNodeId) && voters.containsAll(target);
+    return (mustHandOver() || replaced) && !candidates.isEmpty()
         ? Optional.of(candidates.get(groupId % candidates.size()))
         : Optional.empty();
   }

@@ -1,12 +1,17 @@
 package io.headwater.cluster;
 
+import io.headwater.raft.Membership;
 import io.headwater.raft.RaftGroup;
 import io.headwater.replication.ReplicationControl;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
-/** The data plane of this node, as the control plane sees it. All methods are thread-safe. */
+/**
+ * The data plane of this node, as the control plane sees it. Queries are thread-safe; changes run
+ * on the control scheduler.
+ */
 public interface LocalNode {
   /** This node's replica of one partition. */
   interface HostedReplica {
@@ -35,6 +40,26 @@ public interface LocalNode {
           keysRead + other.keysRead);
     }
   }
+
+  /**
+   * What the data plane takes from the site's metadata.
+   *
+   * @param linkAddresses for each other site; empty for a removed one
+   */
+  record Settings(SortedMap<String, List<String>> linkAddresses, int maxReplicasPerNode) {}
+
+  void applySettings(Settings settings);
+
+  void startReplica(int partition, Membership initialMembership);
+
+  /** Deletes a running or stopped replica, and then runs {@code onDeleted} on any thread. */
+  void deleteReplica(int partition, Runnable onDeleted);
+
+  /** Deletes the log of {@code partition}, which has no running replica. */
+  void deleteLog(int partition);
+
+  /** Sends a message to the control plane of {@code remoteSite}; false if it is unreachable. */
+  boolean sendSiteMessage(String remoteSite, Supplier<byte[]> message);
 
   /** Returns the replicas by partition. */
   SortedMap<Integer, HostedReplica> getReplicas();

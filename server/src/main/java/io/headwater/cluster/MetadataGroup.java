@@ -12,6 +12,7 @@ import io.headwater.storage.PartitionStore;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,38 +27,80 @@ final class MetadataGroup {
 
   private final ControlContext context;
   private final SiteMetadata configured;
-  private final RaftGroup raftGroup;
+  private final Consensus consensus;
+  private final PartitionStore store;
+  private final Scheduler machineScheduler;
+  private final Runnable changeListener;
+  private @Nullable RaftGroup raftGroup;
   private final Map<Long, CompletableFuture<SiteMetadata>> proposals = new LinkedHashMap<>();
   private volatile SiteMetadata document;
   private volatile SiteDirective directive;
-  private long durableRevision;
+  private volatile byte[] encodedDocument = new byte[0];
   private long leaderTerm;
 
   /**
-   * Starts the replica.
-   *
-   * @throws ConfigException if the stored document contradicts the configuration
+   * @param stored the document from which this node restarts, if any
+   * @param changeListener runs after each new document, before partitions see its directive
+   * @throws ConfigException if {@code stored} contradicts the configuration
    */
   MetadataGroup(
       ControlContext context,
       Consensus consensus,
       PartitionStore store,
-      Scheduler machineScheduler) {
+      Scheduler machineScheduler,
+      @Nullable SiteMetadata stored,
+      Runnable changeListener) {
     this.context = context;
-    configured = SiteMetadata.createInitial(context.config());
-    var machine = new MetadataStateMachine(store, new MachineListener());
-    SiteMetadata stored = machine.getDocument();
+    this.consensus = consensus;
+    this.store = store;
+    this.machineScheduler = machineScheduler;
+    this.changeListener = changeListener;
+    configured = SiteMetadata.createInitial(context.config(), context.random().nextLong());
     document = stored == null ? configured : stored;
-    requireMatchingConfig(configured, document);
-    directive = computeDirective(configured, document);
-    durableRevision = document.revision();
+    directive = document.toDirective();
+    requireSamePartitionCount(document);
+    if (stored != null) {
+      encodedDocument = Json.encodeValue(stored);
+    }
+  }
+
+  /** Starts the replica if this node has a stored document. */
+  void resumeSite() {
+    if (document.revision() > 0) {
+      startGroup();
+      changeListener.run();
+    }
+  }
+
+  /** Starts the replica as one of the first members of a new site. */
+  void createSite() {
+    startGroup();
+    changeListener.run();
+  }
+
+  /** Returns whether this node has found or created its site. Until then it has no peers. */
+  boolean hasJoined() {
+    return raftGroup != null;
+  }
+
+  private void startGroup() {
+    var machine = new MetadataStateMachine(store, new MachineListener());
+    SiteMetadata applied = machine.getDocument();
     raftGroup =
         consensus.startGroup(
             GROUP_ID,
-            configured.getMetadataMembership(),
+            document.layout().getInitialMembership(GROUP_ID),
             machine.getPosition(),
             machine,
             machineScheduler);
+    if (applied != null) {
+      acceptDocument(applied);
+    }
+  }
+
+  /** Returns the JSON of {@link #getDocument}, or no bytes if none is committed. Thread-safe. */
+  byte[] getEncodedDocument() {
+    return encodedDocument;
   }
 
   /** Returns the newest document that this node knows, which may be stale. Thread-safe. */
@@ -74,13 +117,8 @@ final class MetadataGroup {
     return configured;
   }
 
-  /** Returns the revision that partitions on this node obey, now and after a restart. */
-  long getDurableRevision() {
-    return durableRevision;
-  }
-
   RaftGroup getRaftGroup() {
-    return raftGroup;
+    return Objects.requireNonNull(raftGroup);
   }
 
   boolean isLeader() {
@@ -98,54 +136,94 @@ final class MetadataGroup {
     long proposalId = context.random().nextLong();
     var result = new CompletableFuture<SiteMetadata>();
     proposals.put(proposalId, result);
-    raftGroup.propose(leaderTerm, MetadataStateMachine.encodeProposal(proposalId, candidate));
+    getRaftGroup().propose(leaderTerm, MetadataStateMachine.encodeProposal(proposalId, candidate));
     return result;
   }
 
   /** Makes the committed {@code candidate} current, unless this node knows a newer document. */
   void acceptDocument(SiteMetadata candidate) {
-    if (candidate.revision() <= document.revision()) {
+    if (candidate.revision() <= document.revision()
+        || (document.revision() == 0
+            ? !checkFirstDocument(candidate)
+            : candidate.siteId() != document.siteId())) {
       return;
     }
-    requireMatchingConfig(configured, candidate);
     if (candidate.epoch() != document.epoch()) {
       LOGGER.info(
           "epoch={} source={}", Epochs.formatEpoch(candidate.epoch()), candidate.sourceSite());
     }
-    directive = computeDirective(configured, candidate);
+    logMemberChanges(candidate);
     document = candidate;
+    encodedDocument = Json.encodeValue(candidate);
+    changeListener.run();
+    directive = candidate.toDirective();
+    if (!hasJoined()) {
+      startGroup();
+    }
   }
 
-  /** Omits sites that this node's configuration has no link addresses for. */
-  private static SiteDirective computeDirective(SiteMetadata configured, SiteMetadata document) {
-    SiteDirective known = configured.toDirective();
-    return document
-        .withRemoteSites(
-            document.remoteSites().stream()
-                .filter(site -> known.findRemoteSite(site.name()) != null)
-                .toList())
-        .toDirective();
+  private void logMemberChanges(SiteMetadata next) {
+    for (Member member : document.revision() == 0 ? List.<Member>of() : next.members()) {
+      if (!document.members().contains(member)) {
+        LOGGER.info("node {} with id={} is {}", member.name(), member.nodeId(), member.state());
+      }
+    }
   }
 
-  private static void requireMatchingConfig(SiteMetadata configured, SiteMetadata committed) {
-    Map<String, Function<SiteMetadata, Object>> fixedKeys = new LinkedHashMap<>();
-    fixedKeys.put("cluster.partition_count", value -> value.placement().replicas().size());
-    fixedKeys.put(
-        "cluster.replication_factor", value -> value.placement().replicas().getFirst().size());
-    fixedKeys.put(
-        "cluster.nodes.name",
-        value -> value.members().stream().map(SiteMetadata.Member::name).toList());
-    fixedKeys.put(
-        "cluster.nodes.zone",
-        value -> value.members().stream().map(SiteMetadata.Member::zone).toList());
-    fixedKeys.forEach(
-        (key, getter) -> {
-          if (!getter.apply(configured).equals(getter.apply(committed))) {
-            throw new ConfigException(
-                "%s = %s; expected %s, the value with which the site was created"
-                    .formatted(key, getter.apply(configured), getter.apply(committed)));
-          }
-        });
+  /** Returns whether {@code first} lists this node, or throws if it never will. */
+  private boolean checkFirstDocument(SiteMetadata first) {
+    requireSamePartitionCount(first);
+    String name = context.config().node().name();
+    boolean joins = context.config().node().id().isPresent();
+    SiteLayout layout = first.layout();
+    Member known = layout.findNode(member -> member.name().equals(name)).orElse(null);
+    if (known == null) {
+      if (joins && context.getLocalNodeId() >= layout.getNextNodeId()) {
+        return false;
+      }
+      throw new ConfigException(
+          "%s exists and has no node \"%s\"; run `node add`, and set node.id to the value that it prints"
+              .formatted(context.getSiteName(), name));
+    }
+    if (known.nodeId() != context.getLocalNodeId()) {
+      throw new ConfigException(
+          "node \"%s\" has the id %d in %s, but its configuration gives it %d; set node.id = %d"
+              .formatted(
+                  name,
+                  known.nodeId(),
+                  context.getSiteName(),
+                  context.getLocalNodeId(),
+                  known.nodeId()));
+    }
+    if (!joins
+        && first.members().size() == configured.members().size()
+        && layout.hasInitialMembers()) {
+      requireSameValue(
+          "cluster.replication_factor", first, value -> value.layout().getReplicationFactor());
+      requireSameValue(
+          "cluster.nodes.name",
+          first,
+          value -> value.members().stream().map(Member::name).toList());
+      requireSameValue(
+          "cluster.nodes.zone",
+          first,
+          value -> value.members().stream().map(Member::zone).toList());
+    }
+    return true;
+  }
+
+  private void requireSamePartitionCount(SiteMetadata committed) {
+    requireSameValue(
+        "cluster.partition_count", committed, value -> value.placement().replicas().size());
+  }
+
+  private void requireSameValue(
+      String key, SiteMetadata committed, Function<SiteMetadata, Object> getter) {
+    if (!getter.apply(configured).equals(getter.apply(committed))) {
+      throw new ConfigException(
+          "%s = %s; expected %s, the value with which the site was created"
+              .formatted(key, getter.apply(configured), getter.apply(committed)));
+    }
   }
 
   private final class MachineListener implements MetadataStateMachine.Listener {
@@ -157,7 +235,7 @@ final class MetadataGroup {
               () -> {
                 CompletableFuture<SiteMetadata> proposal = proposals.remove(proposalId);
                 if (proposal != null) {
-                  proposal.complete(result == null ? configured : result);
+                  proposal.complete(result == null ? document : result);
                 }
               });
     }
@@ -165,11 +243,6 @@ final class MetadataGroup {
     @Override
     public void onDocumentChanged(SiteMetadata changed) {
       context.scheduler().execute(() -> acceptDocument(changed));
-    }
-
-    @Override
-    public void onDocumentDurable(long revision) {
-      context.scheduler().execute(() -> durableRevision = Math.max(durableRevision, revision));
     }
 
     @Override

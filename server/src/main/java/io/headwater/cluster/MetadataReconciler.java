@@ -1,17 +1,18 @@
 package io.headwater.cluster;
 
+import io.headwater.config.Addresses;
 import io.headwater.record.Epochs;
-import io.headwater.replication.SiteDirective.RemoteSite;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Makes the metadata changes that no operator requests. Any node records a higher epoch that one of
  * its partitions has seen. The metadata leader also commits the first document, creates epoch 1 at
- * the initial source, adds newly configured sites, and ends abandoned drains.
+ * the initial source, adds newly configured sites, and ends abandoned drains. Each node keeps its
+ * own addresses current, and applies the {@code steps} of other classes.
  */
 final class MetadataReconciler {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataReconciler.class);
@@ -21,6 +22,7 @@ final class MetadataReconciler {
   private final MetadataClient client;
   private final LeaderDirectory directory;
   private final long firstEpoch;
+  private final List<UnaryOperator<SiteMetadata>> steps;
   private long observedEpoch = Epochs.NONE;
   private String observedSource = "";
   private long timedDrainId;
@@ -31,7 +33,9 @@ final class MetadataReconciler {
       ControlContext context,
       MetadataGroup group,
       MetadataClient client,
-      LeaderDirectory directory) {
+      LeaderDirectory directory,
+      List<UnaryOperator<SiteMetadata>> steps) {
+    this.steps = steps;
     this.context = context;
     this.group = group;
     this.client = client;
@@ -56,7 +60,9 @@ final class MetadataReconciler {
       drainDeadlineNanos = context.computeDeadline(Duration.ofMillis(drain.timeoutMillis()));
     }
     boolean uncommitted = group.isLeader() && document.revision() == 0;
-    if (updating || (!uncommitted && computeDocument(document).equals(document))) {
+    if (updating
+        || !group.hasJoined()
+        || (!uncommitted && computeDocument(document).equals(document))) {
       return;
     }
     updating = true;
@@ -76,6 +82,18 @@ final class MetadataReconciler {
 
   private SiteMetadata computeDocument(SiteMetadata current) {
     SiteMetadata next = current.raiseEpoch(observedEpoch, observedSource);
+    Addresses addresses = context.config().getLocalNode().addresses();
+    next =
+        next.withLayout(
+            next.layout()
+                .changeMembers(
+                    member ->
+                        member.nodeId() == context.getLocalNodeId()
+                            ? member.withAddresses(addresses)
+                            : member));
+    for (UnaryOperator<SiteMetadata> step : steps) {
+      next = step.apply(next);
+    }
     if (!group.isLeader()) {
       return next;
     }
@@ -89,12 +107,11 @@ final class MetadataReconciler {
             || !directory.isReachable(drain.coordinatorNodeId()))) {
       next = next.endDrain(drain.drainId());
     }
-    List<RemoteSite> sites = new ArrayList<>(next.remoteSites());
-    for (RemoteSite site : group.getConfiguredDocument().remoteSites()) {
-      if (next.toDirective().findRemoteSite(site.name()) == null) {
-        sites.add(site);
+    for (SiteEntry site : group.getConfiguredDocument().sites()) {
+      if (next.findSite(site.name()) == null) {
+        next = next.putSite(site);
       }
     }
-    return next.withRemoteSites(List.copyOf(sites));
+    return next;
   }
 }

@@ -11,28 +11,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one {@link SiteMetadata} document in the header of a store. An entry replaces the document
- * if its revision is one above the current one, so every change is a compare-and-set.
+ * if its revision is one above the current one, so every change is a compare-and-set. An empty
+ * group accepts any revision, so a site that has lost all its voters continues from the copy of
+ * another node.
  *
- * <p>Format 1. Entry: version byte, 8-byte proposal identifier, optional JSON document (none for a
+ * <p>Format 2. Entry: version byte, 8-byte proposal identifier, optional JSON document (none for a
  * read). Header and the only snapshot chunk: version byte, varint term and index, optional JSON
  * document.
  */
 final class MetadataStateMachine implements StateMachine {
-  /** Receives events on the state machine's scheduler, except where stated. */
+  /** Receives events on the state machine's scheduler. */
   interface Listener {
     /** {@code document} is null while none has been committed. */
     void onProposalApplied(long proposalId, @Nullable SiteMetadata document);
 
     void onDocumentChanged(SiteMetadata document);
 
-    /** The document of {@code revision} survives a crash. Called on any thread. */
-    void onDocumentDurable(long revision);
-
     /** {@code term} is 0 when this node stops leading. */
     void onLeadershipChanged(long term);
   }
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private final PartitionStore store;
   private final Listener listener;
@@ -64,7 +63,7 @@ final class MetadataStateMachine implements StateMachine {
 
   @Override
   public void applyEntries(List<Entry> entries) {
-    long initialRevision = getRevision();
+
     for (Entry entry : entries) {
       position = entry.position();
       if (entry.payload().length > 0) {
@@ -72,7 +71,8 @@ final class MetadataStateMachine implements StateMachine {
         reader.readFormatVersion("metadata entry", FORMAT_VERSION);
         long proposalId = reader.readLong();
         SiteMetadata candidate = readDocument(reader);
-        if (candidate != null && candidate.revision() == getRevision() + 1) {
+        if (candidate != null
+            && (document == null || candidate.revision() == document.revision() + 1)) {
           document = candidate;
           listener.onDocumentChanged(candidate);
         }
@@ -80,11 +80,6 @@ final class MetadataStateMachine implements StateMachine {
       }
     }
     store.beginBatch().commit(encodeHeader());
-    long revision = getRevision();
-    if (revision != initialRevision) {
-      // A node that restarts without the metadata group acts on its stored document.
-      store.flush(() -> listener.onDocumentDurable(revision));
-    }
   }
 
   @Override
@@ -144,16 +139,7 @@ final class MetadataStateMachine implements StateMachine {
     if (document != null) {
       listener.onDocumentChanged(document);
     }
-    long revision = getRevision();
-    store.flush(
-        () -> {
-          listener.onDocumentDurable(revision);
-          callback.run();
-        });
-  }
-
-  private long getRevision() {
-    return document == null ? 0 : document.revision();
+    store.flush(callback);
   }
 
   private byte[] encodeHeader() {

@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -17,7 +16,7 @@ import java.util.stream.IntStream;
  * @param metadataVoters the voters of the metadata group; all other members are its learners
  */
 public record Placement(List<List<Integer>> replicas, List<Integer> metadataVoters) {
-  private static final int MAX_METADATA_VOTERS = 5;
+  static final int MAX_METADATA_VOTERS = 5;
 
   /**
    * Computes the placement of a new site whose node {@code i} is in {@code zones.get(i)}.
@@ -61,13 +60,9 @@ public record Placement(List<List<Integer>> replicas, List<Integer> metadataVote
     return getPartitions().stream().filter(index -> replicas.get(index).contains(nodeId)).toList();
   }
 
-  /** Returns the highest number of partitions that any node hosts. */
-  public int getMaxReplicasPerNode() {
-    return Collections.max(
-        replicas.stream()
-            .flatMap(List::stream)
-            .collect(Collectors.toMap(nodeId -> nodeId, _ -> 1, Integer::sum))
-            .values());
+  /** Returns how many of {@code replicaCount} replicas one of {@code zoneCount} zones may hold. */
+  static int computeZoneLimit(int replicaCount, int zoneCount) {
+    return Math.max(Math.ceilDiv(replicaCount, zoneCount), (replicaCount - 1) / 2);
   }
 
   List<Integer> getPartitions() {
@@ -91,7 +86,7 @@ public record Placement(List<List<Integer>> replicas, List<Integer> metadataVote
   private static List<Integer> selectNodes(Set<Integer> candidates, List<String> zones, int count) {
     int zoneCount = (int) zones.stream().distinct().count();
     Set<Integer> selected = new LinkedHashSet<>();
-    int zoneLimit = Math.max(Math.ceilDiv(count, zoneCount), (count - 1) / 2);
+    int zoneLimit = computeZoneLimit(count, zoneCount);
     for (; selected.size() < count; zoneLimit++) {
       for (int nodeId : candidates) {
         String zone = zones.get(nodeId);

@@ -128,7 +128,8 @@ final class Procedures {
         scrubs.getRemainingReplicaCount(),
         node.isDiskFull(),
         node.hasCorruptFile(),
-        metadata.getDurableRevision(),
+        
+        metadata.getDocument().revision(),
         node.getLinks());
   }
 }

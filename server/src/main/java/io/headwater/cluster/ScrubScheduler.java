@@ -27,13 +27,27 @@ final class ScrubScheduler {
   }
 
   void startPeriodicScrubs() {
+    // A random start gives every replica its turn on a node that restarts often.
+    nextPeriodicIndex = context.random().nextInt(Integer.MAX_VALUE / 2);
+    scheduleNextScrub();
+  }
+
+  private void scheduleNextScrub() {
     int replicaCount = node.getReplicas().size();
-    if (replicaCount > 0) {
-      // A random start gives every replica its turn on a node that restarts often.
-      nextPeriodicIndex = context.random().nextInt(replicaCount);
-      Duration period = context.config().storage().scrubInterval().dividedBy(replicaCount);
-      context.scheduler().scheduleRepeatedly(period, this::scrubNextReplica);
-    }
+    Duration delay =
+        replicaCount == 0
+            ? Duration.ofSeconds(1)
+            : context.config().storage().scrubInterval().dividedBy(replicaCount);
+    context
+        .scheduler()
+        .schedule(
+            delay,
+            () -> {
+              if (replicaCount > 0) {
+                scrubNextReplica();
+              }
+              scheduleNextScrub();
+            });
   }
 
   /** Returns the number of replicas that the running pass has not finished. */
@@ -62,7 +76,7 @@ final class ScrubScheduler {
   }
 
   private void scrubNextReplica() {
-    if (runningPass.isDone()) {
+    if (runningPass.isDone() && !node.getReplicas().isEmpty()) {
       List<HostedReplica> replicas = List.copyOf(node.getReplicas().values());
       nextPeriodicIndex = (nextPeriodicIndex + 1) % replicas.size();
       var _ = startPass(List.of(replicas.get(nextPeriodicIndex)));

@@ -1,76 +1,125 @@
 package io.headwater.cluster;
 
 import io.headwater.config.NodeConfig;
-import io.headwater.raft.Membership;
 import io.headwater.record.Epochs;
 import io.headwater.replication.SiteDirective;
 import io.headwater.replication.SiteDirective.RemoteSite;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The document that the metadata group replicates.
  *
  * @param revision 0 for the document computed from the configuration; one higher with each change
+ * @param siteId random; tells this site from one that was created again under the same name
+ * @param sites the other sites, removed ones included
+ * @param remoteSites the operator's settings for each of {@code sites}
  * @param drain the switchover that currently makes the source refuse writes
  * @param promotion the last promotion of this site, without its detail per partition
  */
 public record SiteMetadata(
     long revision,
-    List<Member> members,
-    Placement placement,
+    long siteId,
+    SiteLayout layout,
     long epoch,
     String sourceSite,
+    List<SiteEntry> sites,
     List<RemoteSite> remoteSites,
     @Nullable Drain drain,
     @Nullable PromotionReport promotion) {
 
-  /** A node of the site. Identifiers are never reused, and placement refers only to them. */
-  public record Member(int nodeId, String name, String zone, String clientAddress) {}
-
   /** A switchover's pause of writes, which ends by itself after {@code timeoutMillis}. */
   public record Drain(long drainId, String target, int coordinatorNodeId, long timeoutMillis) {}
 
-  static SiteMetadata createInitial(NodeConfig config) {
-    List<NodeConfig.ClusterNode> nodes = config.cluster().nodes();
-    List<Member> members =
-        IntStream.range(0, nodes.size())
-            .mapToObj(
-                nodeId -> {
-                  NodeConfig.ClusterNode node = nodes.get(nodeId);
-                  return new Member(
-                      nodeId, node.name(), node.zone(), node.addresses().client().toString());
-                })
-            .toList();
-    return new SiteMetadata(
-        0,
-        members,
-        Placement.computeInitial(
-            members.stream().map(Member::zone).toList(),
-            config.cluster().partitionCount(),
-            config.cluster().replicationFactor()),
-        Epochs.NONE,
-        config.replication().initialSource(),
-        config.replication().sites().stream()
-            .map(site -> new RemoteSite(site.name(), false, 0))
-            .toList(),
-        null,
-        null);
+  /** With {@code node.id} set, the result lists only that node and is never committed. */
+  static SiteMetadata createInitial(NodeConfig config, long siteId) {
+    List<Member> members = new ArrayList<>();
+    for (NodeConfig.ClusterNode node : config.cluster().nodes()) {
+      members.add(
+          new Member(
+              members.size(),
+              node.name(),
+              node.zone(),
+              node.addresses(),
+              Member.State.ACTIVE,
+              Member.NO_NODE));
+    }
+    int partitionCount = config.cluster().partitionCount();
+    SiteLayout layout;
+    if (config.node().id().isEmpty()) {
+      layout =
+          SiteLayout.createInitial(
+              List.copyOf(members),
+              Placement.computeInitial(
+                  members.stream().map(Member::zone).toList(),
+                  partitionCount,
+                  config.cluster().replicationFactor()));
+    } else {
+      NodeConfig.ClusterNode node = config.getLocalNode();
+      layout =
+          SiteLayout.createInitial(
+              List.of(
+                  new Member(
+                      config.getNodeId(),
+                      node.name(),
+                      node.zone(),
+                      node.addresses(),
+                      Member.State.JOINING,
+                      Member.NO_NODE)),
+              new Placement(
+                  Collections.nCopies(partitionCount, List.of(config.getNodeId())), List.of()));
+    }
+    var document =
+        new SiteMetadata(
+            0,
+            siteId,
+            layout,
+            Epochs.NONE,
+            config.replication().initialSource(),
+            List.of(),
+            List.of(),
+            null,
+            null);
+    for (NodeConfig.RemoteSite site : config.replication().sites()) {
+      document =
+          document.putSite(
+              new SiteEntry(site.name(), 0, false, site.linkAddresses(), List.of(), false));
+    }
+    return document;
   }
 
+  List<Member> members() {
+    return layout.members();
+  }
+
+  Placement placement() {
+    return layout.placement();
+  }
+
+  /** Omits removed sites, except the source: it may have been promoted during its removal. */
   SiteDirective toDirective() {
-    return new SiteDirective(revision, epoch, sourceSite, drain != null, remoteSites);
+    return new SiteDirective(
+        revision,
+        epoch,
+        sourceSite,
+        drain != null,
+        remoteSites.stream()
+            .filter(
+                site ->
+                    site.name().equals(sourceSite)
+                        || !Objects.requireNonNull(findSite(site.name())).removed())
+            .toList());
   }
 
   List<Integer> getNodeIds() {
-    return members.stream().map(Member::nodeId).toList();
+    return members().stream().map(Member::nodeId).toList();
   }
 
-  Membership getMetadataMembership() {
-    List<Integer> voters = placement.metadataVoters().stream().sorted().toList();
-    return new Membership(
-        voters, getNodeIds().stream().filter(nodeId -> !voters.contains(nodeId)).toList());
+  @Nullable SiteEntry findSite(String name) {
+    return sites.stream().filter(site -> site.name().equals(name)).findFirst().orElse(null);
   }
 
   boolean hasDrain(long drainId) {
@@ -79,7 +128,12 @@ public record SiteMetadata(
 
   SiteMetadata withRevision(long value) {
     return new SiteMetadata(
-        value, members, placement, epoch, sourceSite, remoteSites, drain, promotion);
+        value, siteId, layout, epoch, sourceSite, sites, remoteSites, drain, promotion);
+  }
+
+  SiteMetadata withLayout(SiteLayout value) {
+    return new SiteMetadata(
+        revision, siteId, value, epoch, sourceSite, sites, remoteSites, drain, promotion);
   }
 
   /**
@@ -90,24 +144,50 @@ public record SiteMetadata(
     if (newEpoch <= epoch) {
       return this;
     }
-    List<RemoteSite> sites =
+    List<RemoteSite> settings =
         newSource.equals(sourceSite)
             ? remoteSites
             : remoteSites.stream()
                 .map(site -> new RemoteSite(site.name(), site.paused(), 0))
                 .toList();
     return new SiteMetadata(
-        revision, members, placement, newEpoch, newSource, sites, null, promotion);
+        revision, siteId, layout, newEpoch, newSource, sites, settings, null, promotion);
+  }
+
+  /** Adds or replaces {@code entry}. A removal ends the site's pause, reset and switchover. */
+  SiteMetadata putSite(SiteEntry entry) {
+    List<SiteEntry> entries = new ArrayList<>(sites);
+    List<RemoteSite> settings = new ArrayList<>(remoteSites);
+    var defaults = new RemoteSite(entry.name(), false, 0);
+    int index = sites.stream().map(SiteEntry::name).toList().indexOf(entry.name());
+    if (index < 0) {
+      entries.add(entry);
+      settings.add(defaults);
+    } else {
+      entries.set(index, entry);
+      settings.set(index, entry.removed() ? defaults : settings.get(index));
+    }
+    boolean endsDrain = entry.removed() && drain != null && drain.target().equals(entry.name());
+    return new SiteMetadata(
+        revision,
+        siteId,
+        layout,
+        epoch,
+        sourceSite,
+        List.copyOf(entries),
+        List.copyOf(settings),
+        endsDrain ? null : drain,
+        promotion);
   }
 
   SiteMetadata withRemoteSites(List<RemoteSite> value) {
     return new SiteMetadata(
-        revision, members, placement, epoch, sourceSite, value, drain, promotion);
+        revision, siteId, layout, epoch, sourceSite, sites, value, drain, promotion);
   }
 
   SiteMetadata withDrain(@Nullable Drain value) {
     return new SiteMetadata(
-        revision, members, placement, epoch, sourceSite, remoteSites, value, promotion);
+        revision, siteId, layout, epoch, sourceSite, sites, remoteSites, value, promotion);
   }
 
   SiteMetadata endDrain(long drainId) {
@@ -116,6 +196,6 @@ public record SiteMetadata(
 
   SiteMetadata withPromotion(PromotionReport value) {
     return new SiteMetadata(
-        revision, members, placement, epoch, sourceSite, remoteSites, drain, value);
+        revision, siteId, layout, epoch, sourceSite, sites, remoteSites, drain, value);
   }
 }

@@ -62,13 +62,16 @@ public final class SiteOperations {
   private final StatusCollector collector;
   private final CallClient calls;
   private final TakeoverRecords takeoverRecords;
+  private final MembershipOperations membership;
 
   SiteOperations(
       ControlContext context,
       MetadataGroup group,
       MetadataClient metadata,
       StatusCollector collector,
-      CallClient calls) {
+      CallClient calls,
+      MembershipOperations membership) {
+    this.membership = membership;
     this.context = context;
     this.group = group;
     this.metadata = metadata;
@@ -79,6 +82,10 @@ public final class SiteOperations {
 
   public DataOperations getDataOperations() {
     return new DataOperations(context, group, metadata, calls);
+  }
+
+  public MembershipOperations getMembership() {
+    return membership;
   }
 
   /** Answers within about a second, also when nodes are down. */
@@ -216,7 +223,7 @@ public final class SiteOperations {
           List<Integer> nodeIds =
               group.getDocument().members().stream()
                   .filter(member -> member.name().equals(nodeName))
-                  .map(SiteMetadata.Member::nodeId)
+                  .map(Member::nodeId)
                   .toList();
           if (nodeIds.isEmpty()) {
             throw new OperationException(
@@ -303,7 +310,14 @@ public final class SiteOperations {
   private CompletableFuture<RebuildReport> awaitRebuild() {
     long startNanos = context.clock().getNanoTime();
     return calls
-        .awaitNodes(Procedures.SCRUB_REPLICAS, "", group.getDocument().getNodeIds())
+        .awaitNodes(
+            Procedures.SCRUB_REPLICAS,
+            "",
+            getPartitions().stream()
+                .flatMap(
+                    partition -> group.getDocument().placement().replicas().get(partition).stream())
+                .distinct()
+                .toList())
         .thenApply(
             results -> {
               ScrubTotals totals =

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import io.headwater.config.NodeConfig.ClusterNode;
+import io.headwater.config.NodeConfig.Rebalancing;
 import io.headwater.config.NodeConfig.RemoteSite;
 import io.headwater.record.Slots;
 import io.headwater.replication.ReplicationConfig.CatchUp;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalInt;
 import java.util.Set;
 
 /** With {@link AccessConfigParser}, defines every key, its default and its valid range. */
@@ -45,6 +47,7 @@ final class ConfigParser {
 
   private static final Duration MIN_INTERVAL = Duration.ofMillis(100);
   private static final int MAX_REPLICATION_FACTOR = 9;
+  private static final int MAX_NODE_ID = 1_000_000;
   private static final List<String> PORT_NAMES = List.of("client", "admin", "peer", "link");
 
   private ConfigParser() {}
@@ -88,6 +91,7 @@ final class ConfigParser {
         root.getTable(
             "node",
             "name",
+            "id",
             "data_directory",
             "memory",
             "cores",
@@ -102,8 +106,15 @@ final class ConfigParser {
             .findFirst()
             .orElseThrow(() -> table.createError("name", "the name of one of [[cluster.nodes]]"));
     Addresses advertised = member.addresses();
+    if (table.hasKey("id") && cluster.nodes().size() == 1) {
+      throw table.createError(
+          "id", "a running node of the site in [[cluster.nodes]], besides this one");
+    }
     return new NodeConfig.Node(
         name,
+        table.hasKey("id")
+            ? OptionalInt.of(table.getInteger("id", 0, 0, MAX_NODE_ID))
+            : OptionalInt.empty(),
         table.getPath("data_directory", "a directory path"),
         table.getSize("memory", DEFAULT_MEMORY_BYTES, MIN_MEMORY_BYTES),
         table.getInteger("cores", Runtime.getRuntime().availableProcessors(), 1, 4096),
@@ -141,7 +152,15 @@ final class ConfigParser {
 
   private static NodeConfig.Cluster parseCluster(ConfigTable root) {
     ConfigTable table =
-        root.getTable("cluster", "site", "partition_count", "replication_factor", "nodes");
+        root.getTable(
+            "cluster",
+            "site",
+            "partition_count",
+            "replication_factor",
+            "nodes",
+            "dead_node_timeout",
+            "moves_per_node",
+            "snapshot_max_bytes_per_second");
     List<ClusterNode> nodes = new ArrayList<>();
     Set<Address> usedAddresses = new HashSet<>();
     for (ConfigTable nodeTable :
@@ -182,7 +201,17 @@ final class ConfigParser {
             NodeConfig.Cluster.computeDefaultReplicationFactor(nodes.size()),
             1,
             Math.min(nodes.size(), MAX_REPLICATION_FACTOR)),
-        List.copyOf(nodes));
+        List.copyOf(nodes),
+        parseRebalancing(table));
+  }
+
+  private static Rebalancing parseRebalancing(ConfigTable table) {
+    Rebalancing defaults = Rebalancing.DEFAULT;
+    return new Rebalancing(
+        table.getDuration("dead_node_timeout", defaults.deadNodeTimeout(), Duration.ZERO),
+        table.getInteger("moves_per_node", defaults.movesPerNode(), 1, 64),
+        table.getSize(
+            "snapshot_max_bytes_per_second", defaults.snapshotMaxBytesPerSecond(), 64 << 10));
   }
 
   private static NodeConfig.Replication parseReplication(ConfigTable root, String localSite) {

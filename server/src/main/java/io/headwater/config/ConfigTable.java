@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 /** One TOML table. Its accessors check values and throw errors that name the file and the key. */
 final class ConfigTable {
   /** Names appear in file names, log lines, metric labels and {@code CLUSTER NODES}. */
-  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,62}");
+  static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,62}");
 
   private static final String EXPECTED_ADDRESS = "an address such as \"127.0.0.1:7000\"";
 

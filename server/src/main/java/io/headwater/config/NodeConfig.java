@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,18 +28,44 @@ public record NodeConfig(
   /**
    * The {@code [node]} table.
    *
+   * @param id set for a node that joins an existing site and never creates one
    * @param listenAddresses the addresses to bind, which default to the advertised ones
    */
   public record Node(
-      String name, Path dataDirectory, long memoryBytes, int cores, Addresses listenAddresses) {}
+      String name,
+      OptionalInt id,
+      Path dataDirectory,
+      long memoryBytes,
+      int cores,
+      Addresses listenAddresses) {}
 
-  /** The {@code [cluster]} table. A node's identifier is its index in {@code nodes}. */
+  /**
+   * The {@code [cluster]} table. In a new site, a node's identifier is its index in {@code nodes}.
+   */
   public record Cluster(
-      String site, int partitionCount, int replicationFactor, List<ClusterNode> nodes) {
+      String site,
+      int partitionCount,
+      int replicationFactor,
+      List<ClusterNode> nodes,
+      Rebalancing rebalancing) {
     /** Five replicas keep every partition available with any two nodes down. */
     public static int computeDefaultReplicationFactor(int nodeCount) {
       return nodeCount >= 5 ? 5 : Math.min(3, nodeCount);
     }
+  }
+
+  /**
+   * The keys of {@code [cluster]} that govern replica moves.
+   *
+   * @param deadNodeTimeout zero if dead nodes keep their replicas
+   */
+  public record Rebalancing(
+      Duration deadNodeTimeout, int movesPerNode, long snapshotMaxBytesPerSecond) {
+    /**
+     * The timeout outlasts a reboot. Two moves keep a node busy while one waits for Raft. The rate
+     * copies 750 GB from four nodes in half an hour, with 8% of a 10 Gbit/s interface each.
+     */
+    public static final Rebalancing DEFAULT = new Rebalancing(Duration.ofMinutes(30), 2, 100 << 20);
   }
 
   /** One {@code [[cluster.nodes]]} table; {@code zone} is empty if the file names none. */
@@ -98,8 +125,21 @@ public record NodeConfig(
     return ConfigParser.parseConfig(text, file);
   }
 
-  /** Returns the index of this node in {@code cluster.nodes}. */
+  /** Returns whether {@code name} may name a node, a zone or a site. */
+  public static boolean isValidName(String name) {
+    return ConfigTable.NAME.matcher(name).matches();
+  }
+
+  /** Returns {@code node.id}, or else the index of this node in {@code cluster.nodes}. */
   public int getNodeId() {
-    return cluster.nodes().stream().map(ClusterNode::name).toList().indexOf(node.name());
+    return node.id().orElse(cluster.nodes().indexOf(getLocalNode()));
+  }
+
+  /** Returns this node's element of {@code cluster.nodes}. */
+  public ClusterNode getLocalNode() {
+    return cluster.nodes().stream()
+        .filter(member -> member.name().equals(node.name()))
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -45,9 +45,9 @@ final class Gateway {
               .formatted(config.siteName(), handshake.gatewaySite()));
     }
     SiteContext site = sites.get(handshake.senderSite());
-    if (site == null) {
+    if (site == null || site.isRemoved()) {
       throw new MalformedDataException(
-          "replication.sites of site %s does not list site %s"
+          "replication.sites of site %s does not list site %s; see `sink add`"
               .formatted(config.siteName(), handshake.senderSite()));
     }
     if (handshake.partitionCount() != config.partitionCount()) {

@@ -17,8 +17,7 @@ final class GatewayDialer {
   private final NodeContext node;
   private final SiteContext site;
   private final OutboundConnection.Owner owner;
-  private final int gatewayCount;
-  private final int preferredIndex;
+
   private final List<OutboundConnection> attempts = new ArrayList<>();
   private int fallbackAttemptCount;
   private int immediateRetryCount;
@@ -28,12 +27,11 @@ final class GatewayDialer {
     this.node = node;
     this.site = site;
     this.owner = owner;
-    gatewayCount = site.site().linkAddresses().size();
-    preferredIndex = Math.floorMod(node.nodeId(), gatewayCount);
   }
 
   boolean isPreferred(OutboundConnection connection) {
-    return connection.getGatewayIndex() == preferredIndex;
+    List<String> addresses = site.getAddresses();
+    return !addresses.isEmpty() && connection.getAddress().equals(selectAddress(addresses, 0));
   }
 
   /** Starts the attempts that are due. */
@@ -50,7 +48,10 @@ final class GatewayDialer {
   }
 
   void dialPreferredGateway() {
-    attempts.add(new OutboundConnection(node, site, preferredIndex, owner));
+    List<String> addresses = site.getAddresses();
+    if (!addresses.isEmpty()) {
+      attempts.add(new OutboundConnection(node, site, selectAddress(addresses, 0), owner));
+    }
   }
 
   /** Tries another gateway at once, unless too many have failed since the last tick. */
@@ -77,10 +78,15 @@ final class GatewayDialer {
   }
 
   private void dialFallbackGateway() {
-    if (gatewayCount > 1) {
-      int distance = 1 + Math.floorMod(fallbackAttemptCount++, gatewayCount - 1);
-      attempts.add(
-          new OutboundConnection(node, site, (preferredIndex + distance) % gatewayCount, owner));
+    List<String> addresses = site.getAddresses();
+    if (addresses.size() > 1) {
+      int distance = 1 + Math.floorMod(fallbackAttemptCount++, addresses.size() - 1);
+      attempts.add(new OutboundConnection(node, site, selectAddress(addresses, distance), owner));
     }
+  }
+
+  /** Returns the address at {@code distance} from this node's preferred one. */
+  private String selectAddress(List<String> addresses, int distance) {
+    return addresses.get(Math.floorMod(node.nodeId() + distance, addresses.size()));
   }
 }

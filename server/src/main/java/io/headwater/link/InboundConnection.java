@@ -165,7 +165,7 @@ final class InboundConnection {
   }
 
   private void closeAsMalformed(String cause) {
-    LOGGER.warn("closing link connection from {}: {}", site.site().name(), LogText.escape(cause));
+    LOGGER.warn("closing link connection from {}: {}", site.name(), LogText.escape(cause));
     close();
   }
 

@@ -4,9 +4,11 @@ import io.headwater.runtime.Clock;
 import io.headwater.runtime.Scheduler;
 import io.headwater.transport.Network;
 import io.headwater.transport.PeerNetwork;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
@@ -24,9 +26,12 @@ public final class LinkHub {
   private static final int MIN_DRAIN_SPACING_TICKS = 4;
 
   private final NodeContext node;
-  private final Map<String, OutboundLink> links = new LinkedHashMap<>();
-  private final Map<String, RoutedLink> routedLinks = new LinkedHashMap<>();
+
+  private final Map<String, RoutedLink> routedLinks = new ConcurrentSkipListMap<>();
   private final BooleanSupplier isSource;
+  private final Map<String, OutboundLink> links = new ConcurrentSkipListMap<>();
+  private final Map<String, SiteContext> sites = new ConcurrentSkipListMap<>();
+  private final Function<String, Scheduler> schedulerFactory;
   private final PacketRouter router;
   private final Gateway gateway;
   private long ticksSinceDrain = DRAIN_PERIOD_TICKS;
@@ -53,22 +58,8 @@ public final class LinkHub {
     Scheduler ioScheduler = schedulerFactory.apply("link-io");
     var cap = new BandwidthCap(config.maxBytesPerSecond(), clock.getNanoTime());
     node = new NodeContext(config, peers.getLocalNodeId(), network, clock, ioScheduler, cap);
-    Map<String, SiteContext> sites = new LinkedHashMap<>();
-    for (LinkConfig.RemoteSite remoteSite : config.remoteSites()) {
-      var site =
-          new SiteContext(
-              remoteSite,
-              schedulerFactory.apply("link-encode-" + remoteSite.name()),
-              schedulerFactory.apply("link-decode-" + remoteSite.name()),
-              new LinkCounters(),
-              new LinkCounters());
-      sites.put(remoteSite.name(), site);
-      var link =
-          new OutboundLink(
-              node, site, name -> Objects.requireNonNull(sites.get(name)), this::selectPaths);
-      links.put(remoteSite.name(), link);
-      routedLinks.put(remoteSite.name(), new RoutedLink(node, site, link));
-    }
+    this.schedulerFactory = schedulerFactory;
+    config.remoteSites().forEach(site -> setLinkAddresses(site.name(), site.linkAddresses()));
     router =
         new PacketRouter(
             peers,
@@ -85,6 +76,32 @@ public final class LinkHub {
   /** Accepts connections from other sites on {@code address}; throws if it cannot be bound. */
   public void listen(String address) {
     node.network().listen(address, node.ioScheduler(), gateway::acceptConnection);
+  }
+
+  /**
+   * Adds {@code remoteSite} or replaces its addresses. Without addresses, its link stays
+   * disconnected and its connections are refused.
+   */
+  public synchronized void setLinkAddresses(String remoteSite, List<String> addresses) {
+    SiteContext known = sites.get(remoteSite);
+    if (known != null) {
+      known.linkAddresses().set(List.copyOf(addresses));
+      return;
+    }
+    var site =
+        new SiteContext(
+            remoteSite,
+            new AtomicReference<>(List.copyOf(addresses)),
+            schedulerFactory.apply("link-encode-" + remoteSite),
+            schedulerFactory.apply("link-decode-" + remoteSite),
+            new LinkCounters(),
+            new LinkCounters());
+    sites.put(remoteSite, site);
+    var link =
+        new OutboundLink(
+            node, site, name -> Objects.requireNonNull(sites.get(name)), this::selectPaths);
+    links.put(remoteSite, link);
+    routedLinks.put(remoteSite, new RoutedLink(node, site, link));
   }
 
   /** Returns the link to {@code remoteSite}, which must be configured. */

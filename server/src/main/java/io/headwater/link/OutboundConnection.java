@@ -39,7 +39,7 @@ final class OutboundConnection implements Network.Listener {
 
   private final NodeContext node;
   private final SiteContext site;
-  private final int gatewayIndex;
+  private final String address;
   private final Owner owner;
   private final Network.Connection connection;
   private final LinkProtocol.Handshake handshake;
@@ -61,19 +61,19 @@ final class OutboundConnection implements Network.Listener {
   private boolean relayAccepted;
   private boolean closed;
 
-  OutboundConnection(NodeContext node, SiteContext site, int gatewayIndex, Owner owner) {
+  OutboundConnection(NodeContext node, SiteContext site, String address, Owner owner) {
     this.node = node;
     this.site = site;
-    this.gatewayIndex = gatewayIndex;
+    this.address = address;
     this.owner = owner;
     startNanos = node.clock().getNanoTime();
     capReleaseNanos = startNanos;
     limitedUntilNanos = startNanos;
     window = new DelayWindow(startNanos, 0);
-    String address = site.site().linkAddresses().get(gatewayIndex);
+
     connection = node.network().connect(address, node.ioScheduler(), this);
     LinkConfig config = node.config();
-    String siteName = site.site().name();
+    String siteName = site.name();
     handshake =
         new LinkProtocol.Handshake(
             config.siteName(), siteName, config.partitionCount(), config.isRelaySite(siteName));
@@ -94,12 +94,8 @@ final class OutboundConnection implements Network.Listener {
     return relayCredits;
   }
 
-  int getGatewayIndex() {
-    return gatewayIndex;
-  }
-
   String getAddress() {
-    return site.site().linkAddresses().get(gatewayIndex);
+    return address;
   }
 
   DelayWindow getWindow() {
@@ -186,7 +182,7 @@ final class OutboundConnection implements Network.Listener {
       } else {
         String refusal = new ByteReader(message).readString();
         handleHandshakeReply(
-            refusal.isEmpty() ? connection.describeSiteMismatch(site.site().name()) : refusal);
+            refusal.isEmpty() ? connection.describeSiteMismatch(site.name()) : refusal);
       }
     } catch (MalformedDataException exception) {
       onClose("malformed reply: " + exception.getMessage());

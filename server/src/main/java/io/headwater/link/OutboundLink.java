@@ -78,7 +78,7 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
   }
 
   String getSiteName() {
-    return site.site().name();
+    return site.name();
   }
 
   boolean isConnected() {
@@ -136,6 +136,9 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
   }
 
   void handleTick() {
+    if (pump != null && site.isRemoved()) {
+      pump.getConnection().onClose("the site was removed");
+    }
     dialer.handleTick(
         pump != null,
         successor != null || (pump != null && dialer.isPreferred(pump.getConnection())));
@@ -245,7 +248,7 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
       successor = null;
       advance();
     } else if (pump != null && connection.equals(pump.getConnection())) {
-      LOGGER.info("link to {} at {} lost: {}", site.site().name(), connection.getAddress(), cause);
+      LOGGER.info("link to {} at {} lost: {}", site.name(), connection.getAddress(), cause);
       // A sender that sees the new number must also find the queue without its old packets.
       queue.close();
       connectionNumber.incrementAndGet();
@@ -278,7 +281,7 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
   }
 
   private void activateConnection(OutboundConnection connection) {
-    LOGGER.info("link to {} connected through {}", site.site().name(), connection.getAddress());
+    LOGGER.info("link to {} connected through {}", site.name(), connection.getAddress());
     successor = null;
     pump = new FramePump(node, site, connection, queue, ratios, this);
     ratePeriodStartNanos = node.clock().getNanoTime();

@@ -37,7 +37,7 @@ final class RoutedLink implements SiteLink {
     this.node = node;
     this.site = site;
     this.direct = direct;
-    route = new Route(node.config().siteName(), site.site().name());
+    route = new Route(node.config().siteName(), site.name());
     path = new Path(direct, 0);
   }
 

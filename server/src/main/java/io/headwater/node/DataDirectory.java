@@ -144,10 +144,13 @@ final class DataDirectory implements AutoCloseable {
     Identity stored = readIdentity(file);
     requireEqual("cluster.site", configured.site(), stored.site());
     requireEqual("node.name", configured.node(), stored.node());
-    requireEqual("cluster.nodes.name", configured.siteNodes(), stored.siteNodes());
+
     requireEqual("cluster.partition_count", configured.partitionCount(), stored.partitionCount());
-    requireEqual(
-        "cluster.replication_factor", configured.replicationFactor(), stored.replicationFactor());
+    // With another list of nodes, the default differs; the stored metadata has the real value.
+    if (configured.siteNodes().equals(stored.siteNodes())) {
+      requireEqual(
+          "cluster.replication_factor", configured.replicationFactor(), stored.replicationFactor());
+    }
   }
 
   private Identity readIdentity(Path file) throws IOException {

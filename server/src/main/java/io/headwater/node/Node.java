@@ -28,6 +28,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,9 @@ public final class Node implements AutoCloseable {
 
   /** The JVM's code, metadata, compiler arenas and thread stacks, and the link's models. */
   private static final long RUNTIME_BYTES = 320L << 20;
+
+  /** Lets a removed node answer the command that removed it. */
+  private static final Duration REMOVAL_GRACE_PERIOD = Duration.ofSeconds(1);
 
   private static final long MIN_STORE_BYTES = 32L << 20;
 
@@ -127,9 +131,9 @@ public final class Node implements AutoCloseable {
   }
 
   /**
-   * Runs a node until SIGTERM or SIGINT, then stops it and ends the process with exit code 0. If a
-   * corrupt file stops the store, the process restarts itself and refills a new store from other
-   * nodes.
+   * Runs a node until SIGTERM, SIGINT or its removal from the site, then stops it and ends the
+   * process with exit code 0. If a corrupt file stops the store, the process restarts itself and
+   * refills a new store from other nodes.
    */
   public static void runUntilStopped(Path configFile, UnaryOperator<Network> decorator) {
     NodeConfig config = NodeConfig.load(configFile);
@@ -157,6 +161,14 @@ public final class Node implements AutoCloseable {
                   node.stopProcess();
                 },
                 "shutdown"));
+    Runnable stopAfterRemoval =
+        () -> {
+          LOGGER.info("{}", node.core.getRemoval().join());
+          LockSupport.parkNanos(REMOVAL_GRACE_PERIOD.toNanos());
+          stopping.set(true);
+          node.stopProcess();
+        };
+    Thread.ofPlatform().name("removal").start(stopAfterRemoval);
     try {
       StoreReplacement.watchStore(config, node.engine, node.core);
       new CountDownLatch(1).await();

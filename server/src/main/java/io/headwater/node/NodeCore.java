@@ -3,9 +3,9 @@ package io.headwater.node;
 import io.headwater.cluster.ControlContext;
 import io.headwater.cluster.ControlPlane;
 import io.headwater.cluster.LocalNode;
-import io.headwater.cluster.Placement;
 import io.headwater.cluster.SiteOperations;
 import io.headwater.cluster.SiteStatus;
+import io.headwater.cluster.StoredMetadata;
 import io.headwater.codec.Packet;
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
@@ -18,18 +18,17 @@ import io.headwater.link.LinkHub;
 import io.headwater.link.LinkStatistics;
 import io.headwater.link.SiteLink;
 import io.headwater.partition.ReplicaContext;
+import io.headwater.raft.Membership;
 import io.headwater.raft.RaftHost;
 import io.headwater.replication.ReplicatedPartition;
 import io.headwater.replication.ReplicationConfig;
 import io.headwater.replication.ReplicationContext;
 import io.headwater.runtime.Clock;
-import io.headwater.runtime.Scheduler;
 import io.headwater.transport.PeerMesh;
-import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -38,13 +37,16 @@ import org.jspecify.annotations.Nullable;
  * Methods are thread-safe.
  */
 public final class NodeCore implements KeyValueService {
+  /** Marks the packets of the control plane; sessions have random identifiers, announcements 0. */
+  private static final long SITE_MESSAGE_SESSION_ID = -1;
+
+  private final NodeConfig config;
   private final NodeResources resources;
   private final RaftHost raftHost;
   private final ControlPlane controlPlane;
   private final LinkHub links;
-  private final List<String> remoteSiteNames;
-  private final @Nullable ReplicatedPartition[] partitions;
-  private final SortedMap<Integer, LocalNode.HostedReplica> hostedReplicas = new TreeMap<>();
+  private final HostedReplicas replicas;
+  private volatile ReplicationConfig replicationConfig;
 
   /**
    * Recovers the log, opens the partitions and listens on the peer and link addresses. No task may
@@ -58,21 +60,28 @@ public final class NodeCore implements KeyValueService {
   public NodeCore(
       NodeConfig config, NodeResources resources, UnaryOperator<SiteLink.Receiver> decorator) {
     this.resources = resources;
+    this.config = config;
     Clock clock = resources.logEnvironment().clock();
-    PeerMesh mesh = createMesh(config, resources);
+    StoredMetadata stored = StoredMetadata.loadFrom(resources.store());
+    var mesh =
+        new PeerMesh(
+            config.cluster().site(),
+            stored == null ? config.getNodeId() : stored.nodeId(),
+            resources.network(),
+            resources.logEnvironment().consensusScheduler());
     raftHost =
         new RaftHost(resources.raftConfig(), resources.logEnvironment(), mesh, resources.random());
+    raftHost.setSnapshotRate(config.cluster().rebalancing().snapshotMaxBytesPerSecond());
     controlPlane =
         new ControlPlane(
             new ControlContext(
                 config, clock, resources.random(), resources.controlScheduler(), mesh),
             raftHost,
             resources.store(),
+            stored,
             resources.partitionSchedulers().getLast(),
             new DataPlane());
-    partitions = new ReplicatedPartition[config.cluster().partitionCount()];
-    remoteSiteNames =
-        config.replication().sites().stream().map(NodeConfig.RemoteSite::name).toList();
+    SiteLink.Receiver partitionReceiver = decorator.apply(this::deliverPacket);
     links =
         new LinkHub(
             createLinkConfig(config),
@@ -82,8 +91,30 @@ public final class NodeCore implements KeyValueService {
             resources.linkSchedulers(),
             controlPlane::findLeader,
             () -> controlPlane.getDirective().sourceSite().equals(config.cluster().site()),
-            decorator.apply(this::deliverPacket));
-    startPartitions(config, clock);
+            (remoteSite, packet) -> {
+              if (packet.sessionId() == SITE_MESSAGE_SESSION_ID) {
+                controlPlane.receiveSiteMessage(remoteSite, packet.control());
+              } else {
+                partitionReceiver.onPacket(remoteSite, packet);
+              }
+            });
+    replicationConfig = createReplicationConfig(config, config.cluster().partitionCount());
+    replicas =
+        new HostedReplicas(
+            config.cluster().partitionCount(),
+            resources,
+            new ReplicaContext(
+                controlPlane.getConsensus(),
+                clock,
+                resources.random(),
+                resources.readExecutor(),
+                resources.backgroundExecutor(),
+                this::isDiskFull),
+            new ReplicationContext(
+                () -> replicationConfig,
+                links::getLink,
+                controlPlane::getDirective,
+                controlPlane::observeEpoch));
     mesh.listen(config.node().listenAddresses().peer().toString());
     links.listen(config.node().listenAddresses().link().toString());
     controlPlane.start();
@@ -125,7 +156,12 @@ public final class NodeCore implements KeyValueService {
 
   /** Returns this node's replica of {@code partition}, or null if it has none. */
   public @Nullable ReplicatedPartition findPartition(int partition) {
-    return partition >= 0 && partition < partitions.length ? partitions[partition] : null;
+    return replicas.findPartition(partition);
+  }
+
+  /** See {@link ControlPlane#getRemoval}. */
+  public CompletableFuture<String> getRemoval() {
+    return controlPlane.getRemoval();
   }
 
   /** See {@link ControlPlane#handOverLeadership}. */
@@ -136,20 +172,6 @@ public final class NodeCore implements KeyValueService {
   /** Stops all Raft groups and closes the log. The schedulers must run until this completes. */
   public CompletableFuture<?> stopConsensus() {
     return raftHost.close();
-  }
-
-  private static PeerMesh createMesh(NodeConfig config, NodeResources resources) {
-    var mesh =
-        new PeerMesh(
-            config.cluster().site(),
-            config.getNodeId(),
-            resources.network(),
-            resources.logEnvironment().consensusScheduler());
-    List<NodeConfig.ClusterNode> nodes = config.cluster().nodes();
-    for (int nodeId = 0; nodeId < nodes.size(); nodeId++) {
-      mesh.setNodeAddress(nodeId, nodes.get(nodeId).addresses().peer().toString());
-    }
-    return mesh;
   }
 
   private static LinkConfig createLinkConfig(NodeConfig config) {
@@ -165,6 +187,18 @@ public final class NodeCore implements KeyValueService {
             .toList(),
         (long) Math.ceil(siteBytesPerSecond),
         config.replication().relay());
+  }
+
+  /** All replicas of a partition keep the same queue, so the fullest node sets its bounds. */
+  private static ReplicationConfig createReplicationConfig(
+      NodeConfig config, int maxReplicasPerNode) {
+    NodeConfig.Replication settings = config.replication();
+    return new ReplicationConfig(
+        config.cluster().site(),
+        settings.queueMaxBytes() / maxReplicasPerNode,
+        settings.tombstoneMaxBytes() / maxReplicasPerNode,
+        settings.fullsyncInterval(),
+        settings.catchUp());
   }
 
   private SiteStatus.Link describeLink(String remoteSite) {
@@ -183,45 +217,6 @@ public final class NodeCore implements KeyValueService {
         statistics.inbound());
   }
 
-  private void startPartitions(NodeConfig config, Clock clock) {
-    Placement placement = controlPlane.getPlacement();
-    var replicaContext =
-        new ReplicaContext(
-            controlPlane.getConsensus(),
-            clock,
-            resources.random(),
-            resources.readExecutor(),
-            resources.backgroundExecutor(),
-            this::isDiskFull);
-    // All replicas of a partition keep the same queue, so the fullest node sets its bounds.
-    int shareCount = placement.getMaxReplicasPerNode();
-    NodeConfig.Replication settings = config.replication();
-    var replicationContext =
-        new ReplicationContext(
-            new ReplicationConfig(
-                config.cluster().site(),
-                settings.queueMaxBytes() / shareCount,
-                settings.tombstoneMaxBytes() / shareCount,
-                settings.fullsyncInterval(),
-                settings.catchUp()),
-            links::getLink,
-            controlPlane::getDirective,
-            controlPlane::observeEpoch);
-    List<Scheduler> schedulers = resources.partitionSchedulers();
-    for (int partition : placement.getHostedPartitions(config.getNodeId())) {
-      var hosted =
-          new ReplicatedPartition(
-              partition,
-              placement.getMembership(partition),
-              resources.store().openPartition(partition),
-              schedulers.get(hostedReplicas.size() % schedulers.size()),
-              replicaContext,
-              replicationContext);
-      partitions[partition] = hosted;
-      hostedReplicas.put(partition, new HostedPartition(hosted));
-    }
-  }
-
   private boolean isDiskFull() {
     return raftHost.isDiskFull() || resources.storeBlocked().getAsBoolean();
   }
@@ -236,12 +231,48 @@ public final class NodeCore implements KeyValueService {
   private final class DataPlane implements LocalNode {
     @Override
     public SortedMap<Integer, HostedReplica> getReplicas() {
-      return Collections.unmodifiableSortedMap(hostedReplicas);
+      return replicas.getReplicas();
+    }
+
+    @Override
+    public void applySettings(Settings settings) {
+      settings.linkAddresses().forEach(links::setLinkAddresses);
+
+      replicationConfig = createReplicationConfig(config, settings.maxReplicasPerNode());
+    }
+
+    @Override
+    public void startReplica(int partition, Membership initialMembership) {
+      replicas.startReplica(partition, initialMembership);
+    }
+
+    @Override
+    public void deleteReplica(int partition, Runnable onDeleted) {
+      replicas.deleteReplica(partition, onDeleted);
+    }
+
+    @Override
+    public void deleteLog(int partition) {
+      raftHost.removeGroup(partition);
+    }
+
+    @Override
+    public boolean sendSiteMessage(String remoteSite, Supplier<byte[]> message) {
+      SiteLink link = links.getLink(remoteSite);
+      if (!link.isConnected()) {
+        return false;
+      }
+      link.send(
+          new Packet(0, SITE_MESSAGE_SESSION_ID, 0, message.get(), List.of()),
+          SiteLink.Traffic.STREAM);
+      return true;
     }
 
     @Override
     public List<SiteStatus.Link> getLinks() {
-      return remoteSiteNames.stream().map(NodeCore.this::describeLink).toList();
+      return controlPlane.getDirective().remoteSites().stream()
+          .map(site -> describeLink(site.name()))
+          .toList();
     }
 
     @Override

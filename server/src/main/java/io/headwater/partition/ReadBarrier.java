@@ -53,6 +53,10 @@ final class ReadBarrier {
         .forEach(waiter -> waiter.onFailure.run());
   }
 
+  void failAllWaiters() {
+    removeWaiters(_ -> true).forEach(waiter -> waiter.onFailure.run());
+  }
+
   private synchronized boolean addWaiter(Waiter waiter) {
     return waiter.index > appliedIndex && waiters.add(waiter);
   }

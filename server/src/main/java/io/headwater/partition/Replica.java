@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,7 @@ public final class Replica {
   private final CompletableFuture<RaftGroup> group = new CompletableFuture<>();
   private volatile StoreHeader header;
   private volatile boolean valid = true;
+  private boolean deleted;
   private volatile @Nullable Leadership leadership;
 
   /**
@@ -55,7 +57,7 @@ public final class Replica {
       PartitionStore store,
       Scheduler scheduler,
       ReplicaContext context,
-      long retainedMaxBytes,
+      LongSupplier retainedMaxBytes,
       Function<Leader, LeaderListener> listenerFactory) {
     this.partition = partition;
     this.store = store;
@@ -76,7 +78,38 @@ public final class Replica {
         context
             .consensus()
             .startGroup(partition, initialMembership, header.applied(), new Machine(), scheduler));
-    scheduler.scheduleRepeatedly(ReadBarrier.TIMEOUT, readBarrier::failExpiredWaiters);
+    expireReadsRepeatedly();
+  }
+
+  /**
+   * Stops the replica for good, deletes its log and its data, and then runs {@code onDeleted} on
+   * its scheduler. Thread-safe.
+   */
+  public void deleteReplica(Runnable onDeleted) {
+    context.consensus().removeGroup(partition);
+    // Calls reach the consensus scheduler in order, so this one fails once the group has stopped.
+    getRaftGroup()
+        .requestReadIndex(
+            _ ->
+                scheduler.execute(
+                    () -> {
+                      invalidateState();
+                      deleted = true;
+                      readBarrier.failAllWaiters();
+                      store.clear();
+                      onDeleted.run();
+                    }));
+  }
+
+  private void expireReadsRepeatedly() {
+    scheduler.schedule(
+        ReadBarrier.TIMEOUT,
+        () -> {
+          readBarrier.failExpiredWaiters();
+          if (!deleted) {
+            expireReadsRepeatedly();
+          }
+        });
   }
 
   /** See {@link KeyValueService#submitReads}. Thread-safe. */

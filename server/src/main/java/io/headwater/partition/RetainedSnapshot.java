@@ -6,6 +6,7 @@ import io.headwater.storage.PartitionSnapshot;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.PartitionView;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,7 @@ public final class RetainedSnapshot {
   }
 
   private final PartitionStore store;
-  private final long maxBytes;
+  private final LongSupplier maxBytes;
   private @Nullable Lease lease;
   private Version position = Version.ZERO;
   private long retainedBytes;
@@ -44,7 +45,8 @@ public final class RetainedSnapshot {
   private long rewriteCount;
 
   /** The snapshot may take half of {@code maxBytes}, and all of it together with the queue. */
-  RetainedSnapshot(PartitionStore store, long maxBytes) {
+  
+  RetainedSnapshot(PartitionStore store, LongSupplier maxBytes) {
     this.store = store;
     this.maxBytes = maxBytes;
   }
@@ -88,8 +90,8 @@ public final class RetainedSnapshot {
    */
   void updateSnapshot(PartitionState state) {
     if (state.role() != Role.SOURCE
-        || 2 * retainedBytes > maxBytes
-        || retainedBytes + state.getQueueBytes() > maxBytes) {
+        || 2 * retainedBytes > maxBytes.getAsLong()
+        || retainedBytes + state.getQueueBytes() > maxBytes.getAsLong()) {
       discardSnapshot();
     } else if (!position.isAfter(state.confirmedPosition()) && state.position().isAfter(position)) {
       discardSnapshot();

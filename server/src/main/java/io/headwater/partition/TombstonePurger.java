@@ -7,6 +7,7 @@ import io.headwater.storage.PartitionStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** Removes a partition's oldest tombstones, through the log. */
 public final class TombstonePurger {
@@ -14,11 +15,11 @@ public final class TombstonePurger {
   private static final long IDLE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Leader leader;
-  private final long maxBytes;
+  private final LongSupplier maxBytes;
   private boolean committing;
   private long nextPurgeNanos;
 
-  public TombstonePurger(Leader leader, long maxBytes) {
+  public TombstonePurger(Leader leader, LongSupplier maxBytes) {
     this.leader = leader;
     this.maxBytes = maxBytes;
     this.nextPurgeNanos = getNanoTime();
@@ -31,7 +32,7 @@ public final class TombstonePurger {
   public void purgeTombstones(Version confirmed, Version limit) {
     PartitionStore store = leader.getReplica().getStore();
     long tombstoneBytes = store.getTombstoneBytes();
-    boolean overBound = tombstoneBytes > maxBytes;
+    boolean overBound = tombstoneBytes > maxBytes.getAsLong();
     if (committing || tombstoneBytes == 0 || (!overBound && getNanoTime() - nextPurgeNanos < 0)) {
       return;
     }

@@ -17,7 +17,8 @@ final class GroupHandle implements RaftGroup {
 
   GroupHandle(RequestQueue requests, Membership initialMembership) {
     this.requests = requests;
-    this.status = new Status(0, NO_LEADER, initialMembership, List.of(), true, false);
+
+    this.status = new Status(0, NO_LEADER, initialMembership, false, List.of(), true, false);
   }
 
   void setReplica(GroupReplica replica) {

@@ -337,6 +337,7 @@ final class GroupReplica {
             getTerm(),
             leaderNodeId,
             membership,
+            membershipIndex <= commitIndex,
             currentNodeIds,
             isRecovering(),
             machine.isReplaying()));

@@ -1,10 +1,12 @@
 package io.headwater.raft;
 
+import io.headwater.runtime.Clock;
 import io.headwater.runtime.Scheduler;
 import io.headwater.transport.PeerNetwork;
 import io.headwater.transport.PeerNetwork.Channel;
 import io.headwater.wal.LogEnvironment;
 import io.headwater.wal.WriteAheadLog;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -35,12 +37,19 @@ final class HostContext {
   private final ArrayDeque<GroupReplica> changedReplicas = new ArrayDeque<>();
   private boolean outputScheduled;
   private long groupWindowBytes;
+  private final Clock clock;
+  private long snapshotIdleNanos;
+
+  /** The limit on all outgoing snapshots together. */
+  volatile double snapshotBytesPerSecond = Double.POSITIVE_INFINITY;
 
   HostContext(
       RaftConfig config, LogEnvironment environment, PeerNetwork network, RandomGenerator random) {
     this.config = config;
     this.localNodeId = network.getLocalNodeId();
     this.random = random;
+    this.clock = environment.clock();
+    this.snapshotIdleNanos = clock.getNanoTime();
     this.scheduler = environment.consensusScheduler();
     this.ioExecutor = environment.ioExecutor();
     this.log = new WriteAheadLog(config.log(), environment, createId());
@@ -61,6 +70,16 @@ final class HostContext {
   /** Returns one group's share of {@link RaftConfig#windowBytes}. */
   long getGroupWindowBytes() {
     return groupWindowBytes;
+  }
+
+  /** Charges a snapshot chunk to the rate limit, and returns the delay before the next one. */
+  Duration chargeSnapshotBytes(int byteCount) {
+    long nowNanos = clock.getNanoTime();
+    long delayNanos =
+        Math.max(0, snapshotIdleNanos - nowNanos)
+            + (long) (byteCount * 1e9 / snapshotBytesPerSecond);
+    snapshotIdleNanos = nowNanos + delayNanos;
+    return Duration.ofNanos(delayNanos);
   }
 
   void sendMessage(int nodeId, int groupId, long term, Message message) {

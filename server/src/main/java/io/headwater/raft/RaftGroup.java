@@ -13,6 +13,7 @@ public interface RaftGroup {
   /**
    * What this replica last knew about its group.
    *
+   * @param membershipCommitted whether this replica knows that {@code membership} is committed
    * @param currentNodeIds on the leader, the replicas that respond and have nearly all entries
    * @param recovering whether this replica must catch up before it counts toward a quorum
    * @param replaying whether the state machine is far behind the log, as after a crash
@@ -21,6 +22,7 @@ public interface RaftGroup {
       long term,
       int leaderNodeId,
       Membership membership,
+      boolean membershipCommitted,
       List<Integer> currentNodeIds,
       boolean recovering,
       boolean replaying) {}

@@ -106,6 +106,11 @@ public final class RaftHost implements Consensus {
     return result;
   }
 
+  /** Limits the rate at which this node sends snapshots. */
+  public void setSnapshotRate(long bytesPerSecond) {
+    context.snapshotBytesPerSecond = (double) bytesPerSecond;
+  }
+
   /** Returns whether new writes should be refused for lack of disk space. Does not block. */
   public boolean isDiskFull() {
     return freeBytes < context.config.minFreeBytes() || context.log.isBlockedByFullDisk();

@@ -5,6 +5,7 @@ import io.headwater.raft.Message.SnapshotChunk;
 import io.headwater.raft.Message.SnapshotOffer;
 import io.headwater.raft.StateMachine.SnapshotReader;
 import io.headwater.wal.LogEntry;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +34,7 @@ final class SnapshotSender {
   private int silentTicks;
   private boolean readerBusy = true;
   private boolean accepted;
+  private boolean throttled;
   private boolean lastChunkSent;
   private boolean closed;
 
@@ -113,6 +115,7 @@ final class SnapshotSender {
     if (source == null
         || closed
         || readerBusy
+        || throttled
         || !accepted
         || lastChunkSent
         || uninstalledChunks.size() >= WINDOW_CHUNKS) {
@@ -136,6 +139,16 @@ final class SnapshotSender {
       lastChunkSent = data == null;
       uninstalledChunks.add(chunk);
       replica.sendMessage(followerNodeId, chunk);
+      Duration delay = context.chargeSnapshotBytes(data == null ? 0 : data.length);
+      if (delay.isPositive()) {
+        throttled = true;
+        context.scheduler.schedule(
+            delay,
+            () -> {
+              throttled = false;
+              readNextChunk();
+            });
+      }
     }
     finishRead();
   }

@@ -30,7 +30,7 @@ record LeaderContext(Leader leader, ReplicationState state, ReplicationContext s
   }
 
   ReplicationConfig getConfig() {
-    return site.config();
+    return site.config().get();
   }
 
   SiteDirective getDirective() {

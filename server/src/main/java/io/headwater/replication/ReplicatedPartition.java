@@ -34,7 +34,7 @@ public final class ReplicatedPartition implements ReplicationControl {
             store,
             scheduler,
             replicaContext,
-            replicationContext.config().queueMaxBytes(),
+            () -> replicationContext.config().get().queueMaxBytes(),
             leader -> {
               PartitionReplicator created =
                   new PartitionReplicator(leader, replicationContext, () -> replicator = null);

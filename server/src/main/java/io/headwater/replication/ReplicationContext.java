@@ -7,10 +7,11 @@ import java.util.function.Supplier;
 /**
  * What the partitions of one node share for replication.
  *
+ * @param config its shares change with the placement
  * @param links returns the link to a remote site of {@code directive}
  */
 public record ReplicationContext(
-    ReplicationConfig config,
+    Supplier<ReplicationConfig> config,
     Function<String, SiteLink> links,
     Supplier<SiteDirective> directive,
     EpochListener epochListener) {

@@ -29,7 +29,8 @@ final class SinkRole implements SiteRole {
 
   SinkRole(LeaderContext context) {
     this.context = context;
-    this.purger = new TombstonePurger(context.leader(), context.getConfig().tombstoneMaxBytes());
+    this.purger =
+        new TombstonePurger(context.leader(), () -> context.getConfig().tombstoneMaxBytes());
     this.completeThrough =
         Watermark.convertWallTime(context.state().completeThroughMillis, context.getClock());
     this.lastAnnounceNanos = context.getNanoTime() - ANNOUNCE_INTERVAL.toNanos();

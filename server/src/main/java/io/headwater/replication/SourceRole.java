@@ -39,7 +39,8 @@ final class SourceRole implements SiteRole {
 
   SourceRole(LeaderContext context, boolean newlyPromoted) {
     this.context = context;
-    this.purger = new TombstonePurger(context.leader(), context.getConfig().tombstoneMaxBytes());
+    this.purger =
+        new TombstonePurger(context.leader(), () -> context.getConfig().tombstoneMaxBytes());
     this.startNanos = context.getNanoTime();
     this.lastMarkNanos = startNanos;
     this.lastCheckpointNanos = startNanos;

@@ -12,9 +12,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +50,7 @@ public final class PeerMesh implements PeerNetwork {
   private final Map<Channel, AtomicLong> submittedBytes = new EnumMap<>(Channel.class);
   private final Map<Integer, Peer> peers = new LinkedHashMap<>();
   private final Set<InboundConnection> inboundConnections = new LinkedHashSet<>();
+  private volatile Supplier<byte[]> queryResponder = () -> new byte[0];
 
   /** Creates a mesh that can send once it has addresses, and receives after {@link #listen}. */
   public PeerMesh(String siteName, int localNodeId, Network network, Scheduler consensusScheduler) {
@@ -80,6 +84,19 @@ public final class PeerMesh implements PeerNetwork {
   /** Closes the connections to and from {@code nodeId}, and refuses new ones. */
   public void removeNode(int nodeId) {
     runOnScheduler(() -> closePeer(nodeId));
+  }
+
+  /** Sets what {@link #queryNode} gets from this node; called on the consensus scheduler. */
+  public void setQueryResponder(Supplier<byte[]> responder) {
+    queryResponder = responder;
+  }
+
+  /**
+   * Queries the node at {@code address}, which need not be a peer. {@code callback} runs once, on
+   * the consensus scheduler, and gets no value after a failure or a timeout.
+   */
+  public void queryNode(String address, Consumer<Optional<byte[]>> callback) {
+    scheduler.execute(() -> PeerQuery.startQuery(network, scheduler, siteName, address, callback));
   }
 
   @Override
@@ -191,6 +208,7 @@ public final class PeerMesh implements PeerNetwork {
     private final Network.Connection connection;
     private @Nullable PeerHandshake handshake;
     private int handshakeTickCount;
+    private boolean queried;
     private long receivedCount;
     private long acknowledgedCount;
 
@@ -203,7 +221,13 @@ public final class PeerMesh implements PeerNetwork {
     public void onMessage(byte[] message) {
       PeerHandshake accepted = handshake;
       try {
-        if (accepted == null) {
+        if (queried) {
+          close();
+        } else if (accepted == null && PeerQuery.isRequest(message)) {
+          // The other node closes the connection, or else the handshake timeout does.
+          queried = true;
+          PeerQuery.answerRequest(message, siteName, queryResponder, connection);
+        } else if (accepted == null) {
           acceptHandshake(PeerHandshake.decode(message));
         } else {
           receivedCount++;

@@ -24,7 +24,7 @@ class PlacementTest {
       assertThat(Collections.frequency(leaders, nodeId))
           .isBetween(1024 / nodeCount, Math.ceilDiv(1024, nodeCount));
     }
-    assertThat((double) placement.getMaxReplicasPerNode())
+    assertThat((double) SiteLayout.createInitial(List.of(), placement).getMaxReplicasPerNode())
         .isLessThan(1.1 * 1024 * replicationFactor / nodeCount);
     for (List<Integer> replicas : placement.replicas()) {
       assertThat(replicas).doesNotHaveDuplicates().hasSize(replicationFactor);

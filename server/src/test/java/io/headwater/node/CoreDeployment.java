@@ -48,6 +48,7 @@ final class CoreDeployment {
     SimulatedProcess process;
     MemoryEngine engine;
     NodeCore core;
+    EngineNodeStore store;
   }
 
   final Simulator simulator;
@@ -56,6 +57,9 @@ final class CoreDeployment {
   final Map<String, Host> hosts = new LinkedHashMap<>();
 
   private final String replicationSettings;
+
+  /** The configuration files that differ from those of {@link #configs}, by node. */
+  final Map<String, String> configTexts = new HashMap<>();
 
   CoreDeployment(long seed, List<String> siteNames, int nodeCount, int partitionCount) {
     this(seed, siteNames, nodeCount, partitionCount, "");
@@ -98,13 +102,10 @@ final class CoreDeployment {
             host.engine == null ? MemoryEngine.Image.EMPTY : host.engine.getDurableImage(),
             simulator.getRandom().nextLong(),
             process.createExecutor());
+    host.store = new EngineNodeStore(host.engine);
     host.core =
         new NodeCore(
-            NodeConfig.parse(
-                configs
-                    .formatConfig(getSite(name), name)
-                    .replace("[replication]", "[replication]\n" + replicationSettings),
-                Path.of("/simulated", name + ".toml")),
+            NodeConfig.parse(getConfigText(name), Path.of("/simulated/node.toml")),
             new NodeResources(
                 RAFT_CONFIG,
                 new LogEnvironment(
@@ -114,7 +115,7 @@ final class CoreDeployment {
                     process.createScheduler(),
                     process.createScheduler(),
                     process.createExecutor()),
-                new EngineNodeStore(host.engine),
+                host.store,
                 () -> false,
                 network.attach(process),
                 simulator.splitRandom(),
@@ -123,6 +124,29 @@ final class CoreDeployment {
                 _ -> process.createScheduler(),
                 process.createExecutor(),
                 process.createBackgroundExecutor()));
+  }
+
+  String getConfigText(String name) {
+    return configTexts.getOrDefault(
+        name,
+        configs
+            .formatConfig(getSite(name), name)
+            .replace("[replication]", "[replication]\n" + replicationSettings));
+  }
+
+  /** Runs `node add` or `node replace` at {@code entryNode}, without starting the node. */
+  void addNode(String entryNode, String name, String replacedName) {
+    String text = configs.formatConfig(getSite(name), name) + configs.formatMember(name);
+    var node = NodeConfig.parse(text, Path.of("/simulated/node.toml")).getLocalNode();
+    int nodeId =
+        awaitResult(getOperations(entryNode).getMembership().addNode(node, replacedName)).id();
+    configTexts.put(name, text.replace("node = { ", "node = { id = " + nodeId + ", "));
+  }
+
+  void wipeNode(String name) {
+    crashNode(name);
+    hosts.remove(name);
+    startNode(name);
   }
 
   void crashNode(String name) {
@@ -139,7 +163,7 @@ final class CoreDeployment {
 
   void cutSite(String site) {
     network.partition(
-        configs.getNodeNames(site),
+        hosts.keySet().stream().filter(name -> getSite(name).equals(site)).toList(),
         hosts.keySet().stream().filter(name -> !getSite(name).equals(site)).toList());
   }
 

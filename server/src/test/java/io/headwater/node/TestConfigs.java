@@ -1,7 +1,5 @@
 package io.headwater.node;
 
-import io.headwater.config.NodeConfig;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -19,8 +17,12 @@ record TestConfigs(
     return IntStream.rangeClosed(1, nodeCount).mapToObj(number -> site + "-" + number).toList();
   }
 
-  NodeConfig createConfig(String site, String nodeName, Path directory) {
-    return NodeConfig.parse(formatConfig(site, nodeName), directory.resolve(nodeName + ".toml"));
+  String formatMember(String member) {
+    var text = new StringBuilder("[[cluster.nodes]]\nname = \"" + member + "\"\n");
+    for (String port : List.of("client", "admin", "peer", "link")) {
+      text.append("%s_address = \"%s\"\n".formatted(port, addresses.apply(member + "/" + port)));
+    }
+    return text.toString();
   }
 
   String formatConfig(String site, String nodeName) {
@@ -36,12 +38,7 @@ record TestConfigs(
         initial_source = "%s"
         """
             .formatted(nodeName, nodeName, site, partitionCount, siteNames.getFirst()));
-    for (String member : getNodeNames(site)) {
-      text.append("[[cluster.nodes]]\nname = \"" + member + "\"\n");
-      for (String port : List.of("client", "admin", "peer", "link")) {
-        text.append("%s_address = \"%s\"\n".formatted(port, addresses.apply(member + "/" + port)));
-      }
-    }
+    getNodeNames(site).forEach(member -> text.append(formatMember(member)));
     for (String remoteSite : siteNames) {
       if (!remoteSite.equals(site)) {
         String linkAddresses =

@@ -20,6 +20,7 @@ import io.headwater.wal.LogEnvironment;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /** One node across its restarts: a {@link NodeCore} with simulated resources. */
@@ -154,14 +155,15 @@ final class SiteNode {
   private NodeConfig createConfig() {
     RunParameters parameters = deployment.parameters;
     return new NodeConfig(
-        new NodeConfig.Node(name, Path.of(name), 1L << 30, 1, getAddresses()),
+        new NodeConfig.Node(name, OptionalInt.empty(), Path.of(name), 1L << 30, 1, getAddresses()),
         new NodeConfig.Cluster(
             site.name,
             parameters.partitionCount(),
             site.nodes.size(),
             site.nodes.stream()
                 .map(node -> new NodeConfig.ClusterNode(node.name, node.getAddresses(), ""))
-                .toList()),
+                .toList(),
+            NodeConfig.Rebalancing.DEFAULT),
         new NodeConfig.Replication(
             Site.getName(0),
             parameters.queueMaxBytes() * parameters.partitionCount(),

@@ -1,0 +1,92 @@
+package io.headwater.node;
+
+import io.headwater.cluster.LocalNode;
+import io.headwater.partition.ReplicaContext;
+import io.headwater.raft.Membership;
+import io.headwater.replication.ReplicatedPartition;
+import io.headwater.replication.ReplicationContext;
+import io.headwater.runtime.Scheduler;
+import io.headwater.storage.NodeStore;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas that a node runs. Lookups are thread-safe; changes run on the control scheduler. */
+final class HostedReplicas {
+  private final NodeStore store;
+  private final List<Scheduler> schedulers;
+  private final ReplicaContext replicaContext;
+  private final ReplicationContext replicationContext;
+  private final AtomicReferenceArray<@Nullable ReplicatedPartition> partitions;
+  private final SortedMap<Integer, LocalNode.HostedReplica> replicas =
+      new ConcurrentSkipListMap<>();
+  private final Map<Integer, Integer> schedulerIndexes = new HashMap<>();
+  private final int[] replicaCountsByScheduler;
+
+  HostedReplicas(
+      int partitionCount,
+      NodeResources resources,
+      ReplicaContext replicaContext,
+      ReplicationContext replicationContext) {
+    this.store = resources.store();
+    this.schedulers = resources.partitionSchedulers();
+    this.replicaContext = replicaContext;
+    this.replicationContext = replicationContext;
+    partitions = new AtomicReferenceArray<>(partitionCount);
+    replicaCountsByScheduler = new int[schedulers.size()];
+  }
+
+  @Nullable ReplicatedPartition findPartition(int partition) {
+    return partition >= 0 && partition < partitions.length() ? partitions.get(partition) : null;
+  }
+
+  SortedMap<Integer, LocalNode.HostedReplica> getReplicas() {
+    return Collections.unmodifiableSortedMap(replicas);
+  }
+
+  void startReplica(int partition, Membership initialMembership) {
+    int index = 0;
+    for (int candidate = 1; candidate < schedulers.size(); candidate++) {
+      if (replicaCountsByScheduler[candidate] < replicaCountsByScheduler[index]) {
+        index = candidate;
+      }
+    }
+    replicaCountsByScheduler[index]++;
+    schedulerIndexes.put(partition, index);
+    var hosted =
+        new ReplicatedPartition(
+            partition,
+            initialMembership,
+            store.openPartition(partition),
+            schedulers.get(index),
+            replicaContext,
+            replicationContext);
+    partitions.set(partition, hosted);
+    replicas.put(partition, new HostedPartition(hosted));
+  }
+
+  /** See {@link LocalNode#deleteReplica}. */
+  void deleteReplica(int partition, Runnable onDeleted) {
+    ReplicatedPartition hosted = partitions.getAndSet(partition, null);
+    if (hosted != null) {
+      replicas.remove(partition);
+      replicaCountsByScheduler[Objects.requireNonNull(schedulerIndexes.remove(partition))]--;
+      hosted.getReplica().deleteReplica(onDeleted);
+      return;
+    }
+    replicaContext.consensus().removeGroup(partition);
+    schedulers
+        .getFirst()
+        .execute(
+            () -> {
+              store.openPartition(partition).clear();
+              onDeleted.run();
+            });
+  }
+}
