@@ -105,7 +105,9 @@ public final class DeploymentOptions {
         new DeploymentLayout(
             requireNonNullElse(siteCount, base.layout().siteCount()),
             requireNonNullElse(nodeCount, base.layout().nodeCount()),
-            requireNonNullElse(basePort, base.layout().basePort()));
+            requireNonNullElse(basePort, base.layout().basePort()),
+            base.layout().addedNodeSites(),
+            base.layout().removedNodes());
     if (saved != null && !layout.equals(saved.layout())) {
       throw new IllegalArgumentException(
           ("the deployment was created with --sites %d --nodes %d --base-port %d, which cannot"

@@ -18,7 +18,7 @@ record DeploymentSettings(
     DeploymentLayout layout,
     LinkConditions link,
     Map<String, String> configOverrides) {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   static Path getFile(Path directory) {
     return directory.resolve("deployment.json");
@@ -45,6 +45,10 @@ record DeploymentSettings(
 
   void save(Path directory) throws IOException {
     StateFiles.replaceFile(getFile(directory), Json.formatJson(this));
+  }
+
+  DeploymentSettings withLayout(DeploymentLayout newLayout) {
+    return new DeploymentSettings(formatVersion, newLayout, link, configOverrides);
   }
 
   DeploymentSettings withLink(LinkConditions newLink) {

@@ -135,6 +135,11 @@ final class DeploymentStarter {
     return configs;
   }
 
+  /** Saves {@code settings} and rewrites the configuration files. The caller holds the lock. */
+  void saveSettings(DeploymentSettings settings) throws IOException {
+    saveSettings(settings, createConfigs(settings));
+  }
+
   private void saveSettings(DeploymentSettings settings, Map<LocalNode, String> configs)
       throws IOException {
     settings.save(directory);
@@ -148,7 +153,7 @@ final class DeploymentStarter {
    * Returns the nodes that are not running, after checking that their ports are free. Without that
    * check, another deployment's node on the same port could answer the readiness requests.
    */
-  private static List<LocalNode> selectStoppedNodes(List<LocalNode> nodes) throws IOException {
+  static List<LocalNode> selectStoppedNodes(List<LocalNode> nodes) throws IOException {
     List<LocalNode> stoppedNodes = new ArrayList<>();
     for (LocalNode node : nodes) {
       if (!node.getProcess().isAlive()) {
@@ -212,7 +217,7 @@ final class DeploymentStarter {
         () -> {
           ManagedProcess.killAll(startedProcesses);
           if (previousSettings != null) {
-            saveSettings(previousSettings, createConfigs(previousSettings));
+            saveSettings(previousSettings);
             new EmulatorProcess(directory, previousSettings.layout()).synchronize();
           } else {
             for (Path dataDirectory : createdDataDirectories) {

@@ -177,6 +177,16 @@ public final class LocalDeployment {
     new DeploymentStarter(directory).startNodes(findNodes(names));
   }
 
+  /** Adds and starts {@code count} nodes, and returns them once they have their replicas. */
+  public List<LocalNode> addNodes(String site, int count) throws IOException {
+    return new SiteResizer(directory).addNodes(site, count);
+  }
+
+  /** Removes nodes, running or not, from their sites, and then deletes their files. */
+  public void removeNodes(List<String> names) throws IOException {
+    new SiteResizer(directory).removeNodes(findNodes(names));
+  }
+
   /** Sends SIGSTOP to the node. */
   public void pauseNode(String name) throws IOException {
     getNode(name).getProcess().setPaused(true);

@@ -30,6 +30,11 @@ public record LocalNode(String name, String site, int clientPort, Path directory
     return getProcess().getLogFile();
   }
 
+  /** Returns the identifier within the site, which is one less than the number in the name. */
+  int getNodeId() {
+    return Integer.parseInt(name.substring(site.length() + 1)) - 1;
+  }
+
   String getPeerAddress() {
     return formatAddress(clientPort + 2);
   }

@@ -4,11 +4,12 @@ import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParentCommand;
 
 /** The {@code local node} command. */
-@Command(name = "node", description = "Inject and end node faults.")
+@Command(name = "node", description = "Add and remove nodes; inject and end node faults.")
 final class LocalNodeCommand {
   /** The nodes that a subcommand applies to. */
   static final class Selection {
@@ -21,6 +22,35 @@ final class LocalNodeCommand {
   }
 
   @ParentCommand private LocalCommand parent;
+
+  @Command(name = "add", description = "Add nodes to a site and wait for the rebalancing.")
+  void addNodes(
+      @Option(
+              names = "--site",
+              paramLabel = "NAME",
+              defaultValue = "site-a",
+              description = "The site.")
+          String site,
+      @Option(
+              names = "--count",
+              paramLabel = "N",
+              defaultValue = "1",
+              description = "The number of nodes.")
+          int count)
+      throws IOException {
+    parent.runAction(
+        deployment ->
+            parent.printProgress(
+                "Added "
+                    + String.join(
+                        ", ",
+                        deployment.addNodes(site, count).stream().map(LocalNode::name).toList())));
+  }
+
+  @Command(name = "remove", description = "Move all replicas off nodes and delete the nodes.")
+  void removeNodes(@Mixin Selection selection) throws IOException {
+    runForAll(selection, "Removed", deployment -> deployment.removeNodes(selection.names));
+  }
 
   @Command(name = "kill", description = "Send SIGKILL.")
   void killNodes(@Mixin Selection selection) throws IOException {

@@ -10,6 +10,7 @@ import io.headwater.local.emulator.Route;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Generates each node's configuration, sized to the machine and to the number of nodes. */
 final class NodeConfigWriter {
@@ -23,10 +24,16 @@ final class NodeConfigWriter {
   /** Keys that identify a node and therefore cannot have one value on all nodes. */
   private static final List<String> GENERATED_KEYS =
       List.of(
-          "node.name", "node.data_directory", "cluster.site", "cluster.nodes", "replication.sites");
+          "node.name",
+          "node.id",
+          "node.data_directory",
+          "cluster.site",
+          "cluster.nodes",
+          "replication.sites");
 
   private final DeploymentSettings settings;
   private final List<LocalNode> nodes;
+  private final List<LocalNode> addedNodes;
   private final List<Route> routes;
   private final long machineMemoryBytes;
   private final int machineCores;
@@ -42,7 +49,8 @@ final class NodeConfigWriter {
   NodeConfigWriter(
       Path directory, DeploymentSettings settings, long machineMemoryBytes, int machineCores) {
     this.settings = settings;
-    this.nodes = settings.layout().getNodes(directory);
+    this.nodes = settings.layout().getInitialNodes(directory);
+    this.addedNodes = settings.layout().getAddedNodes(directory);
     this.routes = settings.layout().getRoutes(directory);
     this.machineMemoryBytes = machineMemoryBytes;
     this.machineCores = machineCores;
@@ -53,6 +61,9 @@ final class NodeConfigWriter {
     DeploymentLayout layout = settings.layout();
     var text = new ConfigText();
     text.setString("node.name", node.name());
+    if (addedNodes.contains(node)) {
+      text.setInteger("node.id", node.getNodeId());
+    }
     text.setString("node.data_directory", node.getDataDirectory().toString());
     if (!settings.configOverrides().containsKey(MEMORY_KEY)) {
       text.setString(MEMORY_KEY, (computeNodeMemoryBytes() >> 20) + "MiB");
@@ -64,7 +75,8 @@ final class NodeConfigWriter {
         Math.min(MAX_PARTITION_COUNT, PARTITIONS_PER_NODE * layout.nodeCount()));
     text.setString("replication.initial_source", layout.getSiteNames().getFirst());
     text.applyOverrides(settings.configOverrides(), GENERATED_KEYS);
-    nodes.stream()
+    // An initial node keeps its first list, which a restart does not depend on.
+    Stream.concat(nodes.stream(), addedNodes.stream().filter(_ -> addedNodes.contains(node)))
         .filter(member -> member.site().equals(node.site()))
         .forEach(member -> text.addNode(describeMember(member)));
     layout.getSiteNames().stream()

@@ -34,6 +34,13 @@ public final class PortReservation implements AutoCloseable {
     return reservePorts(DeploymentLayout.countPorts(siteCount, nodeCount));
   }
 
+  /** Like {@link #reserveForDeployment}, with room for {@code addedNodeCount} further nodes. */
+  public static PortReservation reserveForGrowth(int siteCount, int nodeCount, int addedNodeCount)
+      throws IOException {
+    return reservePorts(
+        DeploymentLayout.countPorts(siteCount, nodeCount) + addedNodeCount * LocalNode.PORT_COUNT);
+  }
+
   /** Reserves {@code portCount} consecutive ports. */
   public static PortReservation reservePorts(int portCount) throws IOException {
     int blockCount = Math.ceilDiv(portCount, BLOCK_SIZE);
