@@ -15,9 +15,8 @@ rejected by reasoning or arithmetic.
 | The whole document with a revision (chosen) | The state machine has one rule. A change is a function of the document, applied until it changes nothing, so a retry after a lost response is harmless. |
 
 The conditions that matter are then one line each: an epoch only rises, and a switchover commits only
-while its own drain is in the document. Members and placement are in the document, so adding or
-removing a node will be another such function; starting and stopping replicas to follow it is not
-written yet. A node flushes its store after each change and restarts from that copy, so partitions
+while its own drain is in the document. Adding or removing a node is another such function
+([membership.md](membership.md)). A node flushes its store after each change and restarts from that copy, so partitions
 serve without a metadata majority.
 
 ## Leaders: announcements, not metadata
@@ -78,8 +77,7 @@ Draining through the directive has two races that a check of "no leader accepts 
 - A deposed leader reports itself drained while its successor has accepted more writes. So these
   reports count only after a ReadIndex round in the same term.
 - A node that has not learned of the drain wins an election after the check and accepts a write. So
-  every node must have stored the drain first, and a switchover refuses to start with a node down.
-  Recording the drain in each partition's own log would lift that limit.
+  the drain is first recorded in each partition's own log.
 
 On three local sites at 80 ms, idle, a switchover took 0.70 s and the way back 0.64 s.
 
