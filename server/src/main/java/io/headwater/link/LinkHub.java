@@ -125,11 +125,11 @@ public final class LinkHub {
 
   /** Returns the link to the site that should relay this node's packets, or null if none should. */
   private @Nullable OutboundLink findRelay() {
-    OutboundLink first = links.values().stream().findFirst().orElse(null);
-    return first != null
-            && node.config().isRelaySite(first.getSiteName())
-            && isSource.getAsBoolean()
-        ? first
+    return isSource.getAsBoolean()
+        ? links.values().stream()
+            .filter(link -> node.config().isRelaySite(link.getSiteName()))
+            .findFirst()
+            .orElse(null)
         : null;
   }
 

@@ -40,6 +40,7 @@ class MembershipChangeTest {
     load.awaitWrites(500);
 
     load.stop();
+    deployment.forgetClients();
     deployment.assertConvergence(data);
     assertThat(deployment.getSinkStatus("site-b").required("fullsync_keys_sent").asLong()).isZero();
 

@@ -174,6 +174,11 @@ public final class TestDeployment implements BeforeEachCallback, AfterEachCallba
     return deployment.getStatus().getSite(SOURCE).linkBytesSentTo().get(sink);
   }
 
+  /** Makes {@link #getClient} use the current nodes, after some were added or removed. */
+  public void forgetClients() {
+    clients.clear();
+  }
+
   public SiteClient getClient(String site) throws IOException {
     if (!clients.containsKey(site)) {
       clients.put(site, registerResource(new SiteClient(deployment.getClientAddresses(site))));
