@@ -45,7 +45,6 @@ public final class RetainedSnapshot {
   private long rewriteCount;
 
   /** The snapshot may take half of {@code maxBytes}, and all of it together with the queue. */
-  
   RetainedSnapshot(PartitionStore store, LongSupplier maxBytes) {
     this.store = store;
     this.maxBytes = maxBytes;
