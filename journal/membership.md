@@ -73,6 +73,15 @@ A reset's identifier starts with the metadata revision, and a leader presents on
 that its partition completed. A drain's revision is committed to each partition's log, and a leader
 with an older directive refuses writes, so a switchover no longer needs every node.
 
+## Under the promise check
+
+One run of three local sites with 24 partitions, `check --site` at 200 operations/s per site, and a
+few thousand keys. The source grew from 3 to 6 nodes in 24 s, process starts included, and shrank to 4
+in 8 s. The check found no violation in 69,010 operations, and fullsync sent no key.
+
+Read p99 at the source was 86 ms during the change and 82 ms after it, on 16 cores with a load average
+near 150. So the run says nothing about the 10 ms target, nor about snapshots of large partitions.
+
 ## What went wrong
 
 The messages between control planes first used session identifier 0. Epoch announcements use it too,

@@ -128,7 +128,6 @@ final class Procedures {
         scrubs.getRemainingReplicaCount(),
         node.isDiskFull(),
         node.hasCorruptFile(),
-        
         metadata.getDocument().revision(),
         node.getLinks());
   }
