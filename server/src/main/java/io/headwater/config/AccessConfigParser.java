@@ -20,12 +20,7 @@ final class AccessConfigParser {
 
   static ConfigTable getSecurityTable(ConfigTable root) {
     return root.getTable(
-        "security",
-        "authority_file",
-        "certificate_file",
-        "key_file",
-        "users_file",
-        "trusted_network");
+        "security", "authority_file", "certificate_file", "key_file", "users_file");
   }
 
   /** Returns null if {@code table} names no file. If it names one, all four are required. */

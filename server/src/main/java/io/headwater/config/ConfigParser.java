@@ -60,9 +60,9 @@ final class ConfigParser {
             parseToml(text, file),
             List.of("node", "cluster", "replication", "storage", "clients", "security"));
     NodeConfig.Cluster cluster = parseCluster(root);
-    ConfigTable securityTable = AccessConfigParser.getSecurityTable(root);
-    SecurityFiles security = AccessConfigParser.parseSecurity(securityTable);
-    boolean loopbackOnly = security == null && !securityTable.getBoolean("trusted_network", false);
+    SecurityFiles security =
+        AccessConfigParser.parseSecurity(AccessConfigParser.getSecurityTable(root));
+    boolean loopbackOnly = security == null;
     return new NodeConfig(
         parseNode(root, cluster, loopbackOnly, file),
         cluster,

@@ -94,16 +94,6 @@ class NodeConfigTest {
   }
 
   @Test
-  void trustedNetworkAllowsOtherListenAddresses() {
-    String text =
-        TEXT.replace("[cluster]", "client_listen = \"0.0.0.0:7010\"\n[cluster]")
-            + "[security]\ntrusted_network = true\n";
-
-    assertThat(NodeConfig.parse(text, FILE).node().listenAddresses().client().host())
-        .isEqualTo("0.0.0.0");
-  }
-
-  @Test
   void parsesClientLimits() {
     String text =
         TEXT

@@ -18,15 +18,15 @@ record Inventory(int formatVersion, List<Site> sites, Map<String, String> settin
 
   private static final String DATA_DIRECTORY = "/var/lib/headwater";
   private static final List<String> GENERATED_KEYS =
-      List.of("node.name", "cluster.site", "cluster.nodes", "replication.sites");
+      List.of("node.name", "node.id", "cluster.site", "cluster.nodes", "replication.sites");
 
   /** These keys are recorded in the data directories, which refuse a different value. */
   private static final List<String> FIXED_KEYS =
       List.of(
           "cluster.partition_count", "cluster.replication_factor", "replication.initial_source");
 
-  /** {@code replicationFactor} is the default for the node count at the site's creation. */
-  record Site(String name, int replicationFactor, List<Node> nodes) {}
+  /** The first {@code founderCount} nodes create the site; the others join it. */
+  record Site(String name, int founderCount, List<Node> nodes) {}
 
   record Node(String name, Host host) {}
 
@@ -48,10 +48,7 @@ record Inventory(int formatVersion, List<Site> sites, Map<String, String> settin
   /** Adds the site if it is new, and a node for each of {@code hosts} that the site lacks. */
   void addHosts(String siteName, List<Host> hosts) {
     if (sites.stream().noneMatch(site -> site.name().equals(siteName))) {
-      int replicationFactor =
-          NodeConfig.Cluster.computeDefaultReplicationFactor(
-              (int) hosts.stream().distinct().count());
-      sites.add(new Site(siteName, replicationFactor, new ArrayList<>()));
+      sites.add(new Site(siteName, (int) hosts.stream().distinct().count(), new ArrayList<>()));
     }
     List<Node> nodes =
         sites.stream().filter(site -> site.name().equals(siteName)).findAny().orElseThrow().nodes();
@@ -67,16 +64,23 @@ record Inventory(int formatVersion, List<Site> sites, Map<String, String> settin
   String formatConfig(Site site, Node node) {
     var text = new ConfigText();
     text.setString("node.name", node.name());
+    int nodeId = site.nodes().indexOf(node);
+    boolean joins = nodeId >= site.founderCount();
+    if (joins) {
+      text.setInteger("node.id", nodeId);
+    }
     text.setString("node.data_directory", DATA_DIRECTORY + "/" + node.name());
     text.setString("security.authority_file", DeploymentDirectory.AUTHORITY_FILE);
     text.setString("security.certificate_file", DeploymentDirectory.CERTIFICATE_FILE);
     text.setString("security.key_file", DeploymentDirectory.KEY_FILE);
     text.setString("security.users_file", DeploymentDirectory.USERS_FILE);
     text.setString("cluster.site", site.name());
-    text.setInteger("cluster.replication_factor", site.replicationFactor());
+    text.setInteger(
+        "cluster.replication_factor",
+        NodeConfig.Cluster.computeDefaultReplicationFactor(site.founderCount()));
     text.setString("replication.initial_source", sites.getFirst().name());
     text.applyOverrides(settings, GENERATED_KEYS);
-    for (Node member : site.nodes()) {
+    for (Node member : joins ? site.nodes() : site.nodes().subList(0, site.founderCount())) {
       Host host = member.host();
       text.addNode(new NodeConfig.ClusterNode(member.name(), host.computeAddresses(), host.zone()));
     }

@@ -116,6 +116,8 @@ class InitCommandTest {
       assertThat(loadSecurity(name).hasReloadFailed()).isFalse();
     }
     assertThat(loadConfig("east-5").cluster().replicationFactor()).isEqualTo(3);
+    assertThat(getNodeFile("east-5", "node.toml")).content().contains("id = 4");
+    assertThat(getNodeFile("east-1", "node.toml")).content().doesNotContain("id = ", "east-5");
     assertThat(loadConfig("west-1").replication().sites())
         .map(NodeConfig.RemoteSite::name)
         .containsExactly("east", "north");
