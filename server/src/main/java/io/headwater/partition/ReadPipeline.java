@@ -64,22 +64,23 @@ final class ReadPipeline {
 
   /**
    * Runs {@code operations} on the leader. It knows what its unapplied entries change, so a read of
-   * one key needs only the confirmation that it still leads, and never waits for the partition's
-   * scheduler. A cached record is read on the caller's thread meanwhile (journal/read-path.md).
+   * known keys needs only the confirmation that it still leads, and rarely waits for the
+   * partition's scheduler. A cached record is read on the caller's thread meanwhile
+   * (journal/read-path.md).
    */
   void submitToLeader(Leader leader, List<? extends Operation> operations) {
-    List<Operation> multiKey = new ArrayList<>(0);
+    List<Operation> awaitingApply = new ArrayList<>(0);
     List<Operation> deferred = new ArrayList<>(0);
     List<Operation> executed = new ArrayList<>(operations.size());
     for (Operation operation : operations) {
       List<Key> keys = operation.getKeys();
-      if (keys.size() != 1 || !replica.isServing()) {
-        multiKey.add(operation);
+      if (keys.isEmpty() || !replica.isServing()) {
+        awaitingApply.add(operation);
         continue;
       }
       int initialAccessNumber = accessNumber;
       byte[] record =
-          leader.getUnappliedChanges().containsKey(keys.getFirst())
+          keys.size() > 1 || leader.getUnappliedChanges().containsKey(keys.getFirst())
               ? null
               : replica.getStore().findCachedRecord(keys.getFirst());
       boolean finished =
@@ -89,10 +90,10 @@ final class ReadPipeline {
                   == Outcome.SUCCEEDED;
       (finished ? executed : deferred).add(operation);
     }
-    if (!multiKey.isEmpty()) {
-      submitOperations(multiKey);
+    if (!awaitingApply.isEmpty()) {
+      submitOperations(awaitingApply);
     }
-    if (multiKey.size() < operations.size()) {
+    if (awaitingApply.size() < operations.size()) {
       RaftGroup group = replica.getRaftGroup();
       group.requestReadIndex(
           index -> {
@@ -113,18 +114,25 @@ final class ReadPipeline {
     }
   }
 
-  /** Runs a single-key {@code operation} on a state that includes the log through {@code index}. */
+  /** Runs {@code operation} on a state that includes its keys' changes through {@code index}. */
   private void runAtIndex(Leader leader, Operation operation, long index) {
-    UnappliedChanges.Node node =
-        leader.getUnappliedChanges().findCommittedNode(operation.getKeys().getFirst(), index);
-    if (node == null) {
-      runOperation(operation, null);
-    } else if (node.mutation.next() != null
-        && node.entry.role == replica.getAppliedState().role()) {
-      runOperation(operation, node.mutation.next());
-    } else {
-      submitOperations(List.of(operation));
+    List<Key> keys = operation.getKeys();
+    for (Key key : keys) {
+      UnappliedChanges.Node node = leader.getUnappliedChanges().findCommittedNode(key, index);
+      if (node == null) {
+        continue;
+      }
+      // Only a snapshot of the store shows several keys at one index.
+      if (keys.size() == 1
+          && node.mutation.next() != null
+          && node.entry.role == replica.getAppliedState().role()) {
+        runOperation(operation, node.mutation.next());
+      } else {
+        submitOperations(List.of(operation));
+      }
+      return;
     }
+    runOperation(operation, null);
   }
 
   private static boolean isReadable(int accessNumber) {
