@@ -139,7 +139,7 @@ public final class Node implements AutoCloseable {
     NodeConfig config = NodeConfig.load(configFile);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
     ThreadPriorities.startAdjusting(
-        "client|consensus|log-sync|read-",
+        "client|consensus|log-sync|read-|partition|VM Thread|ZDriver|ZWorker",
         "link-encode|link-decode|background|rocksdb|C2 Compiler");
     var stopping = new AtomicBoolean();
     Node node =

@@ -60,6 +60,8 @@ final class RocksOptions implements AutoCloseable {
             .setCreateIfMissing(true)
             .setCreateMissingColumnFamilies(true)
             .setAtomicFlush(true)
+            // Otherwise a write group waits until each of its threads has had a core.
+            .setAllowConcurrentMemtableWrite(false)
             .setWriteBufferManager(
                 addResource(new WriteBufferManager(budget.getMemtableBytes(), cache)))
             .setRateLimiter(
