@@ -116,6 +116,10 @@ final class EpochTransitions {
       record.awaitingAdoption = true;
       record.backlogDropped = true;
       record.closeRuns(partition.position());
+      if (state.lacksAdoptedChange(record)) {
+        record.completeThroughMillis =
+            Math.min(record.completeThroughMillis, state.agreementMillis);
+      }
     }
     PartitionState promoted =
         partition.withRole(Role.SOURCE, new Version(epoch, partition.position().sequence()));

@@ -166,6 +166,14 @@ final class ReplicationState {
         && !sourceHistory.containsVersion(metadata.version());
   }
 
+  /**
+   * Returns whether {@code sink} may lack a change that this source took from another site. Such a
+   * change can have been acknowledged before the sink's {@code completeThroughMillis}.
+   */
+  boolean lacksAdoptedChange(SinkRecord sink) {
+    return lastForeignPosition.isAfter(sink.completePosition);
+  }
+
   /** Makes this site an ordinary sink, which holds no unreplicated write. */
   void forgetOwnEpochs() {
     ownEpochs.clear();

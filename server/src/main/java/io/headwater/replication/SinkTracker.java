@@ -163,7 +163,9 @@ final class SinkTracker {
 
   /** Returns a time at which the sink followed this source and had all its writes, or 0. */
   long getAgreementMillis() {
-    return Math.min(followedMillis, record.completeThroughMillis);
+    return context.state().lacksAdoptedChange(record)
+        ? 0
+        : Math.min(followedMillis, record.completeThroughMillis);
   }
 
   /** {@code sentMillis} is not after the time at which the last confirmed packet was sent. */
