@@ -40,6 +40,7 @@ final class ClientOperation implements Operation {
   final long initialEpoch;
   final byte[][] readRecords;
   final byte[][] writtenRecords;
+  long submittedNanos;
   long timeMillis;
   boolean committed;
   boolean succeeded;

@@ -57,6 +57,7 @@ final class Clients {
             keys,
             deployment.parameters.bodyBytes(),
             this::checkResult);
+    operation.submittedNanos = deployment.simulator.getNanoTime();
     submitted.add(operation);
     if (kind == Kind.DELETE) {
       keys.forEach(key -> key.unmatchedDeleteCount++);

@@ -193,7 +193,8 @@ final class CommitHistory {
     if (sourceChange) {
       epoch.changeCounts.add(partitionLog.changeHashes.size());
       if (version.equals(next.metadata().origin())) {
-        SourceWrite write = new SourceWrite(partitionLog.site, version, key, next.record());
+        SourceWrite write =
+            new SourceWrite(partitionLog.site, version, key, next.record(), log.getNanoTime());
         partition.writes.put(version, write);
         durability.checkWriteWasSubmitted(write);
         if (write.record == null) {

@@ -122,7 +122,10 @@ final class DurableLinearizableSource {
       KeyHistory.State next = states.get(index + 1);
       if (Arrays.equals(next.record, written) && next.write != null) {
         timeline.observedIndex = Math.max(timeline.observedIndex, index + 1);
-        next.write.acknowledgedNanos = Math.min(next.write.acknowledgedNanos, nowNanos);
+        if (nowNanos < next.write.acknowledgedNanos) {
+          next.write.acknowledgedNanos = nowNanos;
+          next.write.replyDelayed = next.write.site.hadFaultSince(operation.submittedNanos);
+        }
         return;
       }
     }

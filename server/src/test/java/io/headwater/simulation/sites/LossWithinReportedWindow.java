@@ -69,7 +69,8 @@ final class LossWithinReportedWindow {
       SourceWrite before = previous.findAcknowledgedWrite(key, startNanos);
       SourceWrite last = previous.findAcknowledgedWrite(key, Long.MAX_VALUE);
       for (SourceWrite write :
-          Arrays.asList(before, last != null && last.acknowledgedNanos > endNanos ? last : null)) {
+          Arrays.asList(
+              before, last != null && last.getWindowEndBoundNanos() > endNanos ? last : null)) {
         if (write != null && !key.hasReceived(site, write)) {
           reportViolation(
               "%s lacks %s, acknowledged at %.3f s; its window is from %.3f s to %.3f s"

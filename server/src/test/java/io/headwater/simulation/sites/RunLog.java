@@ -17,6 +17,10 @@ final class RunLog {
     this.traced = traced;
   }
 
+  long getNanoTime() {
+    return simulator.getNanoTime();
+  }
+
   void countEvent(String name) {
     counts.merge(name, 1L, Long::sum);
   }

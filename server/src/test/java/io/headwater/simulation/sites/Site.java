@@ -40,6 +40,10 @@ final class Site {
     return nodes.stream().map(node -> node.name).toList();
   }
 
+  boolean hadFaultSince(long timeNanos) {
+    return activeFaultCount > 0 || lastFaultEndNanos >= timeNanos;
+  }
+
   long getClockSpreadNanos() {
     return TimeUnit.MILLISECONDS.toNanos(maxClockOffsetMillis - minClockOffsetMillis);
   }

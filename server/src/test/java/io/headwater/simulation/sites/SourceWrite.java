@@ -11,16 +11,29 @@ final class SourceWrite {
   /** Null for a delete. */
   final byte[] record;
 
+  final long committedNanos;
   long acknowledgedNanos = Long.MAX_VALUE;
+
+  /** Whether the site had a fault between the submission of the write and its acknowledgement. */
+  boolean replyDelayed;
 
   /** Whether another site has ever held this write. */
   boolean replicated;
 
-  SourceWrite(Site site, Version version, KeyHistory key, byte[] record) {
+  SourceWrite(Site site, Version version, KeyHistory key, byte[] record, long committedNanos) {
+    this.committedNanos = committedNanos;
     this.site = site;
     this.version = version;
     this.key = key;
     this.record = record;
+  }
+
+  /**
+   * Returns the time that the end of a loss window must not precede. A paused or cut-off leader can
+   * reply at any time after its successor was fenced, so the commit stands for such a reply.
+   */
+  long getWindowEndBoundNanos() {
+    return replyDelayed ? committedNanos : acknowledgedNanos;
   }
 
   @Override
