@@ -52,3 +52,13 @@ No run gave a wrong answer. Five runs ended early because a site did not recover
 Transactions at sinks, because a client cannot tell whether a partition was in fullsync at the time of
 a read; simultaneous promotions; clock jumps; unsynced writes lost to power failure. The simulation
 covers all four, and `--site` records while another program cuts the power.
+
+## Review of two changes to the check
+
+Both were reviewed by someone who did not write them.
+
+- With `--small-bounds` the check resets a sink when the source's status names the tombstone bound. The
+  design allows exactly that reset, the check never resets with default bounds, and the exemption covers
+  only the reset site. Accepted.
+- The switchover test repeats the command while it is refused because the target is not streaming. That
+  refusal changes nothing, and any other error still fails the test. Accepted.
