@@ -44,6 +44,7 @@ and the interesting bugs are behind them.
 | An idle forwarding connection to a node that had lost power stayed open. When that node led again, the first replies to it were lost, and a sink fell more than 2 s behind. | When one connection to a peer fails, its idle ones are closed. |
 | A sink's purged delete from an abandoned epoch sorted below the common prefix, so it listed no keys and a later source revived the key. | It lists its keys unless the source's history contains its last purged tombstone. |
 | `promote --above-epoch` reported a final window that omitted the epoch it passed; at a source the window was empty. | Such a window starts when all sites last agreed, and stays open until every other site is fenced. A skipped epoch number counts too. |
+| A sink counted as complete although it lacked an older write that the source adopted later. The next source understated its lag. | All sites agree only once every sink has the last adopted change. |
 | A superseded switchover waited 2 minutes. | It fails at once. |
 
 Raft and the log had no violation.
@@ -76,7 +77,10 @@ the promises.
 | A read may return a change that no replica has applied yet. | Too weak. Later operations had to see some newer state, not the one that was read. Now they must see that one or a later one. |
 
 Also, only `promote` had its window checked, and it usually returns before the old source is fenced.
-Now every `status` checks the window, including its final end.
+Now every `status` checks the window, including its final end. That exposed one case in which the
+checker asked the impossible: a paused leader acknowledged a committed write after its successor was
+fenced. If the site had a fault while a write was in progress, the window's end is now compared with
+its commit. Without the fix for `--above-epoch`, the stricter checker fails 19 of the first 600 seeds.
 
 ## Known limits
 

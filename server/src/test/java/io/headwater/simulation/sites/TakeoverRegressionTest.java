@@ -226,6 +226,28 @@ final class TakeoverRegressionTest {
   }
 
   @Test
+  void includesALateAdoptionInTheLagOfASinkThatLacksIt() {
+    var sites = ScriptedSites.startSites(1);
+    sites.isolateSite(sites.siteB);
+    int adoptedWrite = sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(60);
+    sites.isolateAllSites();
+    sites.promoteSite(sites.siteB, 0);
+    sites.connectOnly(sites.siteA, sites.siteB);
+    sites.waitUntil(() -> sites.getLog(sites.siteA).isStreaming());
+    sites.runForSeconds(2);
+    sites.connectOnly(sites.siteB, sites.siteC);
+    sites.waitUntil(() -> sites.getKey(0).getRecord(sites.siteB) != null);
+    sites.runForSeconds(3);
+
+    sites.promoteSite(sites.siteC, 0);
+
+    assertThat(sites.readKey(sites.siteC, sites.getKey(0))).isEqualTo(adoptedWrite);
+    assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(-1);
+    assertThat(sites.getSinkProgress(sites.siteC, sites.siteA).lagSeconds()).isGreaterThan(60);
+  }
+
+  @Test
   void keepsTombstonesForASinkThatConfirmedAnEarlierEpoch() {
     var sites = ScriptedSites.startSites(1);
     sites.isolateSite(sites.siteA);
