@@ -1,0 +1,34 @@
+# Read path: a leader's reads do not wait for the partition thread
+
+## Problem
+
+Replies on a connection are in order, so one slow read delays all later ones. A read that waits until
+the read index is *applied* waits for the partition thread, whose backlog at a sink is hundreds of
+milliseconds during a catch-up. A rare wait of that kind is enough to set the p99.
+
+## Steps
+
+The figure is the read p99 at the two sinks in the 10 s after the heal. [latency.md](latency.md)
+has the command and the machine. Other settings changed between the rows too.
+
+| Which reads wait for the partition thread | Sink read p99, ms |
+|---|---|
+| All (4954e25) | Not measured on an idle machine |
+| Keys with an unapplied change, and multi-key reads (3fc15c7) | 52 to 350 in four runs |
+| Multi-key reads (b183d55) | 22 to 174 in six runs; 7.5 in one overflow run |
+| Multi-key reads with a committed, unapplied change to one of their keys (d42c37b) | 12.6 to 14.8 in two runs |
+
+1. The leader knows which keys its unapplied entries change. Other keys need only the confirmation
+   of leadership, and a cached record is read on the client's event loop meanwhile. In the complete
+   quick profile on a shared, saturated machine, 4954e25 had a read p50 of 4.0 ms at the source. With
+   this step it is 1.8 ms on an idle one, so the step's own gain is not isolated.
+2. `UnappliedChanges` keeps each key's unapplied changes with their log indexes. A read takes the last
+   one at or below its read index. It cannot take the stored state instead, because a follower may
+   already have shown the committed change.
+3. Wrong guess: multi-key reads do not occur in the benchmark. Pipelined reads of two keys in one slot
+   form one operation. They now use a snapshot at once, unless one of their keys has a committed
+   change that the store lacks.
+
+The simulation records a commit when a replica applies it, so step 2 failed 3 of 200 seeds: a read
+returned a change before it was recorded. Such a read must now match a later state of its key, and
+every later operation must see a state beyond those recorded at the time. 300 seeds pass.
