@@ -50,7 +50,8 @@ final class PacketFaults {
   /** A late packet reaches the current leader, which may be a later process or another node. */
   private void redeliverPacket(String remoteSite, Site site, Packet packet) {
     SiteNode leader = site.findLeader(packet.partition(), deployment.random);
-    if (leader != null) {
+    // A node that has just restarted has not started its replicas yet.
+    if (leader != null && leader.core.findPartition(packet.partition()) != null) {
       deployment.log.traceEvent(
           () ->
               "late packet %s>%s session=%04x offset=%d"
