@@ -1,0 +1,108 @@
+# Running the sites on separate machines
+
+## Problem
+
+On one machine, nine nodes and the generator share cores, a disk and a page cache, so neither power loss nor
+a node's own resource use can be observed, and one full benchmark takes the machine for over half an hour.
+These runs put each node on its own virtual machine (AMD EPYC, 4 GiB per core, shared hosts).
+`docs/performance.md` has the current figures; this entry has every run.
+
+## The setup, and what it cannot show
+
+The link must be one cap that both sinks share, with byte counters. A cap per machine gives neither, so
+`link-emulator` runs the emulator of the local sites between any hosts, on the machine of generator process 0.
+Restarts were timed by a script on each node, and `--restart-command` only waited for them. That script also
+sampled memory, CPU and disk use every 10 s.
+
+The machines' traffic passes through a tunnel in user space, which takes 0.6 to 1.3 of a node's cores and
+drops packets when it is busy. Three layouts were tried:
+
+| Layout | Result |
+|---|---|
+| One generator with 8 cores, nodes with 4 | The generator's tunnel saturates at 270 MB/s of replies. A bare `PING` takes 20 to 50 ms at the median. |
+| Four or six generators, nodes with 4 cores | The source saturates: 1.6 cores for the node, and most of the rest for the tunnel. 76% of writes on schedule. With 2 million keys the sinks saturate too. |
+| Five generators, nodes with 8 cores | The load is sustained. A bare `PING` takes 1.6 to 5.7 ms at the median and 5 to 18 ms at p99. |
+
+A read needs two such round trips, one to the leader and one for its read index. So no run here can meet the
+10 ms limit on reads, and the latencies say little about the product. With 8 cores a source node's partition
+threads use about twice the CPU that they use with 4 (1.1 to 1.5 cores against 0.7), because their batches are smaller.
+
+`bench` against running sites worked at the first attempt. It gained `--cap-command`, without which a preload
+crosses the capped link, and it now starts the restart commands of a simultaneous kill together.
+
+## Bugs that these runs found
+
+**Leadership returned to a node that could not serve** (`0e7e850`). A killed node's log was current 0.3 s after its
+start, so it got its partitions back, but it first had to apply up to 512 MiB of log. Those partitions were
+unavailable for 15 to 20 s. The first guess, a cold JIT compiler, was wrong; the clients' `CLUSTERDOWN` errors showed the cause.
+A node now accepts leadership and reports ready only after its replay. Writes on schedule in the quick overflow
+run rose from 45% to 99.6%, together with the move to 8 cores; the stalls at each restart disappeared.
+
+**The link window froze after a stall** (`b951756`, test in `9a2fc18`). A stall raised the round trip estimate to
+1.7 s. Each drain then discarded samples for longer than the 4 s between drains, so the estimate never fell, and a connection
+carried 10 to 25 KB/s for good. The emulator's small socket buffers were suspected first; TCP's own round trip was 10 ms.
+The simulation found the same bug at about the same time.
+
+**Resident memory exceeded `node.memory`** (`15f9304`) once the caches were full, which needs about 2 million keys
+at 8 GiB. glibc held 2.7 GB of freed blocks; one trim returned 2.1 GB.
+
+| Peak of any node, MiB | `node.memory` 8 GiB (8,192) | 1 GiB (1,024) |
+|---|---|---|
+| Default allocator | 9,240 | 1,221 (incompressible values) |
+| `-XX:TrimNativeHeapInterval=1000` | 7,061 | 1,008 |
+| `MALLOC_ARENA_MAX=2` | 7,390 | |
+| Both | | 943 |
+
+The first row comes from runs with a cut, the others from steady runs. Trimming was chosen: it is one JVM option
+instead of an environment variable in each launcher, and the one run with both had far worse write latency (p99 6.3 s
+against 79 ms; not repeated, and on other machines). It costs 0.05 to 0.09 cores. `b183d55` separately added 160 MiB of reserve.
+
+**An overflow was not counted** (`0f86e5d`) if the stream had once read its rows between the proposal and the
+application of their removal. The benchmark then failed `queue_overflowed` although the queue had overflowed.
+
+**The retained snapshot displaced the queue.** It is charged against `queue_max_bytes`, and the backlog was dropped
+first, even with `catch_up = "replay"`. With the former default bound, every `default` run below was in effect an
+overflow run, and `uniform` lost both the queue and the snapshot.
+
+## All runs
+
+Unless noted: 15,000 writes/s, 47.05 Mbit/s, `sessions`, JSON, 500,000 keys and a 120 s cut. "Cores" are those of a source node
+and a sink node. Build A is `bddc556`; B is `f3718d3` with a fix of the link window; C is `839439b` with `0e7e850`; D is `f1b59d5`. A to C ran with the
+former default queue bound. Every run that finished had no wrong answer and an exact final comparison, and every run with a latency limit missed one.
+
+| Run | Build | Cores | Reads/s | Catch-up ÷ cut | Repair bytes | Link use | Note |
+|---|---|---|---|---|---|---|---|
+| `default`, one generator | A | 4, 4 | 75,000 | never | | 13% | Frozen link window; stopped |
+| `overflow`, one generator | A | 4, 4 | 75,000 | 0.25 | 33.8 | 53% | 54% on schedule: restart stalls |
+| Steady, one generator | A | 4, 4 | 75,000 | | | | 26.2 bytes per write; read p99 up to 1.8 s |
+| Steady, six generators | A | 4, 4 | 75,000 | | | | 76% of writes on schedule |
+| `overflow`, four generators | A | 4, 4 | 75,000 | 0.30 | 33.8 | 43% | 45% on schedule; overflow not counted |
+| `default` | B | 4, 4 | 0 | 0.19 | 26.4 | 85% | Write p99 332 ms |
+| `default` | B | 8, 4 | 75,000 | 0.26 | 26.3 | 66% | Steady lag p99 2.8 s |
+| Full profile, `default` | B | 8, 4 | 75,000 | | | | Sinks 35 s behind after the preload; stopped in the 20th minute of the cut; 8,170 MiB resident |
+| `overflow` | C | 8, 8 | 75,000 | 0.18 | 25.6 | 85% | 99.6% on schedule |
+| 2 million keys, 600 s cut, `overflow` | C | 8, 8 | 75,000 | 0.22 | | | From the progress lines; stopped before the comparison; 8,832 MiB resident |
+| `zipf`, `default` | C | 8, 8 | 15,000 | 0.29 | 28.1 | 62% | Block signatures |
+| `zipf`, `overflow` | C | 8, 8 | 15,000 | 0.29 | 27.9 | 64% | 97.5% on schedule |
+| `uniform`, 2 million keys, 30 s cut | C | 8, 8 | 15,000 | 1.84 | 88.9 | 38% | Block signatures; 94% on schedule |
+| `binary` | C | 8, 8 | 15,000 | 0.21 | 27.6 | 85% | |
+| `text` | C | 8, 8 | 15,000 | 0.20 | 28.3 | 86% | |
+| `catch_up = "replay"` | C | 8, 8 | 15,000 | 0.19 | 25.6 | 81% | Did not replay: the backlog was dropped after 37 s |
+| Search | C | 8, 4 | 0 | | | 25% | 28,125 writes/s sustained; at 30,000 the nodes fell behind the schedule |
+| Search, 6.27 Mbit/s | C | 8, 4 | 10,000 | | | 94% | 14,000 writes/s sustained |
+| First connection | C | 8, 8 | 15,000 | | | 100% | |
+| Four steady `uniform` runs | C | 8, 8 | 15,000 | | | | The allocator table. With 2 million keys, 92% of writes on schedule. |
+| Incompressible, 1 GiB of memory, 8,000 writes/s, 660 s cut | C | 4, 4 | 6,000 | | | 20–30% | Over the memory bound; writes fell to half in the catch-up; stopped |
+MORE_RUNS
+
+Three runs never started, because their preload ended after `--start-at`, and one was abandoned when a machine was lost.
+
+## Power loss
+
+`check --site ... --rate 5000 --duration 330s` (build C) recorded while power was cut four times from one source node, five
+times from the whole source and twice from a whole sink. A power loss drops all writes that were not synced.
+No checker found a violation among 3.6 million successful operations.
+
+As a control, the same run with `fsync` and `fdatasync` replaced by empty functions lost power at the source once. Its nodes lost even
+`identity.json` and refused to start, and the check failed with `Recovery` and `Convergence`. So the fault does
+discard unsynced data; the control does not exercise the `Durability` checker.
