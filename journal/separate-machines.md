@@ -61,8 +61,9 @@ against 79 ms; not repeated, and on other machines). It costs 0.05 to 0.09 cores
 application of their removal. The benchmark then failed `queue_overflowed` although the queue had overflowed.
 
 **The retained snapshot displaced the queue.** It is charged against `queue_max_bytes`, and the backlog was dropped
-first, even with `catch_up = "replay"`. With the former default bound, every `default` run below was in effect an
-overflow run, and `uniform` lost both the queue and the snapshot.
+first, even with `catch_up = "replay"`. With the former default bound, the `default` runs below probably were each in effect an
+overflow run, and `uniform` lost both the queue and the snapshot. The present default bound avoids that in these runs (0.62 instead of 1.84
+for `uniform`); the order of eviction was not changed in build D.
 
 ## All runs
 
@@ -93,9 +94,30 @@ former default queue bound. Every run that finished had no wrong answer and an e
 | First connection | C | 8, 8 | 15,000 | | | 100% | |
 | Four steady `uniform` runs | C | 8, 8 | 15,000 | | | | The allocator table. With 2 million keys, 92% of writes on schedule. |
 | Incompressible, 1 GiB of memory, 8,000 writes/s, 660 s cut | C | 4, 4 | 6,000 | | | 20–30% | Over the memory bound; writes fell to half in the catch-up; stopped |
-MORE_RUNS
+| Full profile, `default`, seeds 1 to 3 | D | 8, 8 | 75,000 | 0.160, 0.161, 0.157 | 19.6 | 75% | 92 to 93% of writes on schedule |
+| Full profile, `overflow`, seeds 1 to 3 | D | 8, 8 | 75,000 | 0.179, 0.207, 0.171 | 25.5–27.0 | 77–90% | 98%, 79%, 98% on schedule |
+| Full profile with kills, `default` and `overflow` | D | 8, 8 | 75,000 | 0.167, 0.181 | 20.8, 26.3 | 76%, 86% | 97%, 93% on schedule |
+| `zipf`, `default` | D | 8, 8 | 15,000 | 0.24 | 25.9 | 68% | |
+| `zipf`, `overflow` | D | 8, 8 | 15,000 | 0.28 | 27.8 | 64% | |
+| `uniform`, 2 million keys, 30 s cut | D | 8, 8 | 15,000 | 0.62 | 31.9 | 40% | 100% on schedule |
+| `catch_up = "replay"` | D | 8, 8 | 15,000 | 0.30 | 26.5 | 58% | |
+| `overflow`, 3,000 writes/s, 100,000 keys | D | 4, 4 | 3,000 | 0.21 | 25.8 | 77% | One sink machine was lost around the end of the run |
+| The same, 1,000,000 keys | D | 8, 8 | 3,000 | 0.21 | 26.1 | 78% | |
+| Incompressible, 1,000 writes/s | D | 4, 4 | 5,000 | 2.31 | 1,988 | 98% | |
+| Incompressible, 2,000 writes/s, steady | D | 4, 4 | 10,000 | | | 100% | Lag up to 79 s |
+| Incompressible, 1 GiB of memory, 5,000 writes/s, 1,080 s cut | D | 4, 4 | 3,000 | 0.28 | 152 | 18% | 873 MiB resident; 75% on schedule |
 
 Three runs never started, because their preload ended after `--start-at`, and one was abandoned when a machine was lost.
+
+## Open: write stalls in the full runs
+
+With 2 million keys, the write p99 of a 10 s window is typically 250 to 500 ms, against 20 to 50 ms in the quick profile, and
+whole windows stall for seconds, in the cut too. Three of the runs were examined. Windows with a p99 above 1 s had about the same RocksDB
+background CPU as the others (0.3 to 0.45 cores), the same partition thread CPU (1.7 of 4 threads) and at least 2.4 idle cores. In two of them, steal time was
+higher in such windows; in the worst run it was not. Reads at the same nodes stayed on schedule. Untested suspects: partition threads that wait for
+cache misses or for the allocator's lock during a trim, slow syncs on the shared disks, retransmissions in the tunnel, and, after the heal, the
+purge of the cut's tombstones, which `e6c5b9d` has since made gradual. Stalls of the same size occurred before trimming was added.
+In three runs `status` reported lag above 2 s again, 50 to 135 s after the catch-up, while the sampled writes were current.
 
 ## Power loss
 
