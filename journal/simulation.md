@@ -98,3 +98,10 @@ no violation; [the manual](../docs/simulation.md#last-full-run) has its details.
 
 The profile is flat: the link codec takes about a fifth, the event queue 8%, status JSON 5%. The one
 waste in the product was 3% in fullsync's search for the next leaf with a gap, now a bit set.
+
+## Review of the relaxed window end
+
+Someone who wrote neither the checker nor the change reviewed the relaxation for seed 79178. It applies
+only to the window's end, only to a write whose site had a fault between submission and reply, and it
+still requires the commit to precede that end. A paused process can send a reply at any later time, so
+no protocol can meet the stricter form. Accepted.
