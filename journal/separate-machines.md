@@ -63,7 +63,7 @@ application of their removal. The benchmark then failed `queue_overflowed` altho
 **The retained snapshot displaced the queue.** It is charged against `queue_max_bytes`, and the backlog was dropped
 first, even with `catch_up = "replay"`. With the former default bound, the `default` runs below probably were each in effect an
 overflow run, and `uniform` lost both the queue and the snapshot. The present default bound avoids that in these runs (0.62 instead of 1.84
-for `uniform`); the order of eviction was not changed in build D.
+for `uniform`); `45bde19`, which is later than these runs, keeps the queue when it will be replayed.
 
 ## All runs
 
@@ -128,3 +128,11 @@ No checker found a violation among 3.6 million successful operations.
 As a control, the same run with `fsync` and `fdatasync` replaced by empty functions lost power at the source once. Its nodes lost even
 `identity.json` and refused to start, and the check failed with `Recovery` and `Convergence`. So the fault does
 discard unsynced data; the control does not exercise the `Durability` checker.
+
+## Simulation seeds 0 to 99,999
+
+| Commit | Failed seeds |
+|---|---|
+| `9209c51` | 79178 (`LossWithinReportedWindow`), 88553 (`LagNeverUnderstated`) |
+| `7b8a65b` | 42820, 74096, 91754: one exception in the simulation's own packet faults |
+| `1fb2312` | None |
