@@ -59,3 +59,29 @@ table shows large effects only, and most options' own gains are not isolated.
 - **Serial memtable writes.** Of the stack samples in partition tasks longer than 10 ms, half were
   in RocksDB's write. A parallel write group ends only when each of its threads has had a core.
 - Fewer entries in flight raised the write p50 from 4.6 to 5.9 ms, and were dropped.
+
+## Purging tombstones gradually
+
+The guess: the write stalls late in a catch-up come from every partition purging the cut's tombstones
+at up to 5,000 per second as soon as the sinks confirm them. `e6c5b9d` purges a backlog at 160 per second
+and partition, beyond keeping up with new deletes.
+
+Alternating runs of `bench --keys 160000 --players 15000 --warm-up 15s --steady 10s --cut 40s --settle 10s`
+on a 32-core virtual machine, with the time that its cores waited for the host:
+
+| Commit | Wait for the host, s | Catch-up, s | Write p99, ms | Worst read p99, ms |
+|---|---|---|---|---|
+| `bbf7ce5`, before | 106 | 13.3 | 141 | 18.6 |
+| `e6c5b9d` | 25 | 11.8 | 32 | 12.1 |
+| `bbf7ce5` | 9 | 11.4 | 37 | 9.5 |
+| `e6c5b9d` | 2 | 10.7 | 320 | 21.5 |
+| `bbf7ce5` | 7 | 58.6 | failed requests | failed requests |
+| `e6c5b9d` | 591 | 16.8 | 229 | 26.9 |
+
+**No gain is shown.** In the two quiet pairs, the window after the catch-up had a write p99 of 72 ms before
+and 25 to 38 ms after, but the spread between runs is larger. A full quick run afterwards still had 1,057 ms in
+mid catch-up, so the purge is not the main cause. The change stays because it bounds a burst.
+
+Two results are unexplained. In the fourth run all three sites slowed together, 20 s after the heal. In the
+fifth, requests failed at all three sites for 30 s, and only 76% were on schedule; it was already slow before the
+cut. Separate sites share only the disk, the cores and the generator, so one of those is the first suspect.
