@@ -3,9 +3,11 @@ package io.headwater.bench;
 import io.headwater.bench.load.LoadGenerator;
 import io.headwater.bench.load.RunClock;
 import io.headwater.bench.recording.BenchmarkPlan;
+import io.headwater.bench.recording.BenchmarkPlan.Fault;
 import io.headwater.bench.recording.Interval;
 import io.headwater.bench.recording.LatencySeries;
 import io.headwater.bench.recording.RunRecording.Fullsync;
+import io.headwater.bench.recording.RunRecording.Rebuild;
 import io.headwater.bench.recording.RunRecording.Restart;
 import io.headwater.bench.recording.RunRecording.SearchStep;
 import io.headwater.bench.recording.RunRecording.Timeline;
@@ -15,10 +17,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The events of a run while the load is on: cut, restarts, heal, fullsync and rate changes. */
+/** The events of a run while the load is on: faults, background work and rate changes. */
 final class LoadScenario {
   private static final double POLL_SECONDS = 0.25;
 
@@ -36,6 +42,8 @@ final class LoadScenario {
   private final List<SearchStep> searchSteps = new ArrayList<>();
   private @Nullable Interval cut;
   private @Nullable Fullsync fullsync;
+  private @Nullable FutureTask<Rebuild> runningRebuild;
+  private @Nullable Rebuild rebuild;
 
   LoadScenario(
       BenchmarkPlan plan,
@@ -60,11 +68,24 @@ final class LoadScenario {
       case STEADY -> runSteadyLoad();
       case SEARCH -> runSearch();
     }
-    return new Timeline(preloadSeconds, cut, clock.getSeconds(), restarts, fullsync, searchSteps);
+    return new Timeline(
+        preloadSeconds, cut, clock.getSeconds(), restarts, fullsync, rebuild, searchSteps);
   }
 
-  private void runSteadyLoad() throws InterruptedException {
+  private void runSteadyLoad() throws IOException, InterruptedException {
     clock.sleepUntil(schedule.steadySeconds());
+    startRebuild();
+    if (schedule.fault() != Fault.NONE) {
+      // The requests that a fault delays must not belong to the window before it.
+      clock.sleepUntil(schedule.steadySeconds() + 1);
+      boolean graceful = schedule.fault() == Fault.RESTART;
+      List<String> nodes = sites.listNodeNames(0);
+      for (String node : graceful ? nodes : List.of(nodes.getLast())) {
+        restartNodes(List.of(node), graceful);
+      }
+      clock.sleepUntil(clock.getSeconds() + schedule.settleSeconds());
+    }
+    waitForRebuild(schedule.steadySeconds() + schedule.catchUpTimeoutSeconds());
     measureFullsync();
     finishLatencyWindow();
   }
@@ -80,7 +101,7 @@ final class LoadScenario {
       List<String> nodes = sites.listNodeNames(0);
       for (int index = 0; index < nodes.size(); index++) {
         clock.sleepUntil(cutStart + schedule.cutSeconds() * (0.25 + 0.7 * index / nodes.size()));
-        restartNodes(List.of(nodes.get(index)));
+        restartNodes(List.of(nodes.get(index)), false);
       }
     }
     clock.sleepUntil(schedule.steadySeconds() + schedule.cutSeconds());
@@ -88,9 +109,11 @@ final class LoadScenario {
     double heal = clock.getSeconds();
     cut = new Interval(cutStart, heal);
     sites.setLinkCut(false);
+    startRebuild();
     if (schedule.killDuringCatchUp()) {
       clock.sleepUntil(heal + KILL_DELAY_FRACTION * schedule.cutSeconds());
-      restartNodes(List.of(sites.listNodeNames(0).getLast(), sites.listNodeNames(1).getLast()));
+      restartNodes(
+          List.of(sites.listNodeNames(0).getLast(), sites.listNodeNames(1).getLast()), false);
     }
     double deadline =
         schedule.steadySeconds() + schedule.cutSeconds() + schedule.catchUpTimeoutSeconds();
@@ -100,6 +123,7 @@ final class LoadScenario {
     } else {
       output.accept("The sinks did not catch up within --catch-up-timeout");
     }
+    waitForRebuild(deadline);
     if (schedule.fixedDuration()) {
       clock.sleepUntil(deadline);
     }
@@ -138,16 +162,40 @@ final class LoadScenario {
     }
   }
 
-  private void restartNodes(List<String> nodes) throws IOException, InterruptedException {
-    output.accept("Killing and restarting " + String.join(" and ", nodes));
+  private void startRebuild() {
+    if (schedule.rebuild() && admin.hasAddresses()) {
+      output.accept("Rebuilding the source's hash trees");
+      runningRebuild = new FutureTask<>(() -> admin.rebuildTrees(clock));
+      Thread.ofPlatform().daemon().name("rebuild").start(runningRebuild);
+    }
+  }
+
+  private void waitForRebuild(double deadlineSeconds) throws IOException, InterruptedException {
+    if (runningRebuild == null) {
+      return;
+    }
+    try {
+      rebuild = runningRebuild.get((long) (deadlineSeconds - clock.getSeconds()), TimeUnit.SECONDS);
+    } catch (TimeoutException _) {
+      output.accept("The rebuild did not finish within --catch-up-timeout");
+    } catch (ExecutionException e) {
+      throw new IOException("the rebuild failed: " + e.getCause(), e);
+    }
+  }
+
+  private void restartNodes(List<String> nodes, boolean graceful)
+      throws IOException, InterruptedException {
+    output.accept(
+        (graceful ? "Restarting " : "Killing and restarting ") + String.join(" and ", nodes));
     double startSeconds = clock.getSeconds();
-    sites.restartNodes(nodes);
+    sites.restartNodes(nodes, graceful);
     var interval = new Interval(startSeconds, clock.getSeconds());
     nodes.forEach(node -> restarts.add(new Restart(node, interval)));
   }
 
   private void measureFullsync() {
     if (admin.hasAddresses()
+        && plan.cluster().siteCount() > 1
         && generator.getProgress().lagSeconds() * 1000 <= BenchmarkPlan.MAX_LAG_MILLIS) {
       output.accept("Running a fullsync of the equal sites");
       fullsync = admin.runFullsync(clock);

@@ -132,8 +132,13 @@ final class LocalSites implements Sites {
   }
 
   @Override
-  public void restartNodes(List<String> names) throws IOException, InterruptedException {
-    deployment.killNodes(names);
+  public void restartNodes(List<String> names, boolean graceful)
+      throws IOException, InterruptedException {
+    if (graceful) {
+      deployment.stopNodes(names);
+    } else {
+      deployment.killNodes(names);
+    }
     deployment.startNodes(names);
     long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
     for (String name : names) {

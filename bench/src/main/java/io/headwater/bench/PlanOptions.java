@@ -4,6 +4,7 @@ import static io.headwater.bench.recording.BenchmarkPlan.PEAK_WRITES_PER_SECOND;
 import static java.util.Objects.requireNonNullElse;
 
 import io.headwater.bench.recording.BenchmarkPlan;
+import io.headwater.bench.recording.BenchmarkPlan.Fault;
 import io.headwater.bench.recording.BenchmarkPlan.Mode;
 import io.headwater.bench.recording.BenchmarkPlan.Recovery;
 import io.headwater.config.NodeConfig;
@@ -105,6 +106,12 @@ final class PlanOptions {
   @Option(names = "--replica-reads", description = "Spread reads over followers with READONLY.")
   boolean replicaReads;
 
+  @Option(
+      names = "--hot-key",
+      paramLabel = "PERCENT",
+      description = "Share of all reads and writes that go to one key.")
+  int hotKeyPercent;
+
   @Option(names = "--threads", paramLabel = "N", description = "Generator threads per process.")
   @Nullable Integer threadCount;
 
@@ -146,6 +153,16 @@ final class PlanOptions {
       description = "Kill and restart a source node and a sink node shortly after the heal.")
   boolean killDuringCatchUp;
 
+  @Option(
+      names = "--fault",
+      description = "After --mode steady: kill one source node, or restart each gracefully.")
+  Fault fault = Fault.NONE;
+
+  @Option(
+      names = "--rebuild",
+      description = "Rebuild the source's hash trees after the steady load, or at the heal.")
+  boolean rebuild;
+
   @Option(names = "--sites", paramLabel = "N", description = "Local sites, the source included.")
   int siteCount = 3;
 
@@ -176,7 +193,7 @@ final class PlanOptions {
   BenchmarkPlan createPlan(String profileName, @Nullable Machine machine) {
     BenchmarkPlan.Load load = createLoad(machine);
     BenchmarkPlan.Schedule schedule = createSchedule();
-    requireRange("--sites", siteCount, 2, 26);
+    requireRange("--sites", siteCount, mode == Mode.CUT ? 2 : 1, 26);
     requireRange("--nodes", nodeCount, 1, 1000);
     // Sessions and byte bounds scale with the writes of the cut; a run without one uses its
     // default.
@@ -215,7 +232,11 @@ final class PlanOptions {
         requireNonNullElse(
             threadCount, Math.ceilDiv(peakRequests, REQUESTS_PER_THREAD * processCount));
     requireRange("--threads", threads, 1, 256);
-    return new BenchmarkPlan.Load(writes, reads, replicaReads, threads, processCount);
+    // A key belongs to one generator thread.
+    requireRange(
+        "--hot-key (at most one thread's share)", hotKeyPercent, 0, 100 / (threads * processCount));
+    return new BenchmarkPlan.Load(
+        writes, reads, replicaReads, hotKeyPercent, threads, processCount);
   }
 
   private BenchmarkPlan.Schedule createSchedule() {
@@ -225,6 +246,9 @@ final class PlanOptions {
     requireRange("--cut in seconds", (long) cutSeconds, 1, 86_400);
     requireRange("--steady in seconds", (long) steadySeconds, 1, 86_400);
     requireRange("--settle in seconds", (long) settleSeconds, 1, 86_400);
+    if (fault != Fault.NONE && (mode != Mode.STEADY || processCount > 1)) {
+      throw new IllegalArgumentException("--fault requires --mode steady and --processes 1");
+    }
     double defaultTimeout = (processCount > 1 ? 1 : 3) * cutSeconds + settleSeconds;
     return new BenchmarkPlan.Schedule(
         parseSeconds("--warm-up", warmUp, 0),
@@ -234,7 +258,9 @@ final class PlanOptions {
         parseSeconds("--catch-up-timeout", catchUpTimeout, defaultTimeout),
         processCount > 1,
         requireNonNullElse(restartDuringCut, recovery == Recovery.OVERFLOW),
-        killDuringCatchUp);
+        killDuringCatchUp,
+        fault,
+        rebuild);
   }
 
   private WorkloadConfig createWorkload(double cutWriteCount, BenchmarkPlan.Load load) {

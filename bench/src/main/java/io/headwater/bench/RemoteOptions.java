@@ -57,7 +57,9 @@ final class RemoteOptions {
   @Option(
       names = "--restart-command",
       paramLabel = "COMMAND",
-      description = "Shell command that restarts the node $1, such as site-a-2, and waits for it.")
+      description =
+          "Shell command that restarts the node $1, such as site-a-2, with the signal $2, KILL or"
+              + " TERM, and waits for it.")
   @Nullable String restartCommand;
 
   @Option(
@@ -93,6 +95,14 @@ final class RemoteOptions {
     }
     if (credentialsFile != null && !adminAddresses.isEmpty() && adminCredentialsFile == null) {
       throw new IllegalArgumentException("--admin with --credentials requires --admin-credentials");
+    }
+    if (!sites.isEmpty() && plan.schedule().rebuild() && adminAddresses.isEmpty()) {
+      throw new IllegalArgumentException("--rebuild with --site requires --admin");
+    }
+    if (!sites.isEmpty()
+        && plan.schedule().fault() != BenchmarkPlan.Fault.NONE
+        && restartCommand == null) {
+      throw new IllegalArgumentException("--fault with --site requires --restart-command");
     }
     if (sites.isEmpty()) {
       if (!adminAddresses.isEmpty()

@@ -71,7 +71,8 @@ final class RemoteSites implements Sites {
   }
 
   @Override
-  public void restartNodes(List<String> names) throws IOException, InterruptedException {
+  public void restartNodes(List<String> names, boolean graceful)
+      throws IOException, InterruptedException {
     String command = options.restartCommand;
     if (command == null || options.processIndex != 0) {
       return;
@@ -79,7 +80,7 @@ final class RemoteSites implements Sites {
     // The commands run concurrently, so that the nodes are down at the same time.
     List<Process> processes = new ArrayList<>();
     for (String name : names) {
-      processes.add(startCommand(command, name));
+      processes.add(startCommand(command, name, graceful ? "TERM" : "KILL"));
     }
     for (Process process : processes) {
       readOutput(command, process);
@@ -122,11 +123,11 @@ final class RemoteSites implements Sites {
     return readOutput(command, startCommand(command, argument));
   }
 
-  private static Process startCommand(String command, String argument) throws IOException {
+  private static Process startCommand(String command, String... arguments) throws IOException {
+    List<String> commandLine = new ArrayList<>(List.of("sh", "-c", command, "sh"));
+    commandLine.addAll(List.of(arguments));
     Process process =
-        new ProcessBuilder("sh", "-c", command, "sh", argument)
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
-            .start();
+        new ProcessBuilder(commandLine).redirectError(ProcessBuilder.Redirect.INHERIT).start();
     process.getOutputStream().close();
     return process;
   }

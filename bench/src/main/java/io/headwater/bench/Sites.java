@@ -32,8 +32,10 @@ interface Sites extends AutoCloseable {
   /** Returns the names of the nodes of a site that {@link #restartNodes} accepts. */
   List<String> listNodeNames(int siteIndex) throws IOException;
 
-  /** Kills the nodes, starts them again, and returns once they are ready. */
-  void restartNodes(List<String> names) throws IOException, InterruptedException;
+  /**
+   * Stops the nodes with SIGTERM or SIGKILL, starts them again, and returns once they are ready.
+   */
+  void restartNodes(List<String> names, boolean graceful) throws IOException, InterruptedException;
 
   /** Reads the counters of the link and the nodes. Only one thread calls this method. */
   ResourceSample sampleResources(double timeSeconds, double generatorCpuSeconds)

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.bench.load.RunClock;
 import io.headwater.bench.recording.Interval;
 import io.headwater.bench.recording.RunRecording.Fullsync;
+import io.headwater.bench.recording.RunRecording.Rebuild;
 import io.headwater.bench.recording.StatusSample;
 import io.headwater.client.AdminClient;
 import io.headwater.client.Credentials;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class SourceAdmin {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration FULLSYNC_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration REBUILD_TIMEOUT = Duration.ofDays(1);
   private static final int POLL_INTERVAL_MILLIS = 250;
   private static final int POLLS_PER_MESSAGE = 20;
 
@@ -104,6 +106,15 @@ final class SourceAdmin {
     } catch (IOException e) {
       return new Fullsync((clock.getMillis() - startMillis) / 1000.0, 0, 0, e.toString());
     }
+  }
+
+  /** Rebuilds the hash trees of all replicas, and times it from outside. */
+  Rebuild rebuildTrees(RunClock clock) throws IOException {
+    double startSeconds = clock.getSeconds();
+    JsonNode result =
+        selectClient().postJson("/v1/tree/rebuild", Map.of("wait", true), REBUILD_TIMEOUT);
+    return new Rebuild(
+        new Interval(startSeconds, clock.getSeconds()), result.path("keys_read").asLong());
   }
 
   private AdminClient selectClient() {

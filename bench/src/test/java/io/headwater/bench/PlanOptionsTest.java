@@ -56,6 +56,8 @@ class PlanOptionsTest {
     "--cut=20,--cut",
     "--keys=1000,--players",
     "--sites=1,--sites is 1",
+    "--fault=kill,--fault requires --mode steady",
+    "--hot-key=30 --threads=4,--hot-key",
     "--link-mbps=-1,--link-mbps",
     "--mode=search --processes=2,--processes is 2"
   })

@@ -154,6 +154,11 @@ public final class LocalDeployment {
                 link.cuts()));
   }
 
+  /** Sends SIGTERM to the nodes and waits until they have exited. */
+  public void stopNodes(List<String> names) throws IOException {
+    ManagedProcess.stopAll(findNodes(names).stream().map(LocalNode::getProcess).toList());
+  }
+
   /** Sends SIGKILL to the node, if it is running. */
   public void killNode(String name) throws IOException {
     killNodes(List.of(name));

@@ -47,7 +47,7 @@ final class CheckedReader {
   private boolean checkReply(KeyHistory history, int minVersion, Reply reply) {
     String site = recording.sites().get(siteIndex).name();
     if (!reply.isSuccess()) {
-      recording.failedAttempts().recordError("read at " + site + ": " + reply.error());
+      recording.recordFailedAttempt("read at " + site, reply);
       return false;
     }
     long hash = ValueHashes.hashReply(reply.value());

@@ -85,7 +85,16 @@ final class KeyStream implements AutoCloseable {
 
   void startLoad(RunClock clock) {
     load =
-        new StreamLoad(plan, workload, keys, writeClient, readClients, eventLoop, clock, recording);
+        new StreamLoad(
+            plan,
+            streamIndex,
+            workload,
+            keys,
+            writeClient,
+            readClients,
+            eventLoop,
+            clock,
+            recording);
   }
 
   /** Compares each key at each site with its latest version, which is generated anew. */

@@ -2,7 +2,7 @@ package io.headwater.bench.load;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.headwater.bench.recording.ErrorLog;
+import io.headwater.bench.recording.LoadRecording;
 import io.headwater.client.ClusterClient;
 import io.headwater.client.Reply;
 import io.netty.channel.EventLoop;
@@ -19,32 +19,26 @@ final class OrderedWriter {
 
   /** Receives the result of each write once. */
   interface Listener {
-    void onWriteCompleted(KeyHistory history, int version, long scheduledNanos, boolean succeeded);
+    void onWriteCompleted(int version, boolean succeeded);
   }
 
   private final ClusterClient client;
   private final EventLoop eventLoop;
   private final KeyTable keys;
-  private final ErrorLog failedAttempts;
-  private final Listener listener;
+  private final LoadRecording recording;
+
   private boolean retryEnabled = true;
 
-  OrderedWriter(
-      ClusterClient client,
-      EventLoop eventLoop,
-      KeyTable keys,
-      ErrorLog failedAttempts,
-      Listener listener) {
+  OrderedWriter(ClusterClient client, EventLoop eventLoop, KeyTable keys, LoadRecording recording) {
     this.client = client;
     this.eventLoop = eventLoop;
     this.keys = keys;
-    this.failedAttempts = failedAttempts;
-    this.listener = listener;
+    this.recording = recording;
   }
 
-  void writeNextVersion(KeyHistory history, long scheduledNanos) {
+  void writeNextVersion(KeyHistory history, Listener listener) {
     byte[][] command = keys.issueNextVersion(history);
-    new PendingWrite(history, scheduledNanos).sendCommand(command);
+    new PendingWrite(history, listener).sendCommand(command);
   }
 
   /** Makes every unfinished write fail at its next error. */
@@ -55,12 +49,12 @@ final class OrderedWriter {
   private final class PendingWrite {
     private final KeyHistory history;
     private final int version;
-    private final long scheduledNanos;
+    private final Listener listener;
     private int retryCount;
 
-    PendingWrite(KeyHistory history, long scheduledNanos) {
+    PendingWrite(KeyHistory history, Listener listener) {
       this.history = history;
-      this.scheduledNanos = scheduledNanos;
+      this.listener = listener;
       version = history.getLatestVersion();
     }
 
@@ -81,11 +75,11 @@ final class OrderedWriter {
       history.writesInFlight--;
       if (reply.isSuccess()) {
         history.raiseMinVersion(KeyHistory.SOURCE_INDEX, sentVersion);
-        listener.onWriteCompleted(history, version, scheduledNanos, true);
+        listener.onWriteCompleted(version, true);
         return;
       }
       if (!reply.error().startsWith("MOVED")) {
-        failedAttempts.recordError("write: " + reply.error());
+        recording.recordFailedAttempt("write", reply);
       }
       scheduleRetry();
     }
@@ -98,7 +92,7 @@ final class OrderedWriter {
     private void retryWrite() {
       int baseVersion = history.getMinVersion(KeyHistory.SOURCE_INDEX);
       if (baseVersion >= version || !retryEnabled) {
-        listener.onWriteCompleted(history, version, scheduledNanos, baseVersion >= version);
+        listener.onWriteCompleted(version, baseVersion >= version);
       } else {
         sendCommand(
             history.kind.buildWrite(

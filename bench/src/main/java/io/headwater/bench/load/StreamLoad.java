@@ -8,11 +8,14 @@ import io.headwater.bench.recording.LoadRecording;
 import io.headwater.client.ClusterClient;
 import io.headwater.workload.GameWorkload;
 import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The open-loop reads and writes of one stream. Latency runs from a request's scheduled time. */
 final class StreamLoad {
@@ -30,6 +33,9 @@ final class StreamLoad {
   /** Past this many seconds of unfinished requests, a new one fails without being sent. */
   private static final int MAX_BACKLOG_SECONDS = 2;
 
+  /** The profile that {@code --hot-key} selects. It belongs to stream 0. */
+  private static final int HOT_PLAYER = 0;
+
   private static final int PROFILE_READ_PERCENT = 80;
   private static final int INVENTORY_READ_PERCENT = 15;
 
@@ -38,6 +44,10 @@ final class StreamLoad {
   private final RunClock clock;
   private final LoadRecording recording;
   private final int streamCount;
+  private final double hotKeyProbability;
+  private final boolean leadersRecorded;
+  private final ClusterClient writeClient;
+  private final ClusterClient sourceReadClient;
   private final OrderedWriter writer;
   private final List<CheckedReader> readers = new ArrayList<>();
   private final List<LagProbe> lagProbes = new ArrayList<>();
@@ -58,6 +68,7 @@ final class StreamLoad {
   /** Starts the load at the beginning of the warm-up; {@code readClients} has one per site. */
   StreamLoad(
       BenchmarkPlan plan,
+      int streamIndex,
       GameWorkload workload,
       KeyTable keys,
       ClusterClient writeClient,
@@ -70,9 +81,11 @@ final class StreamLoad {
     this.clock = clock;
     this.recording = recording;
     streamCount = plan.load().countStreams();
-    writer =
-        new OrderedWriter(
-            writeClient, eventLoop, keys, recording.failedAttempts(), this::completeWrite);
+    hotKeyProbability = streamIndex == 0 ? plan.load().hotKeyPercent() * streamCount / 100.0 : 0;
+    leadersRecorded = plan.schedule().fault() != BenchmarkPlan.Fault.NONE;
+    this.writeClient = writeClient;
+    sourceReadClient = readClients.get(KeyHistory.SOURCE_INDEX);
+    writer = new OrderedWriter(writeClient, eventLoop, keys, recording);
     for (int site = 0; site < readClients.size(); site++) {
       var reader =
           new CheckedReader(
@@ -148,6 +161,36 @@ final class StreamLoad {
       recordResult(recording.writeLatencies(), scheduledNanos, false);
       return;
     }
+    KeyHistory history = selectKey(this::sampleWrittenKey);
+    LoadRecording.Leader leader = findLeader(writeClient, history);
+    unfinishedWriteCount++;
+    writer.writeNextVersion(
+        history,
+        (version, succeeded) -> {
+          completeWrite(history, version, scheduledNanos, succeeded);
+          if (leader != null) {
+            recordResult(leader.writeLatencies(), scheduledNanos, succeeded);
+          }
+        });
+  }
+
+  private KeyHistory selectKey(Supplier<KeyHistory> sampler) {
+    return random.nextDouble() < hotKeyProbability
+        ? keys.getHistory(KeyKind.PROFILE, HOT_PLAYER)
+        : sampler.get();
+  }
+
+  /** Returns the recording of the node to which {@code client} routes the key, if one is kept. */
+  private LoadRecording.@Nullable Leader findLeader(ClusterClient client, KeyHistory history) {
+    if (!leadersRecorded) {
+      return null;
+    }
+    InetSocketAddress node =
+        client.selectLeader(history.kind.buildKey(workload.getData(), history.id));
+    return recording.getLeader(node.getHostString() + ":" + node.getPort());
+  }
+
+  private KeyHistory sampleWrittenKey() {
     GameWorkload.Write write = workload.nextWrite();
     KeyKind kind =
         switch (write.type()) {
@@ -155,8 +198,7 @@ final class StreamLoad {
           case HSET_INVENTORY -> KeyKind.INVENTORY;
           case SET_MATCH, DEL_MATCH -> KeyKind.MATCH;
         };
-    unfinishedWriteCount++;
-    writer.writeNextVersion(keys.getHistory(kind, write.id()), scheduledNanos);
+    return keys.getHistory(kind, write.id());
   }
 
   private void completeWrite(
@@ -174,7 +216,6 @@ final class StreamLoad {
     }
   }
 
-  /** A match is read by the id of a Zipf player; these matches are deleted as the run proceeds. */
   private void issueRead(long scheduledNanos) {
     int site = (int) (offeredReadCount++ % readers.size());
     LatencySeries latencies = recording.sites().get(site).readLatencies();
@@ -183,22 +224,33 @@ final class StreamLoad {
       recordResult(latencies, scheduledNanos, false);
       return;
     }
+    KeyHistory history = selectKey(this::sampleReadKey);
+    LoadRecording.Leader leader =
+        site == KeyHistory.SOURCE_INDEX ? findLeader(sourceReadClient, history) : null;
+    unfinishedReadCounts[site]++;
+    readers
+        .get(site)
+        .readKey(
+            history,
+            succeeded -> {
+              unfinishedReadCounts[site]--;
+              completedReadCount += succeeded ? 1 : 0;
+              recordResult(latencies, scheduledNanos, succeeded);
+              if (leader != null) {
+                recordResult(leader.readLatencies(), scheduledNanos, succeeded);
+              }
+            });
+  }
+
+  /** A match is read by the id of a Zipf player; these matches are deleted as the run proceeds. */
+  private KeyHistory sampleReadKey() {
     int percentile = random.nextInt(100);
     KeyKind kind = KeyKind.PROFILE;
     if (percentile >= PROFILE_READ_PERCENT) {
       boolean inventory = percentile < PROFILE_READ_PERCENT + INVENTORY_READ_PERCENT;
       kind = inventory ? KeyKind.INVENTORY : KeyKind.MATCH;
     }
-    unfinishedReadCounts[site]++;
-    readers
-        .get(site)
-        .readKey(
-            keys.getHistory(kind, workload.sampleReader()),
-            succeeded -> {
-              unfinishedReadCounts[site]--;
-              completedReadCount += succeeded ? 1 : 0;
-              recordResult(latencies, scheduledNanos, succeeded);
-            });
+    return keys.getHistory(kind, workload.sampleReader());
   }
 
   private void recordResult(LatencySeries latencies, long scheduledNanos, boolean succeeded) {

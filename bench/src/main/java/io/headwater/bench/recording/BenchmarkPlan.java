@@ -37,11 +37,25 @@ public record BenchmarkPlan(
     OVERFLOW
   }
 
-  /** Rates are totals over all processes and sites; {@code threadCount} is per process. */
+  /** What happens to the source's nodes after the steady load of {@link Mode#STEADY}. */
+  public enum Fault {
+    NONE,
+    /** One node gets SIGKILL and is restarted. */
+    KILL,
+    /** Each node in turn gets SIGTERM and is restarted. */
+    RESTART
+  }
+
+  /**
+   * Rates are totals over all processes and sites; {@code threadCount} is per process.
+   *
+   * @param hotKeyPercent the share of all reads and writes that go to one profile
+   */
   public record Load(
       int writesPerSecond,
       int readsPerSecond,
       boolean replicaReads,
+      int hotKeyPercent,
       int threadCount,
       int processCount) {
     public int countStreams() {
@@ -57,6 +71,7 @@ public record BenchmarkPlan(
    * @param catchUpTimeoutSeconds limits the load after the heal
    * @param fixedDuration whether the load lasts until that limit even after catch-up, so that
    *     several processes stop together
+   * @param rebuild whether the source rebuilds its hash trees after the steady load or at the heal
    */
   public record Schedule(
       double warmUpSeconds,
@@ -66,7 +81,9 @@ public record BenchmarkPlan(
       double catchUpTimeoutSeconds,
       boolean fixedDuration,
       boolean restartDuringCut,
-      boolean killDuringCatchUp) {}
+      boolean killDuringCatchUp,
+      Fault fault,
+      boolean rebuild) {}
 
   /**
    * The sites under test.

@@ -1,23 +1,33 @@
 package io.headwater.bench.recording;
 
+import io.headwater.client.Reply;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * What the load generator observed. Mutable and confined to one thread at a time.
  *
  * @param schedulingDelays how late the generator itself issued requests, once per timer tick
  * @param failedAttempts attempts that got an error or no reply; writes are then retried
+ * @param unknownOutcomes the failed attempts that may have run, so a client cannot simply retry
  * @param mismatches keys that differed in the final comparison
  * @param sites the source first
+ * @param leaders in a run with a fault, by the address to which a request was first sent
  */
 public record LoadRecording(
     LatencySeries writeLatencies,
     LatencySeries schedulingDelays,
     TimeSeries acknowledgedWrites,
     ErrorLog failedAttempts,
+    ErrorLog unknownOutcomes,
     ErrorLog wrongAnswers,
     ErrorLog mismatches,
-    List<Site> sites) {
+    List<Site> sites,
+    SortedMap<String, Leader> leaders) {
+  /** The requests for one node of the source. */
+  public record Leader(LatencySeries readLatencies, LatencySeries writeLatencies) {}
+
   /**
    * The observations at one site. The lag series are empty for the source.
    *
@@ -36,9 +46,25 @@ public record LoadRecording(
         new ErrorLog(),
         new ErrorLog(),
         new ErrorLog(),
+        new ErrorLog(),
         siteNames.stream()
             .map(name -> new Site(name, new LatencySeries(), new TimeSeries(), new TimeSeries()))
-            .toList());
+            .toList(),
+        new TreeMap<>());
+  }
+
+  public Leader getLeader(String address) {
+    return leaders.computeIfAbsent(
+        address, _ -> new Leader(new LatencySeries(), new LatencySeries()));
+  }
+
+  /** Records an unsuccessful {@code reply} to the request with {@code description}. */
+  public void recordFailedAttempt(String description, Reply reply) {
+    String message = description + ": " + reply.error();
+    failedAttempts.recordError(message);
+    if (reply.outcome() == Reply.Outcome.UNKNOWN) {
+      unknownOutcomes.recordError(message);
+    }
   }
 
   public List<String> listSiteNames() {
@@ -62,6 +88,12 @@ public record LoadRecording(
     schedulingDelays.mergeFrom(other.schedulingDelays);
     acknowledgedWrites.mergeFrom(other.acknowledgedWrites, Long::sum);
     failedAttempts.mergeFrom(other.failedAttempts);
+    unknownOutcomes.mergeFrom(other.unknownOutcomes);
+    other.leaders.forEach(
+        (address, leader) -> {
+          getLeader(address).readLatencies.mergeFrom(leader.readLatencies);
+          getLeader(address).writeLatencies.mergeFrom(leader.writeLatencies);
+        });
     wrongAnswers.mergeFrom(other.wrongAnswers);
     mismatches.mergeFrom(other.mismatches);
     for (int index = 0; index < sites.size(); index++) {

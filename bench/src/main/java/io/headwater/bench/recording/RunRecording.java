@@ -28,7 +28,7 @@ public record RunRecording(
     Comparison comparison,
     List<ResourceSample> resources,
     List<StatusSample> statuses) {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
@@ -43,8 +43,9 @@ public record RunRecording(
    *
    * @param preloadSeconds until the sinks held the initial data set
    * @param endSeconds the end of the load
-   * @param restarts each from the kill until the node was ready again
+   * @param restarts each from the signal until the node was ready again
    * @param fullsync a fullsync of equal sites under load; null if none was started
+   * @param rebuild null if none was started, or if it outlasted the load
    */
   public record Timeline(
       double preloadSeconds,
@@ -52,9 +53,13 @@ public record RunRecording(
       double endSeconds,
       List<Restart> restarts,
       @Nullable Fullsync fullsync,
+      @Nullable Rebuild rebuild,
       List<SearchStep> searchSteps) {}
 
-  /** A deliberate kill and restart of a node. */
+  /** A rebuild of the source's hash trees; {@code keysRead} counts every replica. */
+  public record Rebuild(Interval interval, long keysRead) {}
+
+  /** A deliberate stop and restart of a node. */
   public record Restart(String node, Interval interval) {}
 
   /** {@code error} is null if the fullsync completed. */

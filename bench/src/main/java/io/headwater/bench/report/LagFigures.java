@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The lag of the worst sink as measured from outside, beside what {@code status} claimed.
  *
+ * @param faultRecoverySeconds from the first signal of {@code --fault} until lag was above 2 s for
+ *     the last time; 0 if it never was
  * @param catchUpRatio the catch-up time divided by the duration of the cut
  * @param statusCatchUpSeconds from the heal until {@code status} last reported more than 2 s
  * @param statusUnderstatementSeconds the largest amount by which a reported lag was proven too low;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public record LagFigures(
     double steadyP50Seconds,
     double steadyP99Seconds,
+    double maxSeconds,
+    @Nullable Double faultRecoverySeconds,
     @Nullable Double cutSeconds,
     @Nullable Double catchUpSeconds,
     @Nullable Double catchUpRatio,
@@ -38,6 +42,8 @@ public record LagFigures(
     return new LagFigures(
         computeLagPercentileSeconds(lag, phases.steady(), 50),
         computeLagPercentileSeconds(lag, phases.steady(), 99),
+        computeLagPercentileSeconds(lag, new Interval(0, run.timeline().endSeconds()), 100),
+        cut == null ? computeFaultRecovery(run.timeline().restarts(), lag) : null,
         cut == null ? null : roundFigure(cut.computeDurationSeconds()),
         catchUp == null ? null : roundFigure(catchUp.computeDurationSeconds()),
         cut == null || catchUp == null
@@ -46,6 +52,19 @@ public record LagFigures(
         after == null ? null : computeLagPercentileSeconds(lag, after, 99),
         cut == null ? null : computeStatusCatchUp(run.statuses(), cut.endSeconds()),
         run.statuses().isEmpty() ? null : computeUnderstatement(run));
+  }
+
+  private static @Nullable Double computeFaultRecovery(
+      List<RunRecording.Restart> restarts, TimeSeries lag) {
+    if (restarts.isEmpty()) {
+      return null;
+    }
+    int startBucket = TimeSeries.toBucket(restarts.getFirst().interval().startSeconds());
+    int endBucket = lag.getBucketCount();
+    while (endBucket > 0 && lag.getValue(endBucket - 1) <= BenchmarkPlan.MAX_LAG_MILLIS) {
+      endBucket--;
+    }
+    return TimeSeries.toSeconds(Math.max(0, endBucket - startBucket));
   }
 
   private static @Nullable Double computeStatusCatchUp(

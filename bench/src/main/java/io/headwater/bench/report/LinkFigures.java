@@ -48,9 +48,9 @@ public record LinkFigures(
       @Nullable Double replayCatchUpRatio,
       @Nullable Double catchUpTransferSeconds) {}
 
-  /** Returns null if the link's counters were not available. */
+  /** Returns null without a sink, or if the link's counters were not available. */
   static @Nullable LinkFigures computeFigures(RunRecording run, Phases phases) {
-    if (listLinkSamples(run).isEmpty()) {
+    if (listLinkSamples(run).isEmpty() || run.load().listSinks().isEmpty()) {
       return null;
     }
     int sinkCount = run.load().listSinks().size();

@@ -32,6 +32,27 @@ public final class ReportSummary {
     if (fullsync != null && fullsync.error() == null) {
       summary.addLine("Fullsync of equal sites under load", fullsync.durationSeconds(), "s");
     }
+    for (RunRecording.Restart restart : report.timeline().restarts()) {
+      summary.addLine(
+          "From the signal until " + restart.node() + " is ready",
+          restart.interval().computeDurationSeconds(),
+          "s");
+    }
+    if (lag.faultRecoverySeconds() != null) {
+      summary.addLine("Until lag is within 2 s again", lag.faultRecoverySeconds(), "s");
+      summary.addLine("Slowest write", report.requests().writes().maxMs(), "ms");
+      summary.addLine(
+          "Attempts with an unknown outcome",
+          (double) report.requests().unknownOutcomes().getCount(),
+          "");
+    }
+    RunRecording.Rebuild rebuild = report.timeline().rebuild();
+    if (rebuild != null) {
+      summary.addLine(
+          "Tree rebuild of " + rebuild.keysRead() + " keys",
+          rebuild.interval().computeDurationSeconds(),
+          "s");
+    }
     summary.addLine("Write p99", report.requests().writes().p99Ms(), "ms");
     summary.addLine("Read p99, worst site and window", report.requests().worstReadP99Ms(), "ms");
     return summary.lines;

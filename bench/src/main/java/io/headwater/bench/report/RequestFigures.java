@@ -27,11 +27,17 @@ public record RequestFigures(
     Map<String, Summary> reads,
     @Nullable Double worstReadP99Ms,
     ErrorLog failedAttempts,
+    ErrorLog unknownOutcomes,
     List<Window> windows,
     List<Window> restartWindows) {
   /** All requests of one kind; those that succeeded within 1 s are on schedule. */
   public record Summary(
-      long offeredCount, double onScheduleFraction, double p50Ms, double p99Ms, double p999Ms) {
+      long offeredCount,
+      double onScheduleFraction,
+      double p50Ms,
+      double p99Ms,
+      double p999Ms,
+      double maxMs) {
     private static Summary summarizeSeries(LatencySeries series) {
       Histogram latencies = series.sumWindows(_ -> true);
       return new Summary(
@@ -39,7 +45,8 @@ public record RequestFigures(
           Statistics.computeOnScheduleFraction(latencies),
           computePercentileMillis(latencies, 50),
           computePercentileMillis(latencies, 99),
-          computePercentileMillis(latencies, 99.9));
+          computePercentileMillis(latencies, 99.9),
+          computePercentileMillis(latencies, 100));
     }
   }
 
@@ -48,7 +55,19 @@ public record RequestFigures(
       double startSeconds,
       Map<String, Double> readP99Ms,
       double writeP99Ms,
-      double generatorDelayP99Ms) {}
+      double generatorDelayP99Ms,
+      Map<String, LeaderWindow> leaders) {}
+
+  /** The requests of one window that were first sent to one node; retries count in their time. */
+  public record LeaderWindow(double readP99Ms, double writeP99Ms, double writeMaxMs) {
+    private static LeaderWindow summarizeWindow(LoadRecording.Leader leader, int index) {
+      Histogram writes = leader.writeLatencies().getWindow(index);
+      return new LeaderWindow(
+          computePercentileMillis(leader.readLatencies().getWindow(index), 99),
+          computePercentileMillis(writes, 99),
+          computePercentileMillis(writes, 100));
+    }
+  }
 
   static RequestFigures computeFigures(RunRecording run) {
     LoadRecording load = run.load();
@@ -61,13 +80,18 @@ public record RequestFigures(
         readP99s.put(
             site.name(), computePercentileMillis(site.readLatencies().getWindow(index), 99));
       }
+      Map<String, LeaderWindow> leaders = new LinkedHashMap<>();
+      for (Map.Entry<String, LoadRecording.Leader> leader : load.leaders().entrySet()) {
+        leaders.put(leader.getKey(), LeaderWindow.summarizeWindow(leader.getValue(), index));
+      }
       (containsRestart(run, interval) ? restartWindows : windows)
           .add(
               new Window(
                   interval.startSeconds(),
                   readP99s,
                   computePercentileMillis(load.writeLatencies().getWindow(index), 99),
-                  computePercentileMillis(load.schedulingDelays().getWindow(index), 99)));
+                  computePercentileMillis(load.schedulingDelays().getWindow(index), 99),
+                  leaders));
     }
     Map<String, Summary> reads = new LinkedHashMap<>();
     for (LoadRecording.Site site : load.sites()) {
@@ -84,6 +108,7 @@ public record RequestFigures(
             .max(Double::compare)
             .orElse(null),
         load.failedAttempts(),
+        load.unknownOutcomes(),
         windows,
         restartWindows);
   }

@@ -19,6 +19,8 @@ final class ValidityChecks {
 
   private static final double MAX_WRITE_P99_MILLIS = 25;
   private static final double MAX_READ_P99_MILLIS = 10;
+  private static final double MAX_FAILOVER_MILLIS = 2000;
+  private static final double MAX_LAG_RECOVERY_SECONDS = 5;
 
   /** Covers rounding to milliseconds and the offsets between generator machines' clocks. */
   private static final double MAX_UNDERSTATEMENT_SECONDS = 0.02;
@@ -68,13 +70,34 @@ final class ValidityChecks {
             "%.3f%% for the worst of the writes and each site's reads, minimum 99%%",
             100 * fraction),
         false);
-    checkMaximum("write_p99_ms", requests.writes().p99Ms(), MAX_WRITE_P99_MILLIS, false);
+    BenchmarkPlan.Fault fault = run.plan().schedule().fault();
+    if (fault == BenchmarkPlan.Fault.NONE) {
+      checkMaximum("write_p99_ms", requests.writes().p99Ms(), MAX_WRITE_P99_MILLIS, false);
+    } else {
+      checkMaximum(
+          "write_p99_ms", requests.writeP99OutsideRestartsMs(), MAX_WRITE_P99_MILLIS, false);
+      checkMaximum("slowest_write_ms", requests.writes().maxMs(), MAX_FAILOVER_MILLIS, false);
+    }
+    if (fault == BenchmarkPlan.Fault.RESTART) {
+      checkErrors("no_unknown_outcomes", requests.unknownOutcomes(), "unknown outcomes");
+    }
     checkMaximum(
         "read_p99_ms_in_every_window", requests.worstReadP99Ms(), MAX_READ_P99_MILLIS, false);
   }
 
   private void checkLag(LagFigures lag, ResourceFigures resources) {
     checkMaximum("steady_lag_p99_seconds", lag.steadyP99Seconds(), MAX_LAG_SECONDS, false);
+    if (lag.faultRecoverySeconds() != null) {
+      checkMaximum(
+          "lag_recovery_seconds", lag.faultRecoverySeconds(), MAX_LAG_RECOVERY_SECONDS, false);
+    }
+    if (run.plan().schedule().rebuild()) {
+      addCondition(
+          "rebuild_finished",
+          run.timeline().rebuild() != null,
+          "the rebuild must end under load",
+          false);
+    }
     if (run.timeline().cut() == null) {
       return;
     }

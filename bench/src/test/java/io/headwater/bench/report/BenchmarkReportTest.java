@@ -45,6 +45,23 @@ class BenchmarkReportTest {
     assertThat(report.scale()).startsWith("1/300 scale");
   }
 
+  @Test
+  void judgesARollingRestartByItsSlowestWriteItsLagAndItsUnknownOutcomes() {
+    run.fault = BenchmarkPlan.Fault.RESTART;
+    run.restarts.add(new RunRecording.Restart("a-1", new Interval(61, 65)));
+    recordRequests(run.load.writeLatencies(), 61, 1, 2100);
+    recordRequests(run.load.getLeader("a-1").writeLatencies(), 61, 1, 2100);
+    run.load.unknownOutcomes().recordError("connection closed");
+    BenchmarkReport report = run.computeReport();
+    assertThat(report.lag().faultRecoverySeconds()).isEqualTo(9);
+    assertThat(report.requests().restartWindows().getFirst().leaders().get("a-1").writeMaxMs())
+        .isBetween(2100.0, 2120.0);
+    assertThat(report.conditions())
+        .filteredOn(condition -> condition.verdict() == Verdict.FAIL)
+        .extracting(Condition::name)
+        .containsExactly("slowest_write_ms", "no_unknown_outcomes", "lag_recovery_seconds");
+  }
+
   static Stream<Arguments> listViolations() {
     return Stream.of(
         createCase(
@@ -58,6 +75,7 @@ class BenchmarkReportTest {
         createCase("caught_up", run -> run.recordLag(70, 95, 2100)),
         createCase("lag_p99_seconds_after_catch_up", run -> run.recordLag(80, 81, 2100)),
         createCase("queue_overflowed", run -> run.recovery = BenchmarkPlan.Recovery.OVERFLOW),
+        createCase("rebuild_finished", run -> run.rebuild = true),
         createCase("no_wrong_answers", run -> run.load.wrongAnswers().recordError("stale")),
         createCase("final_values_equal", run -> run.load.mismatches().recordError("missing")),
         createCase("final_key_counts_equal", run -> run.keyCounts.put("c", 401L)),

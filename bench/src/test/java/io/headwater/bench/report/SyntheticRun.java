@@ -30,6 +30,8 @@ final class SyntheticRun {
   final List<RunRecording.Restart> restarts = new ArrayList<>();
   final Map<String, Long> keyCounts = new HashMap<>(Map.of("a", 400L, "b", 400L, "c", 400L));
   BenchmarkPlan.Recovery recovery = BenchmarkPlan.Recovery.DEFAULT;
+  BenchmarkPlan.Fault fault = BenchmarkPlan.Fault.NONE;
+  boolean rebuild;
   int processCount = 1;
   int processIndex;
 
@@ -85,8 +87,8 @@ final class SyntheticRun {
             BenchmarkPlan.Mode.CUT,
             recovery,
             new WorkloadConfig(1, 100, WorkloadConfig.Writers.ZIPF, ValueFormat.JSON),
-            new BenchmarkPlan.Load(1000, 3000, false, 1, processCount),
-            new BenchmarkPlan.Schedule(0, 20, 40, 10, 120, false, false, false),
+            new BenchmarkPlan.Load(1000, 3000, false, 0, 1, processCount),
+            new BenchmarkPlan.Schedule(0, 20, 40, 10, 120, false, false, false, fault, rebuild),
             new BenchmarkPlan.Cluster(
                 3, 3, 3, 3.2, List.of(80.0), MEMORY_BOUND_BYTES, QUEUE_BOUND_BYTES, Map.of()));
     return new RunRecording(
@@ -94,7 +96,14 @@ final class SyntheticRun {
         plan,
         List.of(processIndex),
         0,
-        new RunRecording.Timeline(1, new Interval(20, 60), END_SECONDS, restarts, null, List.of()),
+        new RunRecording.Timeline(
+            1,
+            fault == BenchmarkPlan.Fault.NONE ? new Interval(20, 60) : null,
+            END_SECONDS,
+            restarts,
+            null,
+            null,
+            List.of()),
         load,
         new RunRecording.Comparison(500, 400 / processCount, keyCounts),
         resources,
