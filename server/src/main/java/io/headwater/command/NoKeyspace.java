@@ -22,6 +22,11 @@ final class NoKeyspace implements Keyspace {
   }
 
   @Override
+  public boolean hasChangedSince(Key key, Version token) {
+    throw CommandException.createSyntaxError();
+  }
+
+  @Override
   public void putRecord(Key key, byte[] record) {
     throw CommandException.createSyntaxError();
   }

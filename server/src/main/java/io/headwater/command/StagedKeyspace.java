@@ -78,6 +78,11 @@ public final class StagedKeyspace implements Keyspace {
   }
 
   @Override
+  public boolean hasChangedSince(Key key, Version token) {
+    return parent.hasChangedSince(key, token);
+  }
+
+  @Override
   public long scanKeys(long cursor, int minimumCount, Consumer<Key> visitor) {
     return parent.scanKeys(cursor, minimumCount, visitor);
   }

@@ -68,7 +68,7 @@ public final class Transaction implements Task {
   @Override
   public void runTask(Keyspace keyspace, ReplyWriter reply) {
     for (WatchedKey watched : watchedKeys) {
-      if (!watched.equals(WatchedKey.readFrom(keyspace, watched.key()))) {
+      if (watched.hasChanged(keyspace)) {
         reply.writeNullArray();
         return;
       }

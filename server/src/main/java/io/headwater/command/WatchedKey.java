@@ -14,4 +14,11 @@ public record WatchedKey(Key key, Version changeToken, boolean present) {
     boolean present = keyspace.getRecord(key) != null;
     return new WatchedKey(key, keyspace.getChangeToken(key), present);
   }
+
+  /** Returns whether the key was written, deleted or expired since {@link #readFrom}. */
+  boolean hasChanged(Keyspace keyspace) {
+    // The record is read first, so that the comparison covers the record that the transaction sees.
+    return present != (keyspace.getRecord(key) != null)
+        || keyspace.hasChangedSince(key, changeToken);
+  }
 }

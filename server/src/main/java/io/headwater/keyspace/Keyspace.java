@@ -14,11 +14,15 @@ public interface Keyspace {
   /** Returns the record of {@code key}, which the caller must not modify, or null. */
   byte @Nullable [] getRecord(Key key);
 
-  /**
-   * Returns a token that changes whenever {@code key} is written or deleted. For an absent key it
-   * may also change without that.
-   */
+  /** Returns the argument for a later {@link #hasChangedSince}. */
   Version getChangeToken(Key key);
+
+  /**
+   * Returns whether another operation has written or deleted {@code key} since {@code token} was
+   * taken; for an absent key, also if the replica cannot tell. A result of false also holds for the
+   * records that this operation has read before.
+   */
+  boolean hasChangedSince(Key key, Version token);
 
   /** Takes ownership of {@code record}. Only an operation submitted as a write may call this. */
   void putRecord(Key key, byte[] record);

@@ -18,11 +18,14 @@ final class ReadKeyspace implements Keyspace {
   private static final int CURSOR_BITS = 32;
 
   private final PartitionView view;
+  private final RemovedKeys removedKeys;
   private final byte @Nullable [] cachedRecord;
   private final @Nullable KeyState committedState;
   private final long keyCount;
   private final PartitionState state;
   private final long timeMillis;
+  private @Nullable Key lastKey;
+  private byte @Nullable [] lastRecord;
   private boolean expiredKeyRead;
   private boolean scanned;
 
@@ -32,6 +35,7 @@ final class ReadKeyspace implements Keyspace {
    */
   ReadKeyspace(
       PartitionView view,
+      RemovedKeys removedKeys,
       byte @Nullable [] cachedRecord,
       @Nullable KeyState committedState,
       long keyCount,
@@ -40,6 +44,7 @@ final class ReadKeyspace implements Keyspace {
     this.cachedRecord = cachedRecord;
     this.committedState = committedState;
     this.view = view;
+    this.removedKeys = removedKeys;
     this.keyCount = keyCount;
     this.state = state;
     this.timeMillis = timeMillis;
@@ -62,7 +67,7 @@ final class ReadKeyspace implements Keyspace {
   public byte @Nullable [] getRecord(Key key) {
     byte[] record = cachedRecord;
     if (record == null) {
-      record = committedState != null ? committedState.record() : view.getRecord(key);
+      record = committedState != null ? committedState.record() : readRecord(key);
     }
     if (record != null) {
       checkExpiry(Records.getExpiryMillis(record));
@@ -70,15 +75,36 @@ final class ReadKeyspace implements Keyspace {
     return record;
   }
 
+  /** An operation on one key has no snapshot, so it must read that key only once. */
+  private byte @Nullable [] readRecord(Key key) {
+    if (lastKey == null || !key.equals(lastKey)) {
+      lastRecord = view.getRecord(key);
+      lastKey = key;
+    }
+    return lastRecord;
+  }
+
   @Override
   public Version getChangeToken(Key key) {
+    KeyMetadata metadata = readMetadata(key);
+    return metadata == null ? state.position() : metadata.version();
+  }
+
+  @Override
+  public boolean hasChangedSince(Key key, Version token) {
+    KeyMetadata metadata = readMetadata(key);
+    return metadata == null
+        ? removedKeys.mayHaveChangedAfter(key, token)
+        : !metadata.version().equals(token);
+  }
+
+  private @Nullable KeyMetadata readMetadata(Key key) {
     KeyMetadata metadata =
         committedState != null ? committedState.metadata() : view.getMetadata(key);
-    if (metadata == null) {
-      return state.purgedThrough();
+    if (metadata != null) {
+      checkExpiry(metadata.expiryMillis());
     }
-    checkExpiry(metadata.expiryMillis());
-    return metadata.version();
+    return metadata;
   }
 
   @Override

@@ -171,6 +171,7 @@ final class ReadPipeline {
       ReadKeyspace keyspace =
           new ReadKeyspace(
               snapshot != null ? snapshot : store,
+              replica.getRemovedKeys(),
               cachedRecord,
               committedState,
               store.getKeyCount(),

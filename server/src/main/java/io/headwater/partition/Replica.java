@@ -38,6 +38,7 @@ public final class Replica {
   private final Function<Leader, LeaderListener> listenerFactory;
   private final ChangeQueue queue;
   private final RetainedSnapshot retainedSnapshot;
+  private final RemovedKeys removedKeys = new RemovedKeys();
   private final ReadBarrier readBarrier;
   private final ReadPipeline reads;
   private final CompletableFuture<RaftGroup> group = new CompletableFuture<>();
@@ -69,6 +70,7 @@ public final class Replica {
     this.readBarrier = new ReadBarrier(this::getRaftGroup, context.clock());
     this.reads = new ReadPipeline(this);
     this.header = StoreHeader.loadHeader(store);
+    removedKeys.resetRemovals(header.state().purgedThrough());
     publishHeader(header);
   }
 
@@ -197,6 +199,10 @@ public final class Replica {
     return retainedSnapshot;
   }
 
+  RemovedKeys getRemovedKeys() {
+    return removedKeys;
+  }
+
   ReadBarrier getReadBarrier() {
     return readBarrier;
   }
@@ -289,6 +295,9 @@ public final class Replica {
     for (Mutation mutation : mutations) {
       batch.changeKey(mutation.key(), mutation.previous(), mutation.next(), mutation.delta());
       retainedSnapshot.recordOverwrite(mutation.previous());
+      if (mutation.next() == null && mutation.previous() != null) {
+        removedKeys.recordRemoval(mutation.key(), mutation.previous());
+      }
       recordBytes += mutation.next() == null ? 0 : mutation.next().metadata().recordBytes();
     }
     return recordBytes;
@@ -358,7 +367,9 @@ public final class Replica {
     public void finishInstall(LogPosition position, Runnable callback) {
       store.finishImport();
       valid = true;
-      publishHeader(StoreHeader.loadHeader(store));
+      StoreHeader installed = StoreHeader.loadHeader(store);
+      removedKeys.resetRemovals(installed.state().purgedThrough());
+      publishHeader(installed);
       store.flush(callback);
     }
   }

@@ -4,6 +4,7 @@ import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
@@ -44,10 +45,22 @@ final class WriteKeyspace implements Keyspace {
   public Version getChangeToken(Key key) {
     KeyState state = leader.getKeyState(key);
     if (state == null) {
-      return leader.getState().purgedThrough();
+      return leader.getState().position();
     }
     boolean expired = state.record() != null && getRecord(key) == null;
     return expired ? leader.getState().position().getNext() : state.metadata().version();
+  }
+
+  @Override
+  public boolean hasChangedSince(Key key, Version token) {
+    if (leader.getKeyState(key) != null) {
+      return !getChangeToken(key).equals(token);
+    }
+    Mutation unappliedPurge = leader.getUnappliedChanges().findNewestMutation(key);
+    KeyMetadata tombstone = unappliedPurge == null ? null : unappliedPurge.previous();
+    return tombstone != null
+        ? tombstone.version().isAfter(token)
+        : leader.getReplica().getRemovedKeys().mayHaveChangedAfter(key, token);
   }
 
   @Override

@@ -57,6 +57,11 @@ final class MemoryService implements KeyValueService {
     }
 
     @Override
+    public boolean hasChangedSince(Key key, Version token) {
+      return !getChangeToken(key).equals(token);
+    }
+
+    @Override
     public void putRecord(Key key, byte[] record) {
       deleteRecord(key);
       records.put(key, record);

@@ -1,0 +1,122 @@
+package io.headwater.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.keyspace.Keyspace;
+import io.headwater.record.Key;
+import io.headwater.record.Version;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What an operation sees of concurrent writes, on the replicas of a simulated site. */
+class KeyspaceIsolationTest {
+  private static final String NAME = "watched";
+  private static final Key KEY = new Key(NAME.getBytes(UTF_8));
+
+  private final CoreDeployment deployment = new CoreDeployment(1, List.of("a"), 3, 1);
+
+  @BeforeEach
+  void waitUntilWritable() {
+    deployment.waitUntilReady();
+    deployment.waitUntilStreaming("a-1");
+  }
+
+  @Test
+  void readOperationSeesOneVersionOfItsOnlyKey() {
+    List<Boolean> presence =
+        runOperation(
+            false,
+            keyspace -> {
+              boolean presentBefore = keyspace.getRecord(KEY) != null;
+              deployment.writeKey("a-1", NAME);
+              return List.of(presentBefore, keyspace.getRecord(KEY) != null);
+            });
+
+    assertThat(presence).containsExactly(false, false);
+    assertThat(deployment.hasKey("a-1", NAME)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void absentKeyIsUnchangedWhenOtherTombstonesArePurged(boolean write) {
+    Version token = runOperation(write, keyspace -> keyspace.getChangeToken(KEY));
+
+    createTombstone("other");
+    waitUntilPurged();
+
+    assertThat(hasChangedSince(token, write)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgedKeyHasChangedOnlyForTokensFromBeforeItsDelete(boolean write) {
+    Version tokenBefore = runOperation(write, keyspace -> keyspace.getChangeToken(KEY));
+    createTombstone(NAME);
+    Version tokenAfter = runOperation(write, keyspace -> keyspace.getChangeToken(KEY));
+
+    waitUntilPurged();
+
+    assertThat(hasChangedSince(tokenBefore, write)).isTrue();
+    assertThat(hasChangedSince(tokenAfter, write)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgedKeyHasChangedAfterItsRemovalIsEvicted(boolean restart) {
+    Version token = runOperation(false, keyspace -> keyspace.getChangeToken(KEY));
+    createTombstone(NAME);
+    for (int index = 0; !restart && index < 1100; index++) {
+      createTombstone("other-" + index);
+    }
+    waitUntilPurged();
+    if (restart) {
+      deployment.hosts.values().forEach(host -> host.engine.flush(() -> {}));
+      deployment.simulator.runFor(Duration.ofSeconds(1));
+      List.of("a-1", "a-2", "a-3").forEach(deployment::crashNode);
+      List.of("a-1", "a-2", "a-3").forEach(deployment::startNode);
+      waitUntilWritable();
+    }
+
+    assertThat(hasChangedSince(token, false)).isTrue();
+    assertThat(hasChangedSince(token, true)).isTrue();
+  }
+
+  private boolean hasChangedSince(Version token, boolean write) {
+    return runOperation(write, keyspace -> keyspace.hasChangedSince(KEY, token));
+  }
+
+  private void createTombstone(String name) {
+    deployment.writeKey("a-1", name);
+    Key key = new Key(name.getBytes(UTF_8));
+    assertThat(
+            deployment.awaitResult(
+                deployment.submitOperation(
+                    "a-1", name, true, keyspace -> keyspace.deleteRecord(key))))
+        .isNull();
+  }
+
+  private void waitUntilPurged() {
+    deployment.simulator.runUntil(
+        () ->
+            deployment.hosts.values().stream()
+                .allMatch(host -> host.store.openPartition(0).getTombstoneBytes() == 0),
+        CoreDeployment.TIMEOUT);
+  }
+
+  private <T> T runOperation(boolean write, Function<Keyspace, T> action) {
+    var result = new AtomicReference<T>();
+    assertThat(
+            deployment.awaitResult(
+                deployment.submitOperation(
+                    "a-1", NAME, write, keyspace -> result.set(action.apply(keyspace)))))
+        .isNull();
+    return result.get();
+  }
+}
