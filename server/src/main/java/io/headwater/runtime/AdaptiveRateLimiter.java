@@ -1,15 +1,31 @@
 package io.headwater.runtime;
 
 import io.headwater.runtime.ThrottledBackgroundExecutor.Limits;
+import java.util.Arrays;
 import java.util.function.LongSupplier;
 
-/** A byte rate limit that falls while foreground reads are slow. Thread-safe. */
+/**
+ * A byte rate limit that falls while foreground reads are slower than both the target and their
+ * baseline, which is their latency without background work. A lower rate cannot improve on that
+ * baseline, and would only prolong the work (journal/link-use.md). Thread-safe.
+ */
 final class AdaptiveRateLimiter {
+  static final long BASELINE_PERIOD_MILLIS = 500;
+
   private static final long ADJUSTMENT_PERIOD_NANOS = 100_000_000;
   private static final long MAX_BURST_NANOS = 10_000_000;
   private static final double DECREASE_FACTOR = 0.7;
   private static final double INCREASE_FACTOR = 1.2;
 
+  /** The baseline is the upper quartile of the samples of one minute. */
+  private static final int BASELINE_SAMPLE_COUNT = 120;
+
+  private static final double MAX_LATENCY_PER_BASELINE = 1.5;
+
+  /** Background work counts as idle below this share of the minimum rate. */
+  private static final double IDLE_SHARE = 0.25;
+
+  private final long[] baselineSamples = new long[BASELINE_SAMPLE_COUNT];
   private final Limits limits;
   private final Clock clock;
   private final LongSupplier readLatencyNanos;
@@ -17,6 +33,9 @@ final class AdaptiveRateLimiter {
   private long nextStartNanos;
   private long periodStartNanos;
   private long periodBytes;
+  private int baselineIndex;
+  private long baselinePeriodBytes;
+  private long baselineNanos;
 
   AdaptiveRateLimiter(Limits limits, Clock clock, LongSupplier readLatencyNanos) {
     this.limits = limits;
@@ -40,6 +59,7 @@ final class AdaptiveRateLimiter {
   synchronized void chargeBytes(long byteCount) {
     long nowNanos = clock.getNanoTime();
     periodBytes += byteCount;
+    baselinePeriodBytes += byteCount;
     if (nowNanos - periodStartNanos >= ADJUSTMENT_PERIOD_NANOS) {
       adjustRate(nowNanos);
     }
@@ -48,11 +68,29 @@ final class AdaptiveRateLimiter {
             + (long) (byteCount * 1e9 / bytesPerSecond);
   }
 
+  /** Call this every {@link #BASELINE_PERIOD_MILLIS}. A busy period can only lower the baseline. */
+  synchronized void sampleBaseline() {
+    boolean idle =
+        getDelayNanos() <= 0
+            && baselinePeriodBytes * 1000.0 / BASELINE_PERIOD_MILLIS
+                < IDLE_SHARE * limits.minBytesPerSecond();
+    long latencyNanos = readLatencyNanos.getAsLong();
+    baselineSamples[baselineIndex] = idle ? latencyNanos : Math.min(latencyNanos, baselineNanos);
+    baselineIndex = (baselineIndex + 1) % BASELINE_SAMPLE_COUNT;
+    baselinePeriodBytes = 0;
+    baselineNanos =
+        Arrays.stream(baselineSamples).sorted().toArray()[BASELINE_SAMPLE_COUNT * 3 / 4];
+  }
+
   private void adjustRate(long nowNanos) {
+    double maxLatencyNanos =
+        Math.max(
+            (double) limits.targetReadLatency().toNanos(),
+            MAX_LATENCY_PER_BASELINE * baselineNanos);
     // A limit above the measured rate restrains nothing, so a decrease starts from the lower one.
     double measuredRate = periodBytes * 1e9 / (nowNanos - periodStartNanos);
     double rate =
-        readLatencyNanos.getAsLong() > limits.targetReadLatency().toNanos()
+        readLatencyNanos.getAsLong() > maxLatencyNanos
             ? Math.min(bytesPerSecond, measuredRate) * DECREASE_FACTOR
             : bytesPerSecond * INCREASE_FACTOR;
     bytesPerSecond =

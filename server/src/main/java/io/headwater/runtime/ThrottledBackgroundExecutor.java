@@ -2,7 +2,9 @@ package io.headwater.runtime;
 
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -37,11 +39,14 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
 
   private final ExecutorService threads;
   private final AdaptiveRateLimiter limiter;
+  private final ScheduledExecutorService baselineTimer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("background-baseline").daemon().factory());
   private final Consumer<Throwable> fatalErrorHandler;
 
   /**
-   * @param readLatencyNanos returns a high percentile of the foreground read latency since its last
-   *     call, or 0 without reads; called at most every 100 ms, by one thread at a time
+   * @param readLatencyNanos returns a high percentile of the recent foreground read latency, or 0
+   *     without reads; called by one thread at a time
    * @param fatalErrorHandler gets each exception that escapes a task
    */
   public ThrottledBackgroundExecutor(
@@ -60,6 +65,10 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
             new ThreadPoolExecutor.DiscardPolicy());
     this.limiter = new AdaptiveRateLimiter(limits, new SystemClock(), readLatencyNanos);
     this.fatalErrorHandler = fatalErrorHandler;
+    long periodMillis = AdaptiveRateLimiter.BASELINE_PERIOD_MILLIS;
+    var _ =
+        baselineTimer.scheduleWithFixedDelay(
+            limiter::sampleBaseline, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
   }
 
   @Override
@@ -75,6 +84,7 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
   /** Drops the queued tasks and waits for the running ones, which it does not interrupt. */
   @Override
   public void close() {
+    baselineTimer.close();
     threads.close();
   }
 
