@@ -147,6 +147,7 @@ final class GroupReplica {
       voter.handleTick();
     }
     reads.handleTick();
+    machine.handleTick();
     publishStatus();
     markChanged();
   }

@@ -19,6 +19,11 @@ final class MachineDriver {
   /** A replay has ended once so little is unapplied, which takes tens of milliseconds. */
   private static final long MAX_REPLAYED_BACKLOG_BYTES = 64 << 10;
 
+  /** A busy follower collects this much for one store batch (journal/node-cpu.md). */
+  private static final int DEFERRED_ENTRY_COUNT = 12;
+
+  private static final long DEFERRED_BYTES = 8 << 10;
+
   private enum State {
     VALID,
     /** The machine applied entries that the log lost; it waits for the log to catch up. */
@@ -38,6 +43,8 @@ final class MachineDriver {
   private long dispatchedIndex;
   private boolean reading;
   private boolean replaying;
+  private long commitIndexAtTick;
+  private boolean busy;
 
   /** Counts invalidations; results of work started before the last one are ignored. */
   private int generation;
@@ -131,6 +138,22 @@ final class MachineDriver {
     log.resetAppliedIndex();
   }
 
+  void handleTick() {
+    long commitIndex = replica.getCommitIndex();
+    busy = commitIndex - commitIndexAtTick >= DEFERRED_ENTRY_COUNT / 2;
+    commitIndexAtTick = commitIndex;
+  }
+
+  /** Nobody waits for a follower that serves no reads, and a larger batch costs less per entry. */
+  private boolean isDeferringEntries() {
+    long commitIndex = replica.getCommitIndex();
+    return busy
+        && replica.getRole() instanceof Follower
+        && !replica.reads.hasRecentReads()
+        && commitIndex - dispatchedIndex < DEFERRED_ENTRY_COUNT
+        && log.getEntryBytes(dispatchedIndex + 1, commitIndex) < DEFERRED_BYTES;
+  }
+
   void applyCommittedEntries() {
     if (state == State.AHEAD_OF_LOG) {
       compareInitialPositionWithLog();
@@ -140,6 +163,7 @@ final class MachineDriver {
     while (state == State.VALID
         && !reading
         && dispatchedIndex < commitIndex
+        && !isDeferringEntries()
         && hasRoom(windowBytes)) {
       List<LogEntry> entries = log.getCachedEntries(dispatchedIndex + 1, commitIndex, windowBytes);
       if (entries != null) {

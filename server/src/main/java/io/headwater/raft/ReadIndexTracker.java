@@ -33,6 +33,7 @@ final class ReadIndexTracker {
   private List<LongConsumer> newCallbacks = new ArrayList<>();
   private long lastRoundId;
   private long tickCount;
+  private long lastReadTick;
   private boolean probeDue;
   private ReadReply leaderReply = NO_REPLY;
 
@@ -46,6 +47,13 @@ final class ReadIndexTracker {
   void addRead(LongConsumer callback) {
     newCallbacks.add(callback);
     replica.markChanged();
+  }
+
+  /**
+   * Returns whether a read awaits its index, or got it so recently that it may await its entries.
+   */
+  boolean hasRecentReads() {
+    return !rounds.isEmpty() || tickCount - lastReadTick < 2;
   }
 
   void handleProbe(int senderNodeId, ReadProbe probe) {
@@ -164,6 +172,7 @@ final class ReadIndexTracker {
   }
 
   private void completeFirstRound(long readIndex) {
+    lastReadTick = tickCount;
     for (LongConsumer callback : rounds.removeFirst().callbacks()) {
       callback.accept(readIndex);
     }
