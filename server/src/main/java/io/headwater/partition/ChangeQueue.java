@@ -10,16 +10,22 @@ import io.headwater.storage.StoreBatch;
 import io.headwater.storage.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * The real-time queue of a source partition: one row per log entry that changed keys, on every
  * replica.
  *
  * <p>A row's key is the position before it, as two big-endian longs. Its value is its byte offset
- * as a varint, followed by the entry's encoded changes.
+ * as a varint, followed by the entry's encoded changes. Use it on the partition's scheduler.
  */
 public final class ChangeQueue {
   private static final int ROW_OVERHEAD_BYTES = 32;
+
+  /** Covers what current sinks have not confirmed, so that streaming opens no store cursor. */
+  private static final long MAX_RECENT_BYTES = 128 << 10;
 
   /** The changes of one log entry, which a sink applies atomically. */
   public record Row(QueueCursor start, List<Change> changes, int byteCount) {
@@ -30,6 +36,11 @@ public final class ChangeQueue {
 
   private final PartitionView store;
 
+  /** The values of the queue's last rows, by position. Only a leader keeps them. */
+  private final NavigableMap<Version, byte[]> recentRows = new TreeMap<>();
+
+  private long recentBytes;
+
   ChangeQueue(PartitionView store) {
     this.store = store;
   }
@@ -39,19 +50,33 @@ public final class ChangeQueue {
   }
 
   /** Adds the queue changes of {@code entry}, which follows {@code before}, to {@code batch}. */
-  static void applyEntry(PartitionState before, LogEntry entry, StoreBatch batch) {
+  void applyEntry(PartitionState before, LogEntry entry, StoreBatch batch, boolean leading) {
     if (entry.queued()) {
-      ByteWriter value =
-          new ByteWriter(entry.changes().length + 10).writeVarint(before.queueEndOffset());
-      batch.putRow(
-          Table.QUEUE,
-          before.position().encodeSortable(),
-          value.writeBytes(entry.changes()).toByteArray());
+      byte[] value =
+          new ByteWriter(entry.changes().length + 10)
+              .writeVarint(before.queueEndOffset())
+              .writeBytes(entry.changes())
+              .toByteArray();
+      batch.putRow(Table.QUEUE, before.position().encodeSortable(), value);
+      if (leading) {
+        recentRows.put(before.position(), value);
+        recentBytes += computeRowBytes(value);
+      }
     }
     QueueCursor start = entry.state().queueStart();
     if (start.byteOffset() != before.queueStart().byteOffset()) {
       batch.deleteRowsBefore(Table.QUEUE, start.position().encodeSortable());
     }
+    while (!recentRows.isEmpty()
+        && (recentBytes > MAX_RECENT_BYTES || start.position().isAfter(recentRows.firstKey()))) {
+      recentBytes -= computeRowBytes(recentRows.pollFirstEntry().getValue());
+    }
+  }
+
+  /** Called when the replica stops leading. */
+  void clearRecentRows() {
+    recentRows.clear();
+    recentBytes = 0;
   }
 
   /**
@@ -60,16 +85,25 @@ public final class ChangeQueue {
    */
   public List<Row> readRows(Version position, long maxBytes) {
     List<Row> rows = new ArrayList<>();
-    store.scanTable(
-        Table.QUEUE,
-        position.encodeSortable(),
-        (key, value) -> {
-          Row row = decodeRow(key, value);
-          rows.add(row);
-          return row.start().byteOffset() + row.byteCount() - rows.getFirst().start().byteOffset()
-              < maxBytes;
-        });
+    if (recentRows.isEmpty() || recentRows.firstKey().isAfter(position)) {
+      store.scanTable(
+          Table.QUEUE,
+          position.encodeSortable(),
+          (key, value) -> addRow(rows, decodeRow(key, value)) < maxBytes);
+      return rows;
+    }
+    for (Map.Entry<Version, byte[]> row : recentRows.tailMap(position, true).entrySet()) {
+      if (addRow(rows, decodeRow(row.getKey().encodeSortable(), row.getValue())) >= maxBytes) {
+        break;
+      }
+    }
     return rows;
+  }
+
+  /** Returns the size of {@code rows} afterwards. */
+  private static long addRow(List<Row> rows, Row row) {
+    rows.add(row);
+    return row.start().byteOffset() + row.byteCount() - rows.getFirst().start().byteOffset();
   }
 
   /**

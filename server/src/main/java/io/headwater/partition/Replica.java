@@ -229,6 +229,7 @@ public final class Replica {
     Leadership ended = leadership;
     if (ended != null) {
       leadership = null;
+      queue.clearRecentRows();
       ended.leader.stopLeading();
       ended.writes.abortOperations();
       ended.listener.onLeadershipLost();
@@ -270,7 +271,7 @@ public final class Replica {
         batchBytes += addMutations(resolver.resolveChanges(entry.decodeChanges()), batch);
       }
       addRows(entry, batch);
-      ChangeQueue.applyEntry(next.state(), entry, batch);
+      queue.applyEntry(next.state(), entry, batch, current != null);
       if (entry.state().role() != next.state().role()) {
         reads.setReadable(false);
       }
