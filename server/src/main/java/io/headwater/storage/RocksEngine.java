@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.StampedLock;
@@ -45,6 +46,7 @@ public final class RocksEngine implements Engine {
   }
 
   private static final Duration FULL_DISK_RETRY_INTERVAL = Duration.ofMillis(100);
+  private static final int RECORD_READS_PER_FILL = 16;
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
 
   private final MemoryBudget budget;
@@ -55,6 +57,7 @@ public final class RocksEngine implements Engine {
   private final int[] familyIds;
   private final WriteOptions writeOptions;
   private final ReadOptions readOptions;
+  private final ReadOptions uncachedReadOptions;
   private final FlushCoalescer flushCoalescer;
   private final ParallelReader parallelReader = new ParallelReader();
 
@@ -87,6 +90,7 @@ public final class RocksEngine implements Engine {
     familyIds = handles.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
     writeOptions = new WriteOptions().setDisableWAL(true);
     readOptions = new ReadOptions();
+    uncachedReadOptions = new ReadOptions().setFillCache(false);
     ScheduledExecutorService maintenanceExecutor =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("storage-flush").daemon().factory());
@@ -158,8 +162,18 @@ public final class RocksEngine implements Engine {
 
   @Override
   public byte @Nullable [] getValue(Family family, byte[] key) {
+    ReadOptions options = shouldFillCache(family) ? readOptions : uncachedReadOptions;
     return this.<byte @Nullable []>callDatabase(
-        () -> database.get(getHandle(family), readOptions, key));
+        () -> database.get(getHandle(family), options, key));
+  }
+
+  /**
+   * The record cache keeps the records that are read, so their blocks would only displace metadata.
+   * A few record reads still fill the block cache, because only those cache index partitions.
+   */
+  private static boolean shouldFillCache(Family family) {
+    return family != Family.RECORDS
+        || ThreadLocalRandom.current().nextInt(RECORD_READS_PER_FILL) == 0;
   }
 
   @Override
@@ -211,6 +225,7 @@ public final class RocksEngine implements Engine {
       handles.forEach(ColumnFamilyHandle::close);
       database.close();
       readOptions.close();
+      uncachedReadOptions.close();
       writeOptions.close();
       options.close();
     } finally {
@@ -301,14 +316,18 @@ public final class RocksEngine implements Engine {
     private final org.rocksdb.Snapshot snapshot = database.getSnapshot();
     private final ReadOptions snapshotOptions = new ReadOptions().setSnapshot(snapshot);
 
+    private final ReadOptions uncachedOptions =
+        new ReadOptions(snapshotOptions).setFillCache(false);
+
     RocksSnapshot() {
       openResources.add(this);
     }
 
     @Override
     public byte @Nullable [] getValue(Family family, byte[] key) {
+      ReadOptions options = shouldFillCache(family) ? snapshotOptions : uncachedOptions;
       return this.<byte @Nullable []>callResource(
-          () -> database.get(getHandle(family), snapshotOptions, key));
+          () -> database.get(getHandle(family), options, key));
     }
 
     @Override
@@ -324,6 +343,7 @@ public final class RocksEngine implements Engine {
     @Override
     void releaseResource() {
       snapshotOptions.close();
+      uncachedOptions.close();
       database.releaseSnapshot(snapshot);
     }
   }

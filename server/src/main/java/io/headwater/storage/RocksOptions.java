@@ -16,8 +16,8 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
-import org.rocksdb.LRUCache;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RateLimiterMode;
 import org.rocksdb.RocksDB;
@@ -44,6 +44,7 @@ final class RocksOptions implements AutoCloseable {
 
   private static final long RATE_LIMITER_PERIOD_MICROS = 10_000;
   private static final long QUEUE_BASE_LEVEL_BYTES = 16L << 20;
+  private static final long MAX_ARENA_BLOCK_BYTES = 16L << 20;
   private static final int BLOOM_BITS_PER_KEY = 10;
 
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
@@ -54,7 +55,8 @@ final class RocksOptions implements AutoCloseable {
 
   RocksOptions(MemoryBudget budget, Adjuster adjuster) {
     this.budget = budget;
-    cache = addResource(new LRUCache(budget.getBlockCacheBytes(), -1, false, 0.5));
+    // This cache takes no lock, so a preempted reader delays no other.
+    cache = addResource(new HyperClockCache(budget.getBlockCacheBytes(), 0, -1, false));
     databaseOptions =
         addResource(new DBOptions())
             .setCreateIfMissing(true)
@@ -119,6 +121,8 @@ final class RocksOptions implements AutoCloseable {
     ColumnFamilyOptions options =
         addResource(createBaseOptions(family))
             .setWriteBufferSize(memtableBytes)
+            // The allocator maps large blocks by themselves, in huge pages, and unmaps them whole.
+            .setArenaBlockSize(Math.min(memtableBytes / 16, MAX_ARENA_BLOCK_BYTES))
             // When flushes lag, writes stop at under twice the memtable limit, within the cache.
             .setMaxWriteBufferNumber(3)
             .setMaxBytesForLevelBase(Math.max(memtableBytes, 64L << 20))
