@@ -11,9 +11,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 
 /**
- * Prints the JVM options for the arguments of {@code server}, one per line, for bin/headwater. If
- * the arguments or the configuration are invalid it prints nothing, and {@code server} reports
- * them.
+ * Prints the environment variables and the JVM options for the arguments of {@code server}, one per
+ * line, for bin/headwater. If the arguments or the configuration are invalid it prints nothing, and
+ * {@code server} reports them.
  */
 final class ServerJvmOptions {
   @Option(names = "--config")
@@ -22,6 +22,8 @@ final class ServerJvmOptions {
   private ServerJvmOptions() {}
 
   public static void main(String[] arguments) {
+    NodeJvmOptions.createEnvironment()
+        .forEach((name, value) -> System.out.println(name + "=" + value));
     createOptions(arguments).forEach(System.out::println);
   }
 

@@ -21,12 +21,14 @@ final class DeploymentStarter {
   private static final Duration NODE_START_TIMEOUT = Duration.ofMinutes(5);
 
   private final Path directory;
+  private final boolean detached;
   private final List<ManagedProcess> startedProcesses = new ArrayList<>();
   private final List<Path> createdDataDirectories = new ArrayList<>();
   private @Nullable DeploymentSettings previousSettings;
   private boolean settingsSaved;
 
-  DeploymentStarter(Path directory) {
+  DeploymentStarter(Path directory, boolean detached) {
+    this.detached = detached;
     this.directory = directory;
   }
 
@@ -112,7 +114,7 @@ final class DeploymentStarter {
       emulator.synchronize();
     } else {
       startedProcesses.add(emulator.getProcess());
-      emulator.start();
+      emulator.start(detached);
     }
     for (LocalNode node : stoppedNodes) {
       if (previousSettings == null && !Files.exists(node.getDataDirectory())) {
@@ -179,6 +181,7 @@ final class DeploymentStarter {
     startedProcesses.add(node.getProcess());
     node.getProcess()
         .start(
+            detached,
             jvmOptions,
             NodeProcess.class.getName(),
             node.getConfigFile().toString(),

@@ -32,11 +32,11 @@ final class EmulatorProcess {
     return new ManagedProcess("link-emulator", directory.resolve("link-emulator"));
   }
 
-  void start() throws IOException {
+  void start(boolean detached) throws IOException {
     List<String> options = new ArrayList<>(NodeJvmOptions.COMMON_OPTIONS);
     // Payload is in direct buffers, so the heap stays small and its collections short.
     options.addAll(List.of("-Xmx128m", "-Xmn8m", "-XX:+UseSerialGC", "-XX:MaxDirectMemorySize=4g"));
-    getProcess().start(options, EmulatorProcess.class.getName(), directory.toString());
+    getProcess().start(detached, options, EmulatorProcess.class.getName(), directory.toString());
   }
 
   /** Makes a running emulator apply the saved link conditions, and returns its byte counters. */

@@ -152,7 +152,7 @@ public final class LocalCommand {
 
   /** Runs {@code action}, reports an invalid argument as a usage error, and handles --json. */
   void runAction(Action action) throws IOException {
-    var deployment = new LocalDeployment(directory);
+    var deployment = new LocalDeployment(directory, true);
     try {
       action.run(deployment);
     } catch (IllegalArgumentException e) {

@@ -25,7 +25,19 @@ import org.jspecify.annotations.Nullable;
 public final class LocalDeployment {
   private final Path directory;
 
+  private final boolean detached;
+
+  /**
+   * Processes start in this JVM's session. Linux shares the cores equally between sessions, so
+   * thread priorities order the work of different nodes only inside one (journal/node-cpu.md).
+   */
   public LocalDeployment(Path directory) {
+    this(directory, false);
+  }
+
+  /** If {@code detached}, each process gets its own session, and so no signal of the terminal. */
+  LocalDeployment(Path directory, boolean detached) {
+    this.detached = detached;
     this.directory = directory.toAbsolutePath().normalize();
   }
 
@@ -45,7 +57,7 @@ public final class LocalDeployment {
    * throws that process's error.
    */
   public void start(DeploymentOptions options) throws IOException {
-    new DeploymentStarter(directory).startDeployment(options);
+    new DeploymentStarter(directory, detached).startDeployment(options);
   }
 
   /** Stops all processes, if any, and ends node isolations. Data, settings and link cuts remain. */
@@ -179,17 +191,17 @@ public final class LocalDeployment {
 
   /** Like {@link #startNode}, for several nodes in parallel. */
   public void startNodes(List<String> names) throws IOException {
-    new DeploymentStarter(directory).startNodes(findNodes(names));
+    new DeploymentStarter(directory, detached).startNodes(findNodes(names));
   }
 
   /** Adds and starts {@code count} nodes, and returns them once they have their replicas. */
   public List<LocalNode> addNodes(String site, int count) throws IOException {
-    return new SiteResizer(directory).addNodes(site, count);
+    return new SiteResizer(directory, detached).addNodes(site, count);
   }
 
   /** Removes nodes, running or not, from their sites, and then deletes their files. */
   public void removeNodes(List<String> names) throws IOException {
-    new SiteResizer(directory).removeNodes(findNodes(names));
+    new SiteResizer(directory, detached).removeNodes(findNodes(names));
   }
 
   /** Sends SIGSTOP to the node. */

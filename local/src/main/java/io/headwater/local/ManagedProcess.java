@@ -19,9 +19,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A detached JVM that runs in {@code directory}. The file {@code process} there holds one line, the
- * pid and the start time separated by a space; a process that does not match both is never
- * signalled. Standard output and error are appended to {@code output.log}.
+ * A JVM that runs in {@code directory}. The file {@code process} there holds one line, the pid and
+ * the start time separated by a space; a process that does not match both is never signalled.
+ * Standard output and error are appended to {@code output.log}.
  */
 record ManagedProcess(String name, Path directory) {
   private static final String ERROR_PREFIX = "error: ";
@@ -36,8 +36,12 @@ record ManagedProcess(String name, Path directory) {
     return directory.resolve("output.log");
   }
 
-  /** Starts {@code mainClass} from this JVM's class path, in a session of its own. */
-  void start(List<String> jvmOptions, String mainClass, String... arguments) throws IOException {
+  /**
+   * Starts {@code mainClass} from this JVM's class path, in a session of its own if {@code
+   * detached}.
+   */
+  void start(boolean detached, List<String> jvmOptions, String mainClass, String... arguments)
+      throws IOException {
     // Native libraries are extracted here, so that a killed process leaves nothing elsewhere.
     Path temporaryDirectory = directory.resolve("tmp");
     Files.createDirectories(temporaryDirectory);
@@ -55,19 +59,20 @@ record ManagedProcess(String name, Path directory) {
 
     List<String> command = new ArrayList<>();
     // Both programs replace themselves with the JVM, so the pid stays the same.
-    command.add(isOnPath("setsid") ? "setsid" : "nohup");
+    command.add(detached && isOnPath("setsid") ? "setsid" : "nohup");
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("-Djava.io.tmpdir=" + temporaryDirectory);
     command.addAll(jvmOptions);
     command.addAll(List.of("-cp", getAbsoluteClassPath(), mainClass));
     command.addAll(List.of(arguments));
-    Process process =
+    ProcessBuilder builder =
         new ProcessBuilder(command)
             .directory(directory.toFile())
             .redirectInput(new File("/dev/null"))
             .redirectOutput(Redirect.appendTo(getLogFile().toFile()))
-            .redirectErrorStream(true)
-            .start();
+            .redirectErrorStream(true);
+    builder.environment().putAll(NodeJvmOptions.createEnvironment());
+    Process process = builder.start();
     try {
       String startTime =
           ProcessInfo.findProcess(process.pid()).map(ProcessInfo::startTime).orElse("exited");

@@ -3,6 +3,7 @@ package io.headwater.local;
 import io.headwater.config.NodeConfig;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** The JVM options of a node, for both {@code bin/headwater server} and {@code local}. */
 public final class NodeJvmOptions {
@@ -19,7 +20,19 @@ public final class NodeJvmOptions {
   /** Additional options, separated by whitespace, that take precedence over the others. */
   private static final String EXTRA_OPTIONS_VARIABLE = "HEADWATER_JAVA_OPTIONS";
 
+  private static final String ALLOCATOR_VARIABLE = "GLIBC_TUNABLES";
+
+  /** Puts memtables and the record cache into huge pages of their own (journal/node-cpu.md). */
+  private static final String ALLOCATOR_SETTINGS =
+      "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=1048576:glibc.malloc.trim_threshold=4194304";
+
   private NodeJvmOptions() {}
+
+  /** Returns the variables to add to a node's environment. */
+  public static Map<String, String> createEnvironment() {
+    return Map.of(
+        ALLOCATOR_VARIABLE, System.getenv().getOrDefault(ALLOCATOR_VARIABLE, ALLOCATOR_SETTINGS));
+  }
 
   /** Returns the options for a node with {@code config}. */
   public static List<String> createOptions(NodeConfig config) {
@@ -28,9 +41,7 @@ public final class NodeJvmOptions {
     options.add("-Xmx" + ((config.node().memoryBytes() / 3) >> 20) + "m");
     // Pauses stay below a millisecond, and the read latency target is 10 ms at p99.
     options.add("-XX:+UseZGC");
-    // glibc keeps freed cache blocks and memtables resident, up to a third of node.memory. Other C
-    // libraries cannot trim, and the JVM then ignores the option.
-    options.add("-XX:TrimNativeHeapInterval=1000");
+
     // Collects early, so that a burst of allocation, as at the start of a catch-up, does not stall.
     options.add("-XX:SoftMaxHeapSize=" + ((config.node().memoryBytes() / 5) >> 20) + "m");
     // A catch-up takes branches that steady load never took. These options compile such branches

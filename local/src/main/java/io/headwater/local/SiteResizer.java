@@ -16,9 +16,9 @@ final class SiteResizer {
   private final Path directory;
   private final DeploymentStarter starter;
 
-  SiteResizer(Path directory) {
+  SiteResizer(Path directory, boolean detached) {
     this.directory = directory;
-    starter = new DeploymentStarter(directory);
+    starter = new DeploymentStarter(directory, detached);
   }
 
   List<LocalNode> addNodes(String site, int count) throws IOException {

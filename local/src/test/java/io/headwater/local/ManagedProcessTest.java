@@ -41,7 +41,7 @@ class ManagedProcessTest {
 
   @Test
   void pausesResumesAndStopsPausedProcess() throws IOException {
-    process.start(List.of(), ChildProcess.class.getName());
+    process.start(true, List.of(), ChildProcess.class.getName());
     long pid = process.findProcess().orElseThrow().pid();
 
     process.setPaused(true);
@@ -57,7 +57,7 @@ class ManagedProcessTest {
 
   @Test
   void doesNotSignalAnotherProcessWithTheSamePid(@TempDir Path staleDirectory) throws IOException {
-    process.start(List.of(), ChildProcess.class.getName());
+    process.start(true, List.of(), ChildProcess.class.getName());
     long pid = process.findProcess().orElseThrow().pid();
     Files.writeString(staleDirectory.resolve("process"), pid + " another-boot/1\n");
     var staleProcess = new ManagedProcess("stale", staleDirectory);
@@ -70,11 +70,11 @@ class ManagedProcessTest {
 
   @Test
   void reportsTheErrorOfTheLatestRun() throws IOException {
-    process.start(List.of(), ChildProcess.class.getName(), "first cause");
+    process.start(true, List.of(), ChildProcess.class.getName(), "first cause");
     await().atMost(Duration.ofMinutes(1)).until(() -> !process.isAlive());
     assertThatThrownBy(process::checkAlive).hasMessageStartingWith("child exited: first cause (");
 
-    process.start(List.of("-XX:+NoSuchOption"), ChildProcess.class.getName());
+    process.start(true, List.of("-XX:+NoSuchOption"), ChildProcess.class.getName());
     await().atMost(Duration.ofMinutes(1)).until(() -> !process.isAlive());
     assertThatThrownBy(process::checkAlive)
         .hasMessageContaining("NoSuchOption")

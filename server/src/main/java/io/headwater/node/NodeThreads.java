@@ -3,6 +3,7 @@ package io.headwater.node;
 import io.headwater.config.NodeConfig;
 import io.headwater.resp.ClientMetrics;
 import io.headwater.runtime.BackgroundExecutor;
+import io.headwater.runtime.NativeHeapTrimmer;
 import io.headwater.runtime.Scheduler;
 import io.headwater.runtime.ThreadScheduler;
 import io.headwater.runtime.ThrottledBackgroundExecutor;
@@ -43,6 +44,8 @@ final class NodeThreads implements AutoCloseable {
       createScheduler("security-reload")
           .scheduleRepeatedly(NodeSecurity.RELOAD_PERIOD, security::reloadFiles);
     }
+    NativeHeapTrimmer.startTrimming(
+        createScheduler("background-trim"), config.node().memoryBytes());
     long maxRate = config.storage().backgroundMaxBytesPerSecond();
     backgroundExecutor =
         new ThrottledBackgroundExecutor(

@@ -45,8 +45,10 @@ public final class ThreadPriorities {
   /** Since Linux 6.12, a waking thread with a shorter time slice preempts the running one. */
   private static final long FOREGROUND_SLICE_NANOS = 300_000;
 
-  /** A third of the default weight, so background work also advances on a saturated machine. */
-  private static final int BACKGROUND_NICE_INCREMENT = 5;
+  /**
+   * A fourteenth of the default weight, so background work also advances on a saturated machine.
+   */
+  private static final int BACKGROUND_NICE_INCREMENT = 12;
 
   private static final int MAX_NICE = 19;
 
