@@ -36,7 +36,19 @@ public final class RaftHost implements Consensus {
     context = new HostContext(config, environment, network, random);
     disk = environment.disk();
     freeBytes = disk.getFreeBytes();
-    network.setReceiver(Channel.RAFT, this::receiveBatch);
+    network.setReceiver(
+        Channel.RAFT,
+        new PeerNetwork.Receiver() {
+          @Override
+          public void onMessage(int senderNodeId, byte[] batch) {
+            receiveBatch(senderNodeId, batch);
+          }
+
+          @Override
+          public void onConnectionClosed(int senderNodeId) {
+            replicas.values().forEach(replica -> replica.voter.noteDisconnection(senderNodeId));
+          }
+        });
     network.setReceiver(Channel.SNAPSHOT, this::receiveBatch);
     context.scheduler.execute(this::handleTick);
   }

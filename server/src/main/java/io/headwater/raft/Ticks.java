@@ -16,6 +16,9 @@ final class Ticks {
 
   static final int MAX_ELECTION_TIMEOUT = 23;
 
+  /** The time between the campaigns of two followers whose leader has closed its connections. */
+  static final int SUCCESSOR_INTERVAL = 2;
+
   /** The wait after a refused pre-vote or a split vote. */
   static final int MIN_ELECTION_RETRY = 2;
 

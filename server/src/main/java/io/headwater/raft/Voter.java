@@ -39,6 +39,26 @@ final class Voter {
     timerResetPending = true;
   }
 
+  /**
+   * Skips the election timeout if {@code nodeId} is the leader, whose process has probably exited.
+   * If it has not, the replicas that still hear it refuse the pre-vote. The other voters campaign
+   * one after another, in an order that varies with the group, which avoids split votes and spreads
+   * the leaders.
+   */
+  void noteDisconnection(int nodeId) {
+    if (replica.getRole() instanceof Follower follower && follower.leaderNodeId == nodeId) {
+      ticksSinceLeaderContact = Ticks.LEADER_STICKINESS;
+      List<Integer> successors =
+          replica.getMembership().voters().stream().filter(voter -> voter != nodeId).toList();
+      int index = successors.indexOf(replica.context.localNodeId);
+      if (index >= 0) {
+        int rank = Math.floorMod(index - replica.groupId, successors.size());
+        int ticks = 1 + rank * Ticks.SUCCESSOR_INTERVAL;
+        setTimer(ticks, ticks);
+      }
+    }
+  }
+
   void resetElectionTimer() {
     setTimer(Ticks.MIN_ELECTION_TIMEOUT, Ticks.MAX_ELECTION_TIMEOUT);
     ticksUntilElection *= Math.min(1 + timedOutElectionCount, MAX_TIMEOUT_MULTIPLIER);

@@ -252,6 +252,10 @@ public final class PeerMesh implements PeerNetwork {
     @Override
     public void onClose(String cause) {
       inboundConnections.remove(this);
+      Receiver receiver = handshake == null ? null : receivers.get(handshake.channel());
+      if (handshake != null && receiver != null) {
+        receiver.onConnectionClosed(handshake.senderNodeId());
+      }
     }
 
     void close() {

@@ -19,6 +19,9 @@ public interface PeerNetwork {
   /** Receives messages on the consensus scheduler, and must not block. */
   interface Receiver {
     void onMessage(int senderNodeId, byte[] message);
+
+    /** The connection from {@code senderNodeId} has ended, as it does when that process exits. */
+    default void onConnectionClosed(int senderNodeId) {}
   }
 
   int getLocalNodeId();

@@ -43,16 +43,41 @@ class RaftGroupTest {
   }
 
   @Test
-  void electsLeaderWithinOneAndAHalfSecondsOfKillInMostRuns() {
+  void electsLeaderWithinOneAndAHalfSecondsOfPowerLossInMostRuns() {
     int lateCount = 0;
     for (long seed = 0; seed < 200; seed++) {
       var site = SimulatedSite.startSite(seed, RaftConfig.DEFAULT, 3, 1);
-      site.getNode(0).kill();
+      site.getNode(0).losePower();
       if (!site.simulator.tryRunUntil(() -> site.findLeader(0) != null, Duration.ofMillis(1500))) {
         lateCount++;
       }
     }
     assertTrue(lateCount <= 2, "lateCount=" + lateCount);
+  }
+
+  @Test
+  void electsLeaderBeforeTheElectionTimeoutAfterKill() {
+    for (long seed = 0; seed < 200; seed++) {
+      var site = SimulatedSite.startSite(seed, RaftConfig.DEFAULT, seed % 2 == 0 ? 3 : 5, 1);
+      site.commitEntries(0, 1);
+      site.getNode(0).kill();
+      assertTrue(
+          site.simulator.tryRunUntil(() -> site.findLeader(0) != null, Duration.ofMillis(400)),
+          "seed=" + seed);
+    }
+  }
+
+  @Test
+  void closedConnectionToOneFollowerDoesNotChangeTheTerm() {
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 1);
+    site.commitEntries(0, 1);
+    site.network.block("node0", "node1");
+    site.getNode(1).reportClosedConnection(0);
+    site.simulator.runFor(Duration.ofMillis(500));
+    site.network.healAll();
+    site.waitUntilConverged();
+
+    assertEquals(1, site.getNode(0).machines.getFirst().getLeaderTerm());
   }
 
   @Test

@@ -97,6 +97,10 @@ final class SimulatedNode {
     batchReceiver.onMessage(senderNodeId, batch);
   }
 
+  void reportClosedConnection(int senderNodeId) {
+    batchReceiver.onConnectionClosed(senderNodeId);
+  }
+
   void wipeData() {
     data =
         new DataDirectory(
@@ -167,7 +171,9 @@ final class SimulatedNode {
 
       @Override
       public void setReceiver(Channel channel, Receiver receiver) {
-        batchReceiver = receiver;
+        if (channel == Channel.RAFT) {
+          batchReceiver = receiver;
+        }
         mesh.setReceiver(channel, receiver);
       }
     };
