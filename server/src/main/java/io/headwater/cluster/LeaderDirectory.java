@@ -129,6 +129,12 @@ final class LeaderDirectory {
       if (move != null) {
         serving.remove(move.fromNodeId());
       }
+      // They also avoid a node that is stopping or replaying its log.
+      serving.removeIf(
+          nodeId -> {
+            Peer peer = livePeers.get(nodeId);
+            return peer != null && !peer.announcement().acceptsLeadership();
+          });
       if (nodes.containsKey(leader.nodeId())) {
         serving.add(leader.nodeId());
       }

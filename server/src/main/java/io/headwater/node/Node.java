@@ -97,6 +97,7 @@ public final class Node implements AutoCloseable {
     stopSteps.push(
         new AdminServer(config, started.getOperations(), started::isReady, metrics, security)
             ::close);
+    stopSteps.push(clientServer::drainConnections);
     stopSteps.push(() -> awaitStep(started.handOverLeadership()));
     LOGGER.info(
         "node {} of site {} started: clients on {}, admin API on {}, data in {}",

@@ -40,6 +40,7 @@ public final class RespServer implements AutoCloseable {
   private final ServerState state;
   private final EventLoopGroup eventLoops;
   private final Map<EventExecutor, Dispatcher> dispatchers = new HashMap<>();
+  private final ConnectionDrainer drainer;
   private final Channel listener;
 
   /**
@@ -81,6 +82,7 @@ public final class RespServer implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // Sampling ends with the event loops.
   private RespServer(InetSocketAddress address, int threadCount, ServerState state) {
     this.state = state;
+    drainer = new ConnectionDrainer(state.metrics);
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount,
@@ -128,6 +130,16 @@ public final class RespServer implements AutoCloseable {
     return state.metrics;
   }
 
+  /** Closes the port, and each connection once its client has moved on. Blocks for up to 4 s. */
+  public void drainConnections() {
+    listener.close().awaitUninterruptibly();
+    try {
+      drainer.drainConnections();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
   /** Closes the port and all connections. The outcome of unanswered writes is unknown. */
   @Override
   public void close() {
@@ -145,6 +157,7 @@ public final class RespServer implements AutoCloseable {
         new Connection(
             channel, Objects.requireNonNull(dispatchers.get(channel.eventLoop())), state);
     channel.pipeline().addLast(connection);
+    drainer.addConnection(connection);
     channel.closeFuture().addListener(_ -> state.metrics.connectionCount.decrementAndGet());
     if (state.metrics.connectionCount.incrementAndGet() > state.limits.maxConnections()) {
       state.metrics.addCount(Counter.CONNECTIONS_REJECTED, 1);

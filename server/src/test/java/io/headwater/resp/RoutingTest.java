@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,6 +47,23 @@ class RoutingTest {
             client.callCommands(
                 "GET a", "READONLY", "GET a", "SET a 1", "READWRITE", "GET a", "MULTI", "GET a"))
         .containsExactly(moved, "+OK", "$-1", moved, "+OK", moved, "+OK", moved);
+  }
+
+  @Test
+  void drainAnswersUnfinishedRequestsBeforeItClosesTheConnection() throws IOException {
+    server.service.holding = true;
+    client.sendCommands("SET a 1");
+    Submission write = server.service.takeSubmission();
+    server.setLeaders(false, _ -> 1);
+    client.sendCommands("GET b");
+    await().until(() -> server.metrics.getCount(Counter.REDIRECTS) == 1);
+
+    var drain = CompletableFuture.runAsync(server.server::drainConnections);
+    server.service.completeSubmission(write);
+
+    assertThat(client.readReplies(2)).containsExactly("+OK", "-MOVED 3300 127.0.0.1:1");
+    assertThat(client.isClosedByServer()).isTrue();
+    drain.join();
   }
 
   @Test

@@ -1,0 +1,67 @@
+package io.headwater.resp;
+
+import io.headwater.resp.ClientMetrics.Counter;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Ends the connections of a stopping node without leaving a request unanswered. A client learns of
+ * the new leaders only from redirects, so the node answers until requests for keys stop arriving.
+ */
+final class ConnectionDrainer {
+  private static final Duration QUIET_PERIOD = Duration.ofMillis(200);
+  private static final Duration REDIRECT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+
+  private final ClientMetrics metrics;
+  private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+
+  ConnectionDrainer(ClientMetrics metrics) {
+    this.metrics = metrics;
+  }
+
+  /** Thread-safe. */
+  void addConnection(Connection connection) {
+    connections.add(connection);
+    connection.channel.closeFuture().addListener(_ -> connections.remove(connection));
+  }
+
+  /** Blocks, so it must not run on an event loop. */
+  void drainConnections() throws InterruptedException {
+    waitForQuietPeriod();
+    for (Connection connection : connections) {
+      connection
+          .channel
+          .eventLoop()
+          .execute(
+              () -> {
+                connection.closeAfterReplies();
+                connection.dispatcher.markChanged(connection);
+              });
+    }
+    long deadlineNanos = System.nanoTime() + REPLY_TIMEOUT.toNanos();
+    while (!connections.stream().allMatch(connection -> connection.channel.isOutputShutdown())
+        && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private void waitForQuietPeriod() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + REDIRECT_TIMEOUT.toNanos();
+    long previousCount = -1;
+    while (!connections.isEmpty()
+        && countKeyRequests() != previousCount
+        && System.nanoTime() - deadlineNanos < 0) {
+      previousCount = countKeyRequests();
+      Thread.sleep(QUIET_PERIOD);
+    }
+  }
+
+  private long countKeyRequests() {
+    return metrics.getCount(Counter.REDIRECTS)
+        + metrics.getCount(Counter.READS)
+        + metrics.getCount(Counter.WRITES);
+  }
+}
