@@ -13,6 +13,7 @@ public final class EngineNodeStore implements NodeStore {
   private final Engine engine;
   private final RecordCache cache;
   private final int patchDivisor;
+  private final ReplayLimiter replayLimiter;
   private final Map<Integer, EnginePartitionStore> partitions = new ConcurrentHashMap<>();
 
   /**
@@ -41,6 +42,7 @@ public final class EngineNodeStore implements NodeStore {
       throw exception;
     }
     cache = new RecordCache(cacheBytes);
+    replayLimiter = new ReplayLimiter(engine);
   }
 
   /**
@@ -53,7 +55,7 @@ public final class EngineNodeStore implements NodeStore {
         groupId,
         _ -> {
           EnginePartitionStore store =
-              new EnginePartitionStore(engine, groupId, cache, patchDivisor);
+              new EnginePartitionStore(engine, groupId, cache, patchDivisor, replayLimiter);
           store.loadState();
           return store;
         });

@@ -44,15 +44,22 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   private final QueueBounds queueBounds;
   private final KeyRows keyRows;
   private final KeyIndexes indexes;
+  private final ReplayLimiter replayLimiter;
   private byte @Nullable [] header;
   private @Nullable PartitionImporter importer;
   private volatile QueueBounds.Range queueRange;
   private volatile long keyCount;
   private volatile long tombstoneBytes;
 
-  EnginePartitionStore(Engine engine, int partition, RecordCache cache, int patchDivisor) {
+  EnginePartitionStore(
+      Engine engine,
+      int partition,
+      RecordCache cache,
+      int patchDivisor,
+      ReplayLimiter replayLimiter) {
     super(engine, new RowKeys(partition));
     this.engine = engine;
+    this.replayLimiter = replayLimiter;
     stateKey = rowKeys.getSectionStart(Section.STATE);
     treeLog = new HashTreeLog(tree, rowKeys);
     queueBounds = new QueueBounds(rowKeys);
@@ -310,6 +317,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
         keyCount = nextKeyCount;
         tombstoneBytes = nextTombstoneBytes;
       }
+      replayLimiter.addChanges(updates.size());
     }
 
     private void countKey(Key key, @Nullable KeyMetadata metadata, int sign) {

@@ -49,6 +49,21 @@ class EngineNodeStoreTest {
   }
 
   @Test
+  void flushesOnceTheChangesSinceTheLastFlushReachTheLimit() {
+    var limiter = new ReplayLimiter(engine);
+    writeRecords(store, 1, 300);
+    limiter.addChanges((int) ReplayLimiter.CHANGES_PER_FLUSH - 1);
+    assertThat(engine.getDurableImage()).isSameAs(MemoryEngine.Image.EMPTY);
+    limiter.addChanges(2);
+    MemoryEngine.Image flushed = engine.getDurableImage();
+    assertThat(flushed).isNotSameAs(MemoryEngine.Image.EMPTY);
+
+    writeRecord(store, createKey(1), 2, createRecord(1, 300));
+    limiter.addChanges(1);
+    assertThat(engine.getDurableImage()).isSameAs(flushed);
+  }
+
+  @Test
   void opensEmptyIfTheTreeIsDamaged() {
     writeRecords(store, 100, 300);
     assertThat(engine.damageRow(Family.STATE, new RowKeys(0).encodeTreeLogKey(3))).isTrue();

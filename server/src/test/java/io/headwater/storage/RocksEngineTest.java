@@ -166,7 +166,8 @@ class RocksEngineTest {
     // The cache is so small that readers keep refilling it while the writer commits.
     try (RecordCache cache = new RecordCache(12 << 10);
         ExecutorService readers = Executors.newFixedThreadPool(2)) {
-      PartitionStore shared = new EnginePartitionStore(engine, 1, cache, 4);
+      PartitionStore shared =
+          new EnginePartitionStore(engine, 1, cache, 4, new ReplayLimiter(engine));
       AtomicLongArray committedSequences = new AtomicLongArray(keyCount);
       AtomicBoolean finished = new AtomicBoolean();
       Runnable reader =
