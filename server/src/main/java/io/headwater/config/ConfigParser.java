@@ -43,6 +43,8 @@ final class ConfigParser {
   private static final Duration DEFAULT_SCRUB_INTERVAL = Duration.ofDays(7);
 
   /** Rarely binds: background scans slow themselves down when foreground reads get slow. */
+  private static final long DEFAULT_BACKGROUND_MIN_BYTES_PER_SECOND = 16L << 20;
+
   private static final long DEFAULT_BACKGROUND_BYTES_PER_SECOND = 1L << 30;
 
   private static final Duration MIN_INTERVAL = Duration.ofMillis(100);
@@ -266,10 +268,16 @@ final class ConfigParser {
   private static NodeConfig.Storage parseStorage(ConfigTable root) {
     ConfigTable table =
         root.getTable(
-            "storage", "min_free_bytes", "scrub_interval", "background_max_bytes_per_second");
+            "storage",
+            "min_free_bytes",
+            "scrub_interval",
+            "background_min_bytes_per_second",
+            "background_max_bytes_per_second");
     return new NodeConfig.Storage(
         table.getSize("min_free_bytes", DEFAULT_MIN_FREE_BYTES, 0),
         table.getDuration("scrub_interval", DEFAULT_SCRUB_INTERVAL, MIN_INTERVAL),
+        table.getSize(
+            "background_min_bytes_per_second", DEFAULT_BACKGROUND_MIN_BYTES_PER_SECOND, 64 << 10),
         table.getSize(
             "background_max_bytes_per_second", DEFAULT_BACKGROUND_BYTES_PER_SECOND, 64 << 10));
   }

@@ -101,7 +101,10 @@ public record NodeConfig(
 
   /** The {@code [storage]} table. */
   public record Storage(
-      long minFreeBytes, Duration scrubInterval, long backgroundMaxBytesPerSecond) {}
+      long minFreeBytes,
+      Duration scrubInterval,
+      long backgroundMinBytesPerSecond,
+      long backgroundMaxBytesPerSecond) {}
 
   /**
    * Reads {@code file}. A relative {@code node.data_directory} is resolved against its directory.

@@ -51,9 +51,9 @@ final class NodeThreads implements AutoCloseable {
         new ThrottledBackgroundExecutor(
             Math.clamp(cores / 2, 1, 4),
             new Limits(
-                Math.min(Limits.DEFAULT.minBytesPerSecond(), maxRate),
+                Math.min(config.storage().backgroundMinBytesPerSecond(), maxRate),
                 maxRate,
-                Limits.DEFAULT.targetReadLatency()),
+                Limits.TARGET_READ_LATENCY),
             () -> TimeUnit.MICROSECONDS.toNanos(metrics.getReadLatencies().getRecentP99Micros()),
             fatalErrorHandler);
   }

@@ -24,7 +24,7 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
    */
   public record Limits(long minBytesPerSecond, long maxBytesPerSecond, Duration targetReadLatency) {
     /** The target leaves more than half of a 10 ms read p99 to the network and to Raft. */
-    public static final Limits DEFAULT = new Limits(16 << 20, 1 << 30, Duration.ofMillis(4));
+    public static final Duration TARGET_READ_LATENCY = Duration.ofMillis(4);
 
     public Limits {
       if (minBytesPerSecond < 1 || minBytesPerSecond > maxBytesPerSecond) {
