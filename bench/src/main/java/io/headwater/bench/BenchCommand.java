@@ -73,6 +73,9 @@ public final class BenchCommand implements Callable<Integer> {
       printProgress("Interrupted");
       return ExitCode.SOFTWARE;
     }
+    if (recording == null) {
+      return ExitCode.OK;
+    }
     Files.createDirectories(output);
     recording.writeFile(output.resolve("recording.json"));
     BenchmarkReport report = BenchmarkReport.computeReport(recording);
@@ -90,7 +93,8 @@ public final class BenchCommand implements Callable<Integer> {
     return report.valid() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  private RunRecording executeRun(Path output) throws IOException, InterruptedException {
+  /** Returns null after {@code --preload only}. */
+  private @Nullable RunRecording executeRun(Path output) throws IOException, InterruptedException {
     BenchmarkPlan plan;
     RemoteSites remoteSites = null;
     try {
@@ -114,9 +118,15 @@ public final class BenchCommand implements Callable<Integer> {
       if (sites instanceof LocalSites localSites) {
         localSites.startSites(basePort, this::printProgress);
       }
-      return new BenchmarkRun(
-              plan, remoteOptions.processIndex, sites, PROGRESS_INTERVAL, this::printProgress)
-          .executeRun(remoteOptions.startTime);
+      var run =
+          new BenchmarkRun(
+              plan, remoteOptions.processIndex, sites, PROGRESS_INTERVAL, this::printProgress);
+      if (remoteOptions.preload == RemoteOptions.Preload.ONLY) {
+        run.executePreload();
+        return null;
+      }
+      return run.executeRun(
+          remoteOptions.startTime, remoteOptions.preload == RemoteOptions.Preload.SKIP);
     }
   }
 

@@ -51,16 +51,17 @@ final class BenchmarkRun {
   }
 
   /** {@code startTime} is that of the warm-up; null starts it after the preload. */
-  RunRecording executeRun(@Nullable Instant startTime) throws IOException, InterruptedException {
+  RunRecording executeRun(@Nullable Instant startTime, boolean preloaded)
+      throws IOException, InterruptedException {
     limitHeapGrowth();
     ThreadPriorities.startAdjusting("load-", "C2 Compiler");
     // Other processes may have begun their preload, so with several the sites must start empty.
     long existingKeyCount =
-        plan.load().processCount() == 1
+        plan.load().processCount() == 1 && !preloaded
             ? LoadGenerator.countSiteKeys(sites.getAddresses().getFirst())
             : 0;
     try (var generator = new LoadGenerator(plan, processIndex, sites.getAddresses())) {
-      double preloadSeconds = preloadSites(generator);
+      double preloadSeconds = preloaded ? 0 : preloadSites(generator);
       RunClock clock = createClock(startTime);
       sites.setLinkCapped(true);
       generator.startLoad(clock);
@@ -84,6 +85,12 @@ final class BenchmarkRun {
           comparison,
           monitor.copyResources(),
           monitor.copyStatuses());
+    }
+  }
+
+  void executePreload() throws IOException, InterruptedException {
+    try (var generator = new LoadGenerator(plan, processIndex, sites.getAddresses())) {
+      preloadSites(generator);
     }
   }
 

@@ -62,7 +62,8 @@ public final class DemoCommand implements Callable<Integer> {
       sites.startSites(basePort, this::printLine);
       printLine("Dashboard: http://" + sites.getSourceAdminAddresses().getFirst() + "/");
       recording =
-          new BenchmarkRun(plan, 0, sites, PROGRESS_INTERVAL, this::printLine).executeRun(null);
+          new BenchmarkRun(plan, 0, sites, PROGRESS_INTERVAL, this::printLine)
+              .executeRun(null, false);
     } catch (InterruptedException _) {
       printLine("Interrupted; the sites are stopped and their data is deleted");
       return ExitCode.SOFTWARE;

@@ -10,6 +10,15 @@ import picocli.CommandLine.Option;
 
 /** The options of a run against sites that are already running. */
 final class RemoteOptions {
+  /**
+   * Separates the preload from the run, so that copies of one large data set serve several runs.
+   */
+  enum Preload {
+    FIRST,
+    ONLY,
+    SKIP
+  }
+
   @Option(
       names = "--site",
       paramLabel = "NAME=HOST:PORT[,HOST:PORT...]",
@@ -80,6 +89,11 @@ final class RemoteOptions {
       description = "When the warm-up starts, in RFC 3339. Default: after the preload.")
   @Nullable Instant startTime;
 
+  @Option(
+      names = "--preload",
+      description = "first; only, to stop after it; or skip, if the sites hold its unchanged keys.")
+  Preload preload = Preload.FIRST;
+
   /** Throws {@link IllegalArgumentException} if these options cannot carry out {@code plan}. */
   void validateOptions(BenchmarkPlan plan) {
     int processCount = plan.load().processCount();
@@ -89,6 +103,9 @@ final class RemoteOptions {
     }
     if (processCount > 1 && (sites.isEmpty() || startTime == null)) {
       throw new IllegalArgumentException("--processes above 1 requires --site and --start-at");
+    }
+    if (preload != Preload.FIRST && sites.isEmpty()) {
+      throw new IllegalArgumentException("--preload only and --preload skip require --site");
     }
     if ((cutCommand == null) != (healCommand == null)) {
       throw new IllegalArgumentException("--cut-command and --heal-command require each other");

@@ -38,7 +38,7 @@ final class OrderedWriter {
 
   void writeNextVersion(KeyHistory history, Listener listener) {
     byte[][] command = keys.issueNextVersion(history);
-    new PendingWrite(history, listener).sendCommand(command);
+    new PendingWrite(history, command, listener).sendCommand();
   }
 
   /** Makes every unfinished write fail at its next error. */
@@ -52,29 +52,35 @@ final class OrderedWriter {
     private final Listener listener;
     private int retryCount;
 
-    PendingWrite(KeyHistory history, Listener listener) {
+    /** Kept, because generating it for each retry would delay the other requests. */
+    private byte[][] command;
+
+    private int commandVersion;
+
+    PendingWrite(KeyHistory history, byte[][] command, Listener listener) {
+      this.command = command;
       this.history = history;
       this.listener = listener;
       version = history.getLatestVersion();
+      commandVersion = version;
     }
 
-    /** {@code command} writes the key's latest version. */
-    void sendCommand(byte[][] command) {
+    void sendCommand() {
       InetSocketAddress leader = client.selectLeader(command[1]);
       if (history.writesInFlight > 0 && !leader.equals(history.writeNode)) {
         scheduleRetry();
         return;
       }
-      int sentVersion = history.getLatestVersion();
+
       history.writeNode = leader;
       history.writesInFlight++;
-      client.sendToNode(leader, command, reply -> handleReply(reply, sentVersion));
+      client.sendToNode(leader, command, this::handleReply);
     }
 
-    private void handleReply(Reply reply, int sentVersion) {
+    private void handleReply(Reply reply) {
       history.writesInFlight--;
       if (reply.isSuccess()) {
-        history.raiseMinVersion(KeyHistory.SOURCE_INDEX, sentVersion);
+        history.raiseMinVersion(KeyHistory.SOURCE_INDEX, commandVersion);
         listener.onWriteCompleted(version, true);
         return;
       }
@@ -93,11 +99,13 @@ final class OrderedWriter {
       int baseVersion = history.getMinVersion(KeyHistory.SOURCE_INDEX);
       if (baseVersion >= version || !retryEnabled) {
         listener.onWriteCompleted(version, baseVersion >= version);
-      } else {
-        sendCommand(
-            history.kind.buildWrite(
-                keys.getData(), history.id, baseVersion, history.getLatestVersion()));
+        return;
       }
+      if (commandVersion != history.getLatestVersion()) {
+        commandVersion = history.getLatestVersion();
+        command = history.kind.buildWrite(keys.getData(), history.id, baseVersion, commandVersion);
+      }
+      sendCommand();
     }
   }
 }
