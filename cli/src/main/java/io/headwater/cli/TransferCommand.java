@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 
 /** What {@code backup} and {@code restore} share. */
 abstract class TransferCommand extends AdminCommand {
-  private static final int MAX_PARALLELISM = 16;
+  private static final int MAX_PARALLELISM = 32;
 
   /** Slower reads would let a node close the snapshot as abandoned. */
   private static final long MIN_BYTES_PER_SECOND = 256 << 10;
@@ -26,14 +26,14 @@ abstract class TransferCommand extends AdminCommand {
   @Option(
       names = "--max-rate",
       paramLabel = "SIZE",
-      defaultValue = "128MiB",
+      defaultValue = "1GiB",
       description = "The most compressed bytes to transfer per second.")
   String maxRate;
 
   @Option(
       names = "--parallelism",
       paramLabel = "N",
-      defaultValue = "4",
+      defaultValue = "8",
       description = "The number of partitions to transfer at a time.")
   int parallelism;
 

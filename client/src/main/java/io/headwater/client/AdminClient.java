@@ -1,5 +1,7 @@
 package io.headwater.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -69,6 +71,11 @@ public final class AdminClient {
     this.getTimeout = getTimeout;
   }
 
+  /** Returns a client of the node at {@code otherAddress} with the same credentials. */
+  public AdminClient withAddress(String otherAddress) {
+    return new AdminClient(otherAddress, getTimeout, credentials);
+  }
+
   /** Returns the output of {@code status --json}. */
   public JsonNode getStatus() throws IOException {
     return getJson("/v1/status");
@@ -86,11 +93,15 @@ public final class AdminClient {
 
   /** Returns the parsed response to {@code GET path}. */
   public JsonNode getJson(String path) throws IOException {
-    return parseJson(path, getText(path));
+    return parseJson(path, getBytes(path));
   }
 
   /** Returns the body of the response to {@code GET path}. */
   public String getText(String path) throws IOException {
+    return new String(getBytes(path), UTF_8);
+  }
+
+  private byte[] getBytes(String path) throws IOException {
     return sendRequest(HttpRequest.newBuilder(baseUri.resolve(path)).timeout(getTimeout));
   }
 
@@ -109,19 +120,27 @@ public final class AdminClient {
     return parseJson(path, sendRequest(createPost(path, options).timeout(timeout)));
   }
 
+  /** Returns the body of the response to {@code POST path}, or fails after {@code timeout}. */
+  public byte[] postBytes(String path, byte[] body, Duration timeout) throws IOException {
+    return sendRequest(
+        HttpRequest.newBuilder(baseUri.resolve(path))
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body))
+            .timeout(timeout));
+  }
+
   private HttpRequest.Builder createPost(String path, Object options) throws IOException {
     return HttpRequest.newBuilder(baseUri.resolve(path))
         .header("Content-Type", "application/json")
         .POST(HttpRequest.BodyPublishers.ofByteArray(MAPPER.writeValueAsBytes(options)));
   }
 
-  private String sendRequest(HttpRequest.Builder request) throws IOException {
+  private byte[] sendRequest(HttpRequest.Builder request) throws IOException {
     if (credentials != null) {
       request.header("Authorization", credentials.formatBasicAuthorization());
     }
-    HttpResponse<String> response;
+    HttpResponse<byte[]> response;
     try {
-      response = httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      response = httpClient.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("the request to " + address + " was interrupted");
@@ -137,18 +156,18 @@ public final class AdminClient {
     return response.body();
   }
 
-  private String extractError(HttpResponse<String> response) {
+  private String extractError(HttpResponse<byte[]> response) {
     String fallback =
         "%s answered %s with HTTP status %d"
             .formatted(address, response.uri().getPath(), response.statusCode());
     try {
       return MAPPER.readTree(response.body()).path("error").asText(fallback);
-    } catch (JsonProcessingException _) {
+    } catch (IOException _) {
       return fallback;
     }
   }
 
-  private JsonNode parseJson(String path, String body) throws IOException {
+  private JsonNode parseJson(String path, byte[] body) throws IOException {
     try {
       return MAPPER.readTree(body);
     } catch (JsonProcessingException e) {

@@ -76,6 +76,11 @@ final class AdminApi {
         () -> CompletableFuture.completedFuture(AdminResponse.createJson(history.getSamples())));
   }
 
+  /** Returns whether {@code path} is a step of a backup or restore, which many others follow. */
+  static boolean isTransferStep(String path) {
+    return path.startsWith("/v1/backup/") || path.startsWith("/v1/restore/");
+  }
+
   /** Returns a future that never fails. */
   CompletableFuture<AdminResponse> handleRequest(HttpMethod method, String path, byte[] body) {
     Route route = routes.get(path);
@@ -197,13 +202,27 @@ final class AdminApi {
   private void addDataOperations(DataOperations operations) {
     addTypedOperation("/v1/key", DataOperations.KeyRequest.class, operations::getKeyVersion);
     addTypedOperation("/v1/backup/open", DataOperations.OpenRequest.class, operations::openBackup);
-    addTypedOperation("/v1/backup/read", DataOperations.ReadRequest.class, operations::readBackup);
+    addTransfer(
+        "/v1/backup/read",
+        body ->
+            operations
+                .readBackup(RequestOptions.decodeRequest(body, DataOperations.ReadRequest.class))
+                .thenApply(part -> AdminResponse.createBinary(part.encodeBody())));
     addTypedOperation(
         "/v1/restore/begin", DataOperations.BeginRequest.class, operations::beginRestore);
-    addTypedOperation(
-        "/v1/restore/load", DataOperations.LoadRequest.class, operations::loadRestore);
+    addTransfer(
+        "/v1/restore/load",
+        body ->
+            operations
+                .loadRestore(DataOperations.LoadRequest.decodeBody(body))
+                .thenApply(AdminResponse::createJson));
     addTypedOperation(
         "/v1/restore/finish", DataOperations.FinishRequest.class, operations::finishRestore);
+  }
+
+  private void addTransfer(
+      String path, Function<byte[], CompletableFuture<AdminResponse>> handler) {
+    routes.put(path, new Route(HttpMethod.POST, handler));
   }
 
   private <T> void addTypedOperation(

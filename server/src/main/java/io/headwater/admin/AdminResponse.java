@@ -22,6 +22,10 @@ record AdminResponse(HttpResponseStatus status, String contentType, byte[] body)
         HttpResponseStatus.OK, "text/plain; charset=utf-8", text.getBytes(UTF_8));
   }
 
+  static AdminResponse createBinary(byte[] body) {
+    return new AdminResponse(HttpResponseStatus.OK, "application/octet-stream", body);
+  }
+
   static AdminResponse createError(HttpResponseStatus status, String message) {
     return new AdminResponse(
         status, "application/json", Json.encodeValue(Map.of("error", message)));

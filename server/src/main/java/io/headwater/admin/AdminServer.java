@@ -26,6 +26,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.ReadTimeoutHandler;
@@ -39,9 +40,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The HTTP server of the admin API. Each connection carries one request. */
+/**
+ * The HTTP server of the admin API. A connection ends with its first response, except after a
+ * successful step of a backup or restore.
+ */
 public final class AdminServer implements AutoCloseable {
-  /** Holds one part of a backup chunk in Base64. */
+  /** Holds one part of a backup chunk. */
   private static final int MAX_BODY_BYTES = 384 << 10;
 
   private static final int MAX_CONNECTIONS = 256;
@@ -155,18 +159,24 @@ public final class AdminServer implements AutoCloseable {
   private final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     private boolean received;
 
+    /** A pipelined request gets no response, so the connection must close. */
+    private boolean pipelined;
+
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
       if (received) {
+        pipelined = true;
         return;
       }
       received = true;
       // An operation lasts as long as its transfer.
       context.pipeline().remove(ReadTimeoutHandler.class);
       runningRequestCount++;
+      boolean reusable = HttpUtil.isKeepAlive(request) && AdminApi.isTransferStep(request.uri());
       var _ =
           handleRequest(request)
-              .thenAcceptAsync(response -> sendResponse(context, response), context.executor());
+              .thenAcceptAsync(
+                  response -> sendResponse(context, response, reusable), context.executor());
     }
 
     @Override
@@ -174,7 +184,8 @@ public final class AdminServer implements AutoCloseable {
       var _ = context.close();
     }
 
-    private void sendResponse(ChannelHandlerContext context, AdminResponse response) {
+    private void sendResponse(
+        ChannelHandlerContext context, AdminResponse response, boolean reusable) {
       runningRequestCount--;
       var message =
           new DefaultFullHttpResponse(
@@ -184,12 +195,21 @@ public final class AdminServer implements AutoCloseable {
           .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
           .set(HttpHeaderNames.CONTENT_LENGTH, response.body().length)
           .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-          .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
           .set("X-Content-Type-Options", "nosniff");
       if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
         message.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, AdminAuthentication.CHALLENGE);
       }
-      var _ = context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
+      if (reusable
+          && !pipelined
+          && response.status().equals(HttpResponseStatus.OK)
+          && context.channel().isActive()) {
+        received = false;
+        context.pipeline().addFirst(new ReadTimeoutHandler(IO_TIMEOUT_SECONDS));
+        var _ = context.writeAndFlush(message);
+      } else {
+        HttpUtil.setKeepAlive(message, false);
+        var _ = context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
+      }
     }
   }
 }

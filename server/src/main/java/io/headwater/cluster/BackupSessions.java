@@ -1,9 +1,7 @@
 package io.headwater.cluster;
 
 import io.headwater.cluster.DataOperations.BackupPart;
-import io.headwater.cluster.DataOperations.BackupSession;
 import io.headwater.cluster.DataOperations.ReadRequest;
-import io.headwater.replication.BackupChunks;
 import io.headwater.replication.BackupReader;
 import java.time.Duration;
 import java.util.Arrays;
@@ -39,7 +37,8 @@ final class BackupSessions {
     this.context = context;
   }
 
-  BackupSession addSession(BackupReader reader) {
+  /** Returns the identifier of the new session. */
+  long addSession(BackupReader reader) {
     if (sessions.size() >= MAX_SESSIONS) {
       reader.close();
       throw new IllegalStateException(
@@ -50,11 +49,11 @@ final class BackupSessions {
     session.deadlineNanos = context.computeDeadline(IDLE_TIMEOUT);
     sessions.put(sessionId, session);
     expireSession(sessionId);
-    return new BackupSession(context.getLocalNodeId(), sessionId, reader.getDescriptor());
+    return sessionId;
   }
 
   /** Returns a part of the current chunk or of the next one. The last part ends the session. */
-  CompletableFuture<BackupPart> readPart(ReadRequest request) {
+  CompletableFuture<BackupPart> readPart(ReadRequest request, int maxBytes) {
     Session session = sessions.get(request.sessionId());
     if (session == null) {
       throw new IllegalStateException(
@@ -70,13 +69,14 @@ final class BackupSessions {
           "chunk_index=%d; expected %d or its successor"
               .formatted(request.chunkIndex(), session.chunkIndex));
     }
-    return session.chunk.thenApplyAsync(chunk -> extractPart(chunk, request), context.scheduler());
+    return session.chunk.thenApplyAsync(
+        chunk -> extractPart(chunk, request, maxBytes), context.scheduler());
   }
 
-  private BackupPart extractPart(BackupReader.Chunk chunk, ReadRequest request) {
+  private BackupPart extractPart(BackupReader.Chunk chunk, ReadRequest request, int maxBytes) {
     int chunkBytes = chunk.getBytes().length;
     int offset = Objects.checkIndex(request.offset(), chunkBytes);
-    int end = Math.min(chunkBytes, offset + BackupChunks.PART_BYTES);
+    int end = Math.min(chunkBytes, offset + maxBytes);
     if (chunk.isLast() && end == chunkBytes) {
       closeSession(request.sessionId());
     }

@@ -105,6 +105,12 @@ public final class ControlPlane {
             List.of(moves::computeDocument, gossip::computeDocument, controller::computeDocument));
     collector = new StatusCollector(context, metadata, directory, calls);
     scrubs = new ScrubScheduler(context, node);
+    var procedures = new Procedures(context, metadata, scrubs, node);
+    procedures.registerHandlers(server);
+    var dataOperations =
+        new DataOperations(
+            context, metadata, metadataClient, calls, directory, procedures::getControl);
+    dataOperations.registerHandlers(server);
     operations =
         new SiteOperations(
             context,
@@ -112,8 +118,8 @@ public final class ControlPlane {
             metadataClient,
             collector,
             calls,
-            new MembershipOperations(context, metadata, metadataClient, directory));
-    new Procedures(context, metadata, scrubs, node).registerHandlers(server);
+            new MembershipOperations(context, metadata, metadataClient, directory),
+            dataOperations);
   }
 
   /** Starts the stored replicas, announces this node and answers other nodes. */

@@ -3,34 +3,60 @@ package io.headwater.cluster;
 import static io.headwater.cluster.OperationException.Kind.INVALID_REQUEST;
 import static io.headwater.cluster.OperationException.Kind.REFUSED;
 
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
 import io.headwater.record.Epochs;
 import io.headwater.record.Slots;
+import io.headwater.replication.BackupChunks;
 import io.headwater.replication.BackupDescriptor;
+import io.headwater.replication.BackupReader;
 import io.headwater.replication.KeyVersion;
 import io.headwater.replication.ReplicationControl;
+import io.headwater.replication.ReplicationControl.NotLeaderException;
 import io.headwater.replication.RestoreStep;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /**
  * The steps of {@code backup} and {@code restore}, and the lookup of a key's version. Any node
- * forwards them to the node concerned. Thread-safe; futures fail with {@link OperationException}.
+ * forwards them to the node concerned. Forwarding is slow for chunks, so results name that node's
+ * admin address. Thread-safe; futures fail with {@link OperationException}.
  */
 public final class DataOperations {
   /** Asks for a snapshot of {@code partition}. */
   public record OpenRequest(int partition) {}
 
   /** A snapshot, which stays on {@code nodeId} when leadership moves. */
-  public record BackupSession(int nodeId, long sessionId, BackupDescriptor descriptor) {}
+  public record BackupSession(
+      int nodeId, String adminAddress, long sessionId, BackupDescriptor descriptor) {}
 
   /** Asks for the part at {@code offset} of a chunk. Chunks are read in order, from index 0. */
   public record ReadRequest(int nodeId, long sessionId, long chunkIndex, int offset) {}
 
   /** Some {@code bytes} of a chunk of {@code chunkBytes}. */
-  public record BackupPart(int chunkBytes, boolean lastChunk, byte[] bytes) {}
+  public record BackupPart(int chunkBytes, boolean lastChunk, byte[] bytes) {
+    /** Returns the HTTP body: a version byte, then the components in order. */
+    public byte[] encodeBody() {
+      return new ByteWriter(bytes.length + MAX_HEADER_BYTES)
+          .writeByte(PART_FORMAT_VERSION)
+          .writeVarint(chunkBytes)
+          .writeBoolean(lastChunk)
+          .writeSizedBytes(bytes)
+          .toByteArray();
+    }
+
+    public static BackupPart decodeBody(byte[] body) {
+      var reader = new ByteReader(body);
+      reader.readFormatVersion("backup part", PART_FORMAT_VERSION);
+      return new BackupPart(
+          reader.readVarintAsInt(), reader.readBoolean(), reader.readSizedBytes());
+    }
+  }
 
   /**
    * Starts or resumes a restore.
@@ -45,8 +71,33 @@ public final class DataOperations {
 
   /** A step for one partition. */
   public record LoadRequest(int partition, RestoreStep.Load step) {
-    public LoadRequest {
-      Objects.requireNonNull(step, "step is required");
+    /** Returns the HTTP body: a version byte, the partition, then the step's components. */
+    public byte[] encodeBody() {
+      return new ByteWriter(step.bytes().length + MAX_HEADER_BYTES)
+          .writeByte(PART_FORMAT_VERSION)
+          .writeVarint(partition)
+          .writeLong(step.restoreId())
+          .writeVarint(step.chunkBytes())
+          .writeVarint(step.offset())
+          .writeSizedBytes(step.bytes())
+          .toByteArray();
+    }
+
+    public static LoadRequest decodeBody(byte[] body) {
+      var reader = new ByteReader(body);
+      try {
+        reader.readFormatVersion("restore part", PART_FORMAT_VERSION);
+        return new LoadRequest(
+            reader.readVarintAsInt(),
+            new RestoreStep.Load(
+                reader.readLong(),
+                reader.readVarintAsInt(),
+                reader.readVarintAsInt(),
+                reader.readSizedBytes()));
+      } catch (MalformedDataException e) {
+        throw new OperationException(
+            INVALID_REQUEST, "the request body is invalid: " + e.getMessage());
+      }
     }
   }
 
@@ -57,8 +108,8 @@ public final class DataOperations {
     }
   }
 
-  /** Whether the partition has finished its restore. */
-  public record StepReport(boolean finished) {}
+  /** Whether the partition has finished its restore, and the admin address of its leader. */
+  public record StepReport(boolean finished, String adminAddress) {}
 
   /** Asks for the version of a key. */
   public record KeyRequest(byte[] keyBase64) {
@@ -81,30 +132,47 @@ public final class DataOperations {
       new Procedure<>("get_key_version", byte[].class, KeyVersion.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
+  private static final int PART_FORMAT_VERSION = 1;
+  private static final int MAX_HEADER_BYTES = 32;
+
+  /** Holds a whole chunk, unless it has a large record. */
+  private static final int MAX_DIRECT_PART_BYTES = 5 * BackupChunks.PART_BYTES;
+
   private final ControlContext context;
   private final MetadataGroup group;
   private final MetadataClient metadata;
   private final CallClient calls;
+  private final LeaderDirectory directory;
+  private final IntFunction<ReplicationControl> controls;
+  private final BackupSessions sessions;
 
+  /** {@code controls} returns the local replica, or throws {@link NotLeaderException}. */
   DataOperations(
-      ControlContext context, MetadataGroup group, MetadataClient metadata, CallClient calls) {
+      ControlContext context,
+      MetadataGroup group,
+      MetadataClient metadata,
+      CallClient calls,
+      LeaderDirectory directory,
+      IntFunction<ReplicationControl> controls) {
     this.context = context;
     this.group = group;
     this.metadata = metadata;
     this.calls = calls;
+    this.directory = directory;
+    this.controls = controls;
+    sessions = new BackupSessions(context);
   }
 
-  static void registerHandlers(
-      ControlContext context, CallServer server, IntFunction<ReplicationControl> controls) {
-    var sessions = new BackupSessions(context);
+  void registerHandlers(CallServer server) {
     server.registerProcedure(
         OPEN_BACKUP,
         (partition, _) ->
             controls
                 .apply(partition)
                 .openBackup()
-                .thenApplyAsync(sessions::addSession, context.scheduler()));
-    server.registerProcedure(READ_BACKUP, (_, request) -> sessions.readPart(request));
+                .thenApplyAsync(this::createSession, context.scheduler()));
+    server.registerProcedure(
+        READ_BACKUP, (_, request) -> sessions.readPart(request, BackupChunks.PART_BYTES));
     server.registerProcedure(
         BEGIN_RESTORE, (partition, step) -> controls.apply(partition).runRestoreStep(step));
     server.registerProcedure(
@@ -120,6 +188,9 @@ public final class DataOperations {
   }
 
   public CompletableFuture<BackupPart> readBackup(ReadRequest request) {
+    if (request.nodeId() == context.getLocalNodeId()) {
+      return runLocally(() -> sessions.readPart(request, MAX_DIRECT_PART_BYTES));
+    }
     return context.runOperation(
         () -> {
           if (!group.getDocument().getNodeIds().contains(request.nodeId())) {
@@ -144,18 +215,62 @@ public final class DataOperations {
   }
 
   public CompletableFuture<StepReport> loadRestore(LoadRequest request) {
-    return callLeader(LOAD_RESTORE, request.step(), request.partition()).thenApply(StepReport::new);
+    int partition = request.partition();
+    return runLocally(() -> controls.apply(partition).runRestoreStep(request.step()))
+        .exceptionallyCompose(
+            failure ->
+                OperationException.unwrapFailure(failure) instanceof NotLeaderException
+                    ? callLeader(LOAD_RESTORE, request.step(), partition)
+                    : CompletableFuture.failedFuture(failure))
+        .thenApply(finished -> createReport(finished, partition));
   }
 
   public CompletableFuture<StepReport> finishRestore(FinishRequest request) {
     return callLeader(FINISH_RESTORE, request.step(), request.partition())
-        .thenApply(StepReport::new);
+        .thenApply(finished -> createReport(finished, request.partition()));
   }
 
   public CompletableFuture<KeyVersion> getKeyVersion(KeyRequest request) {
     int partition =
         Slots.getPartition(Slots.computeSlot(request.keyBase64()), getPartitions().size());
     return callLeader(GET_KEY_VERSION, request.keyBase64(), partition);
+  }
+
+  private BackupSession createSession(BackupReader reader) {
+    int nodeId = context.getLocalNodeId();
+    return new BackupSession(
+        nodeId, getAdminAddress(nodeId), sessions.addSession(reader), reader.getDescriptor());
+  }
+
+  private StepReport createReport(boolean finished, int partition) {
+    return new StepReport(finished, getAdminAddress(directory.findLeader(partition)));
+  }
+
+  /** Returns an empty string if {@code nodeId} is not a known node. */
+  private String getAdminAddress(int nodeId) {
+    return group
+        .getDocument()
+        .layout()
+        .findNode(member -> member.nodeId() == nodeId)
+        .map(member -> context.resolveAddresses(member).admin().toString())
+        .orElse("");
+  }
+
+  /** Reports a failure of {@code step} as a forwarded call does, unless another node leads. */
+  private <T> CompletableFuture<T> runLocally(Supplier<CompletableFuture<T>> step) {
+    return context
+        .runOperation(step)
+        .exceptionallyCompose(
+            failure -> {
+              Throwable cause = OperationException.unwrapFailure(failure);
+              return CompletableFuture.failedFuture(
+                  cause instanceof NotLeaderException
+                      ? cause
+                      : new OperationException(
+                          REFUSED,
+                          "node %s reported: %s"
+                              .formatted(context.config().node().name(), cause.getMessage())));
+            });
   }
 
   private void validateRequest(BeginRequest request) {

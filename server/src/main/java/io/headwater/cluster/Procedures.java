@@ -49,7 +49,6 @@ final class Procedures {
   void registerHandlers(CallServer server) {
     server.registerProcedure(
         MetadataClient.PROPOSE, (_, proposal) -> metadata.proposeDocument(proposal.candidate()));
-    DataOperations.registerHandlers(context, server, this::getControl);
     server.registerProcedure(GET_STATUS, (partition, _) -> getControl(partition).getStatus());
     server.registerProcedure(GET_CONFIRMED_STATUS, (partition, _) -> getConfirmedStatus(partition));
     server.registerProcedure(
@@ -87,7 +86,7 @@ final class Procedures {
     return replica;
   }
 
-  private ReplicationControl getControl(int partition) {
+  ReplicationControl getControl(int partition) {
     return getReplica(partition).getControl();
   }
 

@@ -63,6 +63,7 @@ public final class SiteOperations {
   private final CallClient calls;
   private final TakeoverRecords takeoverRecords;
   private final MembershipOperations membership;
+  private final DataOperations dataOperations;
 
   SiteOperations(
       ControlContext context,
@@ -70,7 +71,9 @@ public final class SiteOperations {
       MetadataClient metadata,
       StatusCollector collector,
       CallClient calls,
-      MembershipOperations membership) {
+      MembershipOperations membership,
+      DataOperations dataOperations) {
+    this.dataOperations = dataOperations;
     this.membership = membership;
     this.context = context;
     this.group = group;
@@ -81,7 +84,7 @@ public final class SiteOperations {
   }
 
   public DataOperations getDataOperations() {
-    return new DataOperations(context, group, metadata, calls);
+    return dataOperations;
   }
 
   public MembershipOperations getMembership() {

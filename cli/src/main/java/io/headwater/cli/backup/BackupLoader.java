@@ -1,5 +1,6 @@
 package io.headwater.cli.backup;
 
+import io.headwater.cluster.Json;
 import io.headwater.client.AdminClient;
 import io.headwater.cluster.DataOperations.BeginRequest;
 import io.headwater.cluster.DataOperations.FinishRequest;
@@ -63,9 +64,10 @@ public final class BackupLoader {
             new BeginRequest(
                 restoreId, manifest.partitions().size(), asSource, manifest.getEpoch(), aboveEpoch),
             RestorePlan.class);
+    var router = new PartRouter(client, transfer);
     try {
       transfer.runPhase(
-          "loading", plan.partitions(), partition -> loadPartition(client, restoreId, partition));
+          "loading", plan.partitions(), partition -> loadPartition(router, restoreId, partition));
       transfer.runPhase(
           "finishing",
           plan.partitions(),
@@ -120,11 +122,12 @@ public final class BackupLoader {
     return file;
   }
 
-  private Path loadPartition(AdminClient client, long restoreId, int partition)
+  private Path loadPartition(PartRouter router, long restoreId, int partition)
       throws IOException, InterruptedException {
     Path file = Manifest.getPartitionFile(directory, partition);
     try (var input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
       long remainingBytes = manifest.partitions().get(partition).fileBytes();
+      String leaderAddress = "";
       while (remainingBytes > 0) {
         int chunkBytes = input.readInt();
         if (chunkBytes < 1 || chunkBytes > BackupChunks.MAX_BYTES) {
@@ -134,7 +137,8 @@ public final class BackupLoader {
         }
         byte[] chunk = new byte[chunkBytes];
         input.readFully(chunk);
-        transfer.runWithRetries(() -> sendChunk(client, restoreId, partition, chunk));
+        String firstAddress = leaderAddress;
+        leaderAddress = transfer.runWithRetries(() -> sendChunk(router, firstAddress, restoreId, partition, chunk));
         remainingBytes -= Integer.BYTES + chunkBytes;
       }
     } catch (EOFException e) {
@@ -143,9 +147,10 @@ public final class BackupLoader {
     return file;
   }
 
-  /** A new leader lacks the earlier parts, so a retry starts with the first. */
-  private int sendChunk(AdminClient client, long restoreId, int partition, byte[] chunk)
+  /** Returns the admin address of the leader. A new leader lacks the earlier parts, so a retry starts with the first. */
+  private String sendChunk(PartRouter router, String firstAddress, long restoreId, int partition, byte[] chunk)
       throws IOException, InterruptedException {
+    String leaderAddress = firstAddress;
     for (int offset = 0; offset < chunk.length; offset += BackupChunks.PART_BYTES) {
       byte[] part =
           Arrays.copyOfRange(
@@ -153,8 +158,9 @@ public final class BackupLoader {
       transfer.throttleBytes(part.length);
       var request =
           new LoadRequest(partition, new RestoreStep.Load(restoreId, chunk.length, offset, part));
-      Transfer.callNode(client, "/v1/restore/load", request, StepReport.class);
+      byte[] response = router.sendRequest(leaderAddress, "/v1/restore/load", request.encodeBody());
+      leaderAddress = Json.decodeValue(response, StepReport.class).adminAddress();
     }
-    return chunk.length;
+    return leaderAddress;
   }
 }

@@ -1,5 +1,6 @@
 package io.headwater.cli.backup;
 
+import io.headwater.cluster.Json;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.client.AdminClient;
 import io.headwater.cluster.DataOperations.BackupPart;
@@ -24,11 +25,13 @@ import java.util.stream.Stream;
 public final class BackupWriter {
   private final AdminClient client;
   private final Transfer transfer;
+  private final PartRouter router;
   private final Path directory;
 
   public BackupWriter(AdminClient client, Transfer transfer, Path directory) {
     this.client = client;
     this.transfer = transfer;
+    this.router = new PartRouter(client, transfer);
     this.directory = directory;
   }
 
@@ -100,7 +103,7 @@ public final class BackupWriter {
     BackupPart part;
     do {
       var request = new ReadRequest(session.nodeId(), session.sessionId(), chunkIndex, offset);
-      part = Transfer.callNode(client, "/v1/backup/read", request, BackupPart.class);
+      part = BackupPart.decodeBody(router.sendRequest(session.adminAddress(), "/v1/backup/read", Json.encodeValue(request)));
       if (offset == 0) {
         output.writeInt(part.chunkBytes());
       }

@@ -27,7 +27,7 @@ public final class Transfer {
     T runAttempt() throws IOException, InterruptedException;
   }
 
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final int MAX_ATTEMPTS = 5;
 
@@ -96,10 +96,14 @@ public final class Transfer {
         if (!temporary || attemptNumber == MAX_ATTEMPTS) {
           throw e;
         }
-        progress.reportProgress(() -> "retrying: " + e.getMessage());
+        reportRetry(e);
         Thread.sleep(RETRY_DELAY);
       }
     }
+  }
+
+  void reportRetry(IOException cause) {
+    progress.reportProgress(() -> "retrying: " + cause.getMessage());
   }
 
   /** Counts {@code bytes} toward the progress, and waits as long as the rate limit requires. */
