@@ -139,6 +139,7 @@ class NodeTest {
         .contains(" 409 ", "already the source");
     assertThat(sendHttp("POST /v1/verify", host, "{\"snk\": 1}")).contains(" 400 ", "snk");
     assertThat(sendHttp("POST /v1/verify", host, "{")).contains(" 400 ", "not valid JSON");
+    assertThat(sendHttp("POST /v1/restore/load", host, "{}")).contains(" 400 ", "restore part");
     assertThat(sendHttp("POST /v1/verify", host, "null")).contains(" 400 ", "JSON object");
   }
 

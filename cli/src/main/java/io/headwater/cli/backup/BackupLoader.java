@@ -1,12 +1,12 @@
 package io.headwater.cli.backup;
 
-import io.headwater.cluster.Json;
 import io.headwater.client.AdminClient;
 import io.headwater.cluster.DataOperations.BeginRequest;
 import io.headwater.cluster.DataOperations.FinishRequest;
 import io.headwater.cluster.DataOperations.LoadRequest;
 import io.headwater.cluster.DataOperations.RestorePlan;
 import io.headwater.cluster.DataOperations.StepReport;
+import io.headwater.cluster.Json;
 import io.headwater.replication.BackupChunks;
 import io.headwater.replication.BackupDescriptor;
 import io.headwater.replication.RestoreStep;
@@ -138,7 +138,9 @@ public final class BackupLoader {
         byte[] chunk = new byte[chunkBytes];
         input.readFully(chunk);
         String firstAddress = leaderAddress;
-        leaderAddress = transfer.runWithRetries(() -> sendChunk(router, firstAddress, restoreId, partition, chunk));
+        leaderAddress =
+            transfer.runWithRetries(
+                () -> sendChunk(router, firstAddress, restoreId, partition, chunk));
         remainingBytes -= Integer.BYTES + chunkBytes;
       }
     } catch (EOFException e) {
@@ -147,8 +149,12 @@ public final class BackupLoader {
     return file;
   }
 
-  /** Returns the admin address of the leader. A new leader lacks the earlier parts, so a retry starts with the first. */
-  private String sendChunk(PartRouter router, String firstAddress, long restoreId, int partition, byte[] chunk)
+  /**
+   * Returns the admin address of the leader. A new leader lacks the earlier parts, so a retry
+   * starts with the first.
+   */
+  private String sendChunk(
+      PartRouter router, String firstAddress, long restoreId, int partition, byte[] chunk)
       throws IOException, InterruptedException {
     String leaderAddress = firstAddress;
     for (int offset = 0; offset < chunk.length; offset += BackupChunks.PART_BYTES) {

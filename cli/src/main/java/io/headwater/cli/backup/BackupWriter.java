@@ -1,12 +1,12 @@
 package io.headwater.cli.backup;
 
-import io.headwater.cluster.Json;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.client.AdminClient;
 import io.headwater.cluster.DataOperations.BackupPart;
 import io.headwater.cluster.DataOperations.BackupSession;
 import io.headwater.cluster.DataOperations.OpenRequest;
 import io.headwater.cluster.DataOperations.ReadRequest;
+import io.headwater.cluster.Json;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -103,7 +103,10 @@ public final class BackupWriter {
     BackupPart part;
     do {
       var request = new ReadRequest(session.nodeId(), session.sessionId(), chunkIndex, offset);
-      part = BackupPart.decodeBody(router.sendRequest(session.adminAddress(), "/v1/backup/read", Json.encodeValue(request)));
+      part =
+          BackupPart.decodeBody(
+              router.sendRequest(
+                  session.adminAddress(), "/v1/backup/read", Json.encodeValue(request)));
       if (offset == 0) {
         output.writeInt(part.chunkBytes());
       }

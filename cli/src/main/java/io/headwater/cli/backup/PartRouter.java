@@ -28,7 +28,9 @@ final class PartRouter {
   byte[] sendRequest(String adminAddress, String path, byte[] body) throws IOException {
     if (!adminAddress.isEmpty() && !hasFailedRecently(adminAddress)) {
       try {
-        return clients.computeIfAbsent(adminAddress, entryClient::withAddress).postBytes(path, body, Transfer.REQUEST_TIMEOUT);
+        return clients
+            .computeIfAbsent(adminAddress, entryClient::withAddress)
+            .postBytes(path, body, Transfer.REQUEST_TIMEOUT);
       } catch (IOException e) {
         failureTimesNanos.put(adminAddress, System.nanoTime());
         transfer.reportRetry(e);
