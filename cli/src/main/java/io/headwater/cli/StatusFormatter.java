@@ -189,6 +189,9 @@ final class StatusFormatter {
     if (node.path("recovering_replica_count").asInt() > 0) {
       return "recovering " + node.path("recovering_replica_count").asInt();
     }
+    if (node.path("corrupt_file").asBoolean()) {
+      return "corrupt file";
+    }
     int scrubCount = node.path("pending_scrub_count").asInt();
     return scrubCount > 0 ? "scrubbing " + scrubCount : "up";
   }

@@ -43,6 +43,7 @@ public final class ControlPlane {
   private final CallServer server;
   private final CallClient calls;
   private final MetadataReconciler reconciler;
+  private final LagReports lagReports;
   private final StatusCollector collector;
   private final LocalNode node;
   private final MetadataDiscovery discovery;
@@ -103,7 +104,10 @@ public final class ControlPlane {
             metadataClient,
             directory,
             List.of(moves::computeDocument, gossip::computeDocument, controller::computeDocument));
-    collector = new StatusCollector(context, metadata, directory, calls);
+    lagReports = new LagReports(context, metadata, node);
+    server.registerProcedure(
+        LagReports.GET_REPORT, (_, _) -> CompletableFuture.completedFuture(lagReports.getReport()));
+    collector = new StatusCollector(context, metadata, directory, calls, lagReports);
     scrubs = new ScrubScheduler(context, node);
     var procedures = new Procedures(context, metadata, scrubs, node);
     procedures.registerHandlers(server);
@@ -127,7 +131,7 @@ public final class ControlPlane {
     context.network().setReceiver(PeerNetwork.Channel.CONTROL, this::receiveMessage);
     metadata.resumeSite();
     replicas.startReplicas();
-    discovery.handleTick();
+    discovery.startDiscovery();
     balanceDeadlineNanos = context.computeDeadline(INITIAL_BALANCE_TIMEOUT);
     context.scheduler().scheduleRepeatedly(TICK_PERIOD, this::handleTick);
     collector.startRefreshing();
@@ -147,7 +151,11 @@ public final class ControlPlane {
 
   /** Handles a message that another site passed to {@link LocalNode#sendSiteMessage}. */
   public void receiveSiteMessage(String remoteSite, byte[] message) {
-    submitMessage(message, () -> gossip.handleMessage(remoteSite, message));
+    if (LagReports.isReport(message)) {
+      submitMessage(message, () -> lagReports.handleMessage(remoteSite, message));
+    } else {
+      submitMessage(message, () -> gossip.handleMessage(remoteSite, message));
+    }
   }
 
   public SiteDirective getDirective() {

@@ -15,14 +15,18 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fetches the document from other nodes without Raft. A node without one learns whether its site
- * exists, and creates it only if all configured nodes answer that they have none. A node that knows
- * no metadata leader learns of the members that joined or left while it was cut off.
+ * exists, and creates it only if all configured nodes answer that they have none and no node that
+ * was added later connects. A node that knows no metadata leader learns of the members that joined
+ * or left while it was cut off.
  */
 final class MetadataDiscovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataDiscovery.class);
   private static final Duration INITIAL_PERIOD = Duration.ofMillis(100);
   private static final Duration REFRESH_PERIOD = Duration.ofMillis(500);
   private static final Duration LOG_PERIOD = Duration.ofSeconds(10);
+
+  /** A running member connects to each unreachable member at least every 2 s. */
+  private static final Duration CREATION_DELAY = Duration.ofMillis(2500);
 
   private final ControlContext context;
   private final MetadataGroup metadata;
@@ -31,6 +35,7 @@ final class MetadataDiscovery {
   private final List<String> configuredAddresses = new ArrayList<>();
   private final Set<String> emptyNodeAddresses = new HashSet<>();
   private final Set<String> queriedAddresses = new HashSet<>();
+  private long creationNanos;
   private long nextQueryNanos;
   private long nextLogNanos;
   private int refreshCount;
@@ -50,6 +55,12 @@ final class MetadataDiscovery {
     context.network().setQueryResponder(metadata::getEncodedDocument);
   }
 
+  /** Call this once the node listens on its peer address. */
+  void startDiscovery() {
+    creationNanos = context.computeDeadline(CREATION_DELAY);
+    handleTick();
+  }
+
   void handleTick() {
     if (!context.hasPassed(nextQueryNanos)) {
       return;
@@ -64,7 +75,11 @@ final class MetadataDiscovery {
   }
 
   private boolean mayCreateSite() {
-    return context.config().node().id().isEmpty();
+    return context.config().node().id().isEmpty() && !hasUnlistedMember();
+  }
+
+  private boolean hasUnlistedMember() {
+    return context.network().getHighestRefusedNodeId() >= context.config().cluster().nodes().size();
   }
 
   private void searchForSite() {
@@ -76,17 +91,29 @@ final class MetadataDiscovery {
     createSiteIfAbsent();
     if (context.hasPassed(nextLogNanos)) {
       nextLogNanos = context.computeDeadline(LOG_PERIOD);
+      logWaitCause(addresses);
+    }
+  }
+
+  private void logWaitCause(List<String> addresses) {
+    if (mayCreateSite()) {
+      LOGGER.info("waiting for the nodes at {} to create or rejoin the site", addresses);
+    } else if (context.config().node().id().isPresent()) {
       LOGGER.info(
-          mayCreateSite()
-              ? "waiting for the nodes at {} to create or rejoin the site"
-              : "waiting for one of the nodes at {} to list this node; see `node add`",
-          addresses);
+          "waiting for one of the nodes at {} to list this node; see `node add`", addresses);
+    } else {
+      LOGGER.error(
+          "not creating {}, because its node with id={} is running; to rejoin, set node.id = {} and add that node to cluster.nodes; to create the site again, empty all its nodes and restart this one",
+          context.getSiteName(),
+          context.network().getHighestRefusedNodeId(),
+          context.getLocalNodeId());
     }
   }
 
   private void createSiteIfAbsent() {
     if (!metadata.hasJoined()
         && mayCreateSite()
+        && context.hasPassed(creationNanos)
         && emptyNodeAddresses.containsAll(configuredAddresses)) {
       metadata.createSite();
     }

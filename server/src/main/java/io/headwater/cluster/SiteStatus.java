@@ -33,6 +33,29 @@ public record SiteStatus(
     List<Node> nodes,
     @Nullable PromotionReport promotion) {
 
+  /** Adds the source's diagnosis, unless this site lacks a leader and so knows the cause itself. */
+  SiteStatus withLagReport(LagReports.Report report) {
+    if (upstream == null || !unavailablePartitions.isEmpty()) {
+      return this;
+    }
+    return new SiteStatus(
+        site,
+        role,
+        epoch,
+        epochId,
+        source,
+        report.applyTo(upstream),
+        sinks,
+        acceptingWrites,
+        draining,
+        keyCount,
+        tombstoneBytes,
+        partitionCount,
+        unavailablePartitions,
+        nodes,
+        promotion);
+  }
+
   /** The role of a site. */
   public enum Role {
     SOURCE,
@@ -54,7 +77,9 @@ public record SiteStatus(
       double fullsyncProgress,
       @JsonUnwrapped Diagnosis diagnosis) {}
 
-  /** The main reason for a lag above 2 s. */
+  /**
+   * The main reason for a lag above 2 s. {@link LagReports} sends the ordinal, so new ones go last.
+   */
   public enum LagCause {
     PAUSED,
     LINK_DOWN,

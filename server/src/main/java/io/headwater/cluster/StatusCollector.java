@@ -25,15 +25,21 @@ final class StatusCollector {
   private final MetadataGroup metadata;
   private final LeaderDirectory directory;
   private final CallClient calls;
+  private final LagReports lagReports;
   private final SortedMap<Integer, Report> lastReports = new TreeMap<>();
   private final LagForecaster forecaster = new LagForecaster();
 
   StatusCollector(
-      ControlContext context, MetadataGroup metadata, LeaderDirectory directory, CallClient calls) {
+      ControlContext context,
+      MetadataGroup metadata,
+      LeaderDirectory directory,
+      CallClient calls,
+      LagReports lagReports) {
     this.context = context;
     this.metadata = metadata;
     this.directory = directory;
     this.calls = calls;
+    this.lagReports = lagReports;
   }
 
   /**
@@ -42,14 +48,30 @@ final class StatusCollector {
    * a second.
    */
   void startRefreshing() {
-    long periodMillis = Math.max(2000, 100L * metadata.getDocument().members().size());
+    Duration period =
+        Duration.ofMillis(Math.max(2000, 100L * metadata.getDocument().members().size()));
     context
         .scheduler()
         .scheduleRepeatedly(
-            Duration.ofMillis(periodMillis),
+            period,
             () -> {
-              var _ = getSiteStatus();
+              var _ = getSiteStatus().thenAccept(status -> reportLag(status, period));
             });
+  }
+
+  private void reportLag(SiteStatus status, Duration period) {
+    if (directory.findLeader(0) == context.getLocalNodeId()) {
+      lagReports.sendReports(status, period);
+    }
+  }
+
+  private CompletableFuture<LagReports.Report> queryLagReport() {
+    if (metadata.getDirective().sourceSite().equals(context.getSiteName())) {
+      return CompletableFuture.completedFuture(LagReports.Report.NONE);
+    }
+    return calls
+        .callLeaders(LagReports.GET_REPORT, "", List.of(0), STATUS_TIMEOUT)
+        .thenApply(results -> results.values().getOrDefault(0, LagReports.Report.NONE));
   }
 
   CompletableFuture<SiteStatus> getSiteStatus() {
@@ -59,7 +81,8 @@ final class StatusCollector {
     return queryPartitions(Procedures.GET_STATUS, STATUS_TIMEOUT)
         .thenCombine(
             calls.callNodes(Procedures.GET_NODE_REPORT, "", liveNodeIds, STATUS_TIMEOUT),
-            (partitions, nodes) -> buildStatus(partitions, nodes, requestNanos));
+            (partitions, nodes) -> buildStatus(partitions, nodes, requestNanos))
+        .thenCombine(queryLagReport(), SiteStatus::withLagReport);
   }
 
   /** Returns reports only from nodes that a majority confirmed as leaders after this call. */

@@ -1,16 +1,14 @@
 package io.headwater.node;
 
-import io.headwater.cluster.SiteStatus;
 import io.headwater.config.NodeConfig;
 import io.headwater.storage.RocksEngine;
 import java.time.Duration;
-import java.util.concurrent.CompletionException;
 
 /**
  * Gives up a store that has a corrupt file. Copying the damaged replica does not remove the file:
  * scans that cross its corrupt block keep failing, and the compaction that reads it stops the
- * store. Replacing a store removes a copy of every partition, so it waits until the rest of the
- * site is healthy, and nodes take turns.
+ * store. Replacing a store removes a copy of every partition, so it waits until their other
+ * replicas are healthy, and nodes take turns.
  */
 final class StoreReplacement {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -31,29 +29,9 @@ final class StoreReplacement {
       boolean due =
           engine.hasCorruptFile()
               && config.cluster().replicationFactor() > 1
-              && isNextNode(config.node().name(), core);
+              && core.getOperations().mayReplaceLocalStore().exceptionally(_ -> false).join();
       pollCount = due ? pollCount + 1 : 0;
     }
     engine.abandonDatabase();
-  }
-
-  private static boolean isNextNode(String name, NodeCore core) {
-    SiteStatus status;
-    try {
-      status = core.getOperations().getStatus().join();
-    } catch (CompletionException _) {
-      return false;
-    }
-    String nextNode = "";
-    for (SiteStatus.Node node : status.nodes()) {
-      SiteStatus.NodeReport report = node.report();
-      if (report == null || report.recoveringReplicaCount() > 0 || report.pendingScrubCount() > 0) {
-        return false;
-      }
-      if (nextNode.isEmpty() && report.corruptFile()) {
-        nextNode = node.name();
-      }
-    }
-    return nextNode.equals(name) && status.unavailablePartitions().isEmpty();
   }
 }

@@ -51,6 +51,7 @@ public final class PeerMesh implements PeerNetwork {
   private final Map<Integer, Peer> peers = new LinkedHashMap<>();
   private final Set<InboundConnection> inboundConnections = new LinkedHashSet<>();
   private volatile Supplier<byte[]> queryResponder = () -> new byte[0];
+  private volatile int highestRefusedNodeId = -1;
 
   /** Creates a mesh that can send once it has addresses, and receives after {@link #listen}. */
   public PeerMesh(String siteName, int localNodeId, Network network, Scheduler consensusScheduler) {
@@ -84,6 +85,11 @@ public final class PeerMesh implements PeerNetwork {
   /** Closes the connections to and from {@code nodeId}, and refuses new ones. */
   public void removeNode(int nodeId) {
     runOnScheduler(() -> closePeer(nodeId));
+  }
+
+  /** Returns the highest identifier of a node that connected without being a peer, or -1. */
+  public int getHighestRefusedNodeId() {
+    return highestRefusedNodeId;
   }
 
   /** Sets what {@link #queryNode} gets from this node; called on the consensus scheduler. */
@@ -280,6 +286,9 @@ public final class PeerMesh implements PeerNetwork {
       }
       Peer peer = peers.get(offered.senderNodeId());
       if (peer == null) {
+        if (offered.senderNodeId() > highestRefusedNodeId) {
+          highestRefusedNodeId = offered.senderNodeId();
+        }
         throw new MalformedDataException(
             "node %d is not a peer of node %d of site %s"
                 .formatted(offered.senderNodeId(), localNodeId, siteName));

@@ -144,6 +144,27 @@ class MembershipTest {
   }
 
   @Test
+  void wipedInitialNodesCreateNoSecondSiteWhileAddedNodeRuns() {
+    startSite(10, 3, "");
+    addNodes("a-1", "a-4");
+    awaitSettled("a-1");
+    List<String> initialNodes = List.of("a-1", "a-2", "a-3");
+    initialNodes.forEach(name -> deployment.network.powerOff(deployment.hosts.get(name).process));
+    initialNodes.forEach(deployment::crashNode);
+    deployment.simulator.runFor(Duration.ofSeconds(30));
+
+    initialNodes.forEach(deployment::wipeNode);
+    deployment.simulator.runFor(Duration.ofSeconds(60));
+
+    assertThat(deployment.getStatus("a-1").unavailablePartitions()).hasSize(8);
+    assertThat(deployment.awaitResult(deployment.submitWrite("a-1", "key"))).isNotNull();
+
+    deployment.crashNode("a-4");
+    initialNodes.forEach(deployment::wipeNode);
+    deployment.waitUntilStreaming("a-1");
+  }
+
+  @Test
   void wipedNodeWithShiftedIndexNamesItsId() {
     startSite(7, 3, "");
     deployment.configTexts.put(

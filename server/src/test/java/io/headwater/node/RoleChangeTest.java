@@ -190,6 +190,7 @@ class RoleChangeTest {
     }
     deployment.waitForStatus(
         "a-1", status -> status.sinks().getFirst().progress().cause().contains("sink reset"));
+    deployment.waitForStatus("b-2", status -> status.upstream().cause().contains("sink reset"));
 
     deployment.awaitResult(deployment.getOperations("a-1").resetSink("b"));
 

@@ -9,7 +9,9 @@ import io.headwater.cluster.SiteStatus;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Topology;
 import io.headwater.record.Key;
+import io.headwater.record.Records;
 import io.headwater.replication.ReplicationStatus.State;
+import io.headwater.simulation.SimulatedBottleneck;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -106,11 +108,42 @@ class SiteManagementTest {
     SiteStatus.Sink paused = deployment.getStatus("a-3").sinks().getFirst();
     assertThat(paused.progress().state()).isEqualTo(State.PAUSED);
     assertThat(paused.pendingWrites()).isEqualTo(1);
+    assertThat(deployment.getStatus("b-3").upstream().diagnosis().lagCause())
+        .isEqualTo(SiteStatus.LagCause.PAUSED);
     assertThat(deployment.hasKey("b-1", "key")).isFalse();
 
     deployment.awaitResult(deployment.getOperations("a-3").setSinkPaused("b", false));
     deployment.waitUntilStreaming("a-1");
     assertThat(deployment.hasKey("b-1", "key")).isTrue();
+  }
+
+  @Test
+  void sinkReportsTheBandwidthThatAnOverloadRequires() {
+    var deployment = new CoreDeployment(11, List.of("a", "b"), 1, 2);
+    deployment.network.setBottleneck(
+        "a-1", "b-1", new SimulatedBottleneck(deployment.simulator, 250_000));
+    deployment.waitUntilStreaming("a-1");
+
+    // 100 incompressible values of 5,000 bytes a second need 4 Mbit/s.
+    byte[] value = new byte[5000];
+    for (int index = 0; index < 2000; index++) {
+      deployment.simulator.getRandom().nextBytes(value);
+      byte[] record = Records.createRecord(0, Records.NO_EXPIRY, value, 0, value.length);
+      String key = "key:" + index;
+      var _ =
+          deployment.submitOperation(
+              "a-1",
+              key,
+              true,
+              keyspace -> keyspace.putRecord(new Key(key.getBytes(UTF_8)), record));
+      deployment.simulator.runFor(Duration.ofMillis(10));
+    }
+
+    SiteStatus.Diagnosis overload = deployment.getStatus("b-1").upstream().diagnosis();
+    assertThat(overload.lagCause()).isEqualTo(SiteStatus.LagCause.LINK_FULL);
+    assertThat(overload.requiredLinkMbps()).isBetween(3.5, 4.5);
+    deployment.waitUntilStreaming("a-1");
+    deployment.waitForStatus("b-1", status -> status.upstream().diagnosis().lagCause() == null);
   }
 
   @Test
