@@ -6,6 +6,7 @@ import io.headwater.cli.backup.RedisImporter;
 import io.headwater.cli.backup.TransactionClient;
 import io.headwater.client.ClientOptions;
 import io.headwater.client.ClusterClient;
+import io.headwater.client.Credentials;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -49,6 +50,13 @@ final class ImportCommand extends AdminCommand {
   @Nullable Path certificateFile;
 
   @Option(
+      names = "--client-credentials",
+      paramLabel = "FILE",
+      description =
+          "The credentials file of a read-write user of a site with TLS. Default: writer.toml beside --credentials.")
+  @Nullable Path clientCredentialsFile;
+
+  @Option(
       names = "--overwrite",
       description = "Import into a site that has keys, and replace those of the same name.")
   boolean overwrite;
@@ -61,12 +69,31 @@ final class ImportCommand extends AdminCommand {
     var report = new ImportReport(spec.commandLine().getErr());
     try (var target =
             new TransactionClient(
-                findClientAddress(), ClientOptions.DEFAULT.withCredentials(loadCredentials()));
+                findClientAddress(),
+                ClientOptions.DEFAULT.withCredentials(loadClientCredentials()));
         var redis = new TransactionClient(redisSeed, redisOptions)) {
       new RedisImporter(redis, target, report).importKeys(overwrite);
     }
     printResult(report.toJson(), ImportCommand::formatReport);
     return report.isComplete() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  /** The admin user of {@code --credentials} is not valid on the client port. */
+  private @Nullable Credentials loadClientCredentials() throws IOException {
+    if (clientCredentialsFile != null) {
+      return Credentials.loadCredentials(clientCredentialsFile);
+    }
+    if (credentialsFile == null || loadCredentials() == null) {
+      return null;
+    }
+    Path writerFile = credentialsFile.resolveSibling("writer.toml");
+    if (!Files.exists(writerFile)) {
+      throw new ParameterException(
+          spec.commandLine(),
+          writerFile
+              + " does not exist; pass the file of a read-write user as --client-credentials");
+    }
+    return Credentials.loadCredentials(writerFile);
   }
 
   private InetSocketAddress parseRedisAddress() {
@@ -90,7 +117,9 @@ final class ImportCommand extends AdminCommand {
               .build();
     }
     String password =
-        passwordFile == null ? null : Files.readString(passwordFile).replaceFirst("\\R\\z", "");
+        passwordFile == null
+            ? null
+            : Files.readString(passwordFile).replaceAll("^\uFEFF|\\R\\z", "");
     return ClientOptions.DEFAULT.withSecurity(userName, password, context);
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.client.Reply;
+import io.headwater.node.Node;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -147,6 +149,40 @@ class ImportTest {
             Long.parseLong(runCommand(deployment.getClient(SOURCE), "PEXPIRETIME", "set"))
                 - 4_000_000_000_000L)
         .isBetween(0L, elapsedMillis);
+  }
+
+  @Test
+  void importsIntoASiteWithTlsAndBacksItUp() throws Exception {
+    String address = startValkey();
+    runCommand(
+        deployment.registerResource(new SiteClient(List.of(address))), "SET", "key", "value");
+    Path directory = deployment.getScratchDirectory();
+    var generated =
+        deployment.registerResource(new GeneratedDeployment(directory.resolve("generated"), 1));
+    String admin = "--admin=" + generated.getAddresses("site-a-1").admin();
+    String credentials = "--credentials=" + generated.getCredentialsFile("admin");
+    List<String> command =
+        new ArrayList<>(List.of("import", "--overwrite", "--from", address, admin, credentials));
+
+    try (var node = Node.start(generated.loadConfig("site-a-1"), UnaryOperator.identity())) {
+      awaitCondition()
+          .until(
+              () ->
+                  node.getCore().isReady()
+                      && node.getCore().getOperations().getStatus().join().acceptingWrites());
+      CommandResult.runCommand(command).assertSuccess();
+      Path movedFile =
+          Files.move(generated.getCredentialsFile("writer"), generated.getCredentialsFile("moved"));
+      CommandResult.runCommand(command).assertError(2, "--client-credentials");
+      command.add("--client-credentials=" + movedFile);
+      CommandResult.runCommand(command).assertSuccess();
+
+      var backup =
+          CommandResult.runCommand(
+              List.of(
+                  "backup", directory.resolve("backup").toString(), "--json", admin, credentials));
+      assertThat(backup.parseJson().required("key_count").asInt()).isEqualTo(1);
+    }
   }
 
   private CommandResult runImport(String address, String... options) throws IOException {
