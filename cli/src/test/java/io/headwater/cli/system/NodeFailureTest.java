@@ -126,12 +126,7 @@ class NodeFailureTest {
 
   @Test
   void refusesWritesOnAFullDiskAndRecovers() throws Exception {
-    Path mountPoint =
-        Files.createDirectories(
-            deployment.getLocalDeployment().getDirectory().resolve("site-a-1/data"));
-    assumeTrue(
-        runProgram("mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", mountPoint.toString()),
-        "mounting a tmpfs needs root");
+    Path mountPoint = mountFileSystem("site-a-1");
     try {
       deployment.start(1, 1, "--set=storage.min_free_bytes=16MiB");
       SiteClient client = deployment.getClient(SOURCE);
@@ -150,9 +145,56 @@ class NodeFailureTest {
       deployment.restartNode(deployment.getLocalDeployment().getNode("site-a-1"));
       deployment.assertConvergence(data);
     } finally {
-      deployment.getLocalDeployment().stop();
-      assertThat(runProgram("umount", mountPoint.toString())).isTrue();
+      unmountFileSystem(mountPoint);
     }
+  }
+
+  @Test
+  void followerWithAFullDiskDelaysNoWriteAndCatchesUpAfterARestart() throws Exception {
+    Path mountPoint = mountFileSystem("site-a-3");
+    try {
+      deployment.start(1, 3, "--set=storage.min_free_bytes=16MiB");
+      var data = new ExpectedData(deployment.getClient(SOURCE));
+      data.writeKeys(KEYS, VALUE_BYTES);
+      LocalNode node = deployment.getLocalDeployment().getNode("site-a-3");
+
+      Path filler = fillFileSystem(mountPoint);
+      awaitCondition()
+          .until(() -> deployment.getSiteStatus(SOURCE).at("/nodes/2/leader_count").asInt(-1) == 0);
+      // The log has preallocated segments, so it blocks only after they are used up.
+      awaitCondition()
+          .until(
+              () -> {
+                data.writeKeys(KEYS.subList(0, 20), 500_000);
+                return Files.readString(node.getLogFile()).contains("disk space");
+              });
+      data.writeKeys(KEYS, VALUE_BYTES);
+      deployment.runLocal("node", "kill", node.name());
+      Files.delete(filler);
+      deployment.runLocal("node", "start", node.name());
+      awaitCurrentNodes(3);
+
+      deployment.runLocal("node", "kill", "site-a-2");
+      assertNodeAnswersCorrectly(node, data);
+    } finally {
+      unmountFileSystem(mountPoint);
+    }
+  }
+
+  /** Mounts a small file system as the data directory of {@code nodeName}, and returns it. */
+  private Path mountFileSystem(String nodeName) throws Exception {
+    Path mountPoint =
+        Files.createDirectories(
+            deployment.getLocalDeployment().getDirectory().resolve(nodeName + "/data"));
+    assumeTrue(
+        runProgram("mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", mountPoint.toString()),
+        "mounting a tmpfs needs root");
+    return mountPoint;
+  }
+
+  private void unmountFileSystem(Path mountPoint) throws Exception {
+    deployment.getLocalDeployment().stop();
+    assertThat(runProgram("umount", mountPoint.toString())).isTrue();
   }
 
   private static Path fillFileSystem(Path mountPoint) throws IOException {
