@@ -5,19 +5,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
-import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.util.Base64;
 import java.util.List;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
 
 /**
  * A user's name and password, and the authority that signs the nodes' certificates. They come from
@@ -42,6 +46,8 @@ public record Credentials(String userName, String password, Path authorityFile) 
       table = new TomlMapper().readTree(Files.readString(file).replaceFirst("^\uFEFF", ""));
     } catch (NoSuchFileException e) {
       throw new IOException(file + ": the credentials file does not exist", e);
+    } catch (CharacterCodingException e) {
+      throw new IOException(file + ": expected UTF-8 text; save the file in that encoding", e);
     } catch (JsonProcessingException _) {
       throw createFormatError(file);
     }
@@ -71,11 +77,25 @@ public record Credentials(String userName, String password, Path authorityFile) 
 
   /** Returns a context that verifies the server's certificate and host name. */
   SslContext createNettyContext() {
-    return buildContext(SslContext.defaultClientProvider());
+    try {
+      return SslContextBuilder.forClient()
+          .trustManager(createTrustManagers())
+          .endpointIdentificationAlgorithm("HTTPS")
+          .build();
+    } catch (IOException | GeneralSecurityException e) {
+      throw createAuthorityError(e);
+    }
   }
 
+  /** Uses no class of Netty, whose initialization would delay each short command. */
   SSLContext createJdkContext() {
-    return ((JdkSslContext) buildContext(SslProvider.JDK)).context();
+    try {
+      var context = SSLContext.getInstance("TLS");
+      context.init(null, createTrustManagers().getTrustManagers(), null);
+      return context;
+    } catch (IOException | GeneralSecurityException e) {
+      throw createAuthorityError(e);
+    }
   }
 
   String formatBasicAuthorization() {
@@ -83,17 +103,27 @@ public record Credentials(String userName, String password, Path authorityFile) 
         + Base64.getEncoder().encodeToString((userName + ":" + password).getBytes(UTF_8));
   }
 
-  private SslContext buildContext(SslProvider provider) {
-    try {
-      return SslContextBuilder.forClient()
-          .sslProvider(provider)
-          .trustManager(authorityFile.toFile())
-          .endpointIdentificationAlgorithm("HTTPS")
-          .build();
-    } catch (SSLException | IllegalArgumentException e) {
-      throw new IllegalArgumentException(
-          "authority_file " + authorityFile + " is not a readable file of PEM certificates", e);
+  private IllegalArgumentException createAuthorityError(Exception cause) {
+    return new IllegalArgumentException(
+        "authority_file " + authorityFile + " is not a readable file of PEM certificates", cause);
+  }
+
+  private TrustManagerFactory createTrustManagers() throws IOException, GeneralSecurityException {
+    byte[] pem =
+        new String(Files.readAllBytes(authorityFile), UTF_8).replace("\uFEFF", "").getBytes(UTF_8);
+    var authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+    authorities.load(null, null);
+    for (var certificate :
+        CertificateFactory.getInstance("X.509")
+            .generateCertificates(new ByteArrayInputStream(pem))) {
+      authorities.setCertificateEntry("authority-" + authorities.size(), certificate);
     }
+    if (authorities.size() == 0) {
+      throw new CertificateException("the file has no certificate");
+    }
+    var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    factory.init(authorities);
+    return factory;
   }
 
   private static IOException createFormatError(Path file) {

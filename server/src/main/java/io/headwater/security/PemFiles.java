@@ -1,6 +1,7 @@
 package io.headwater.security;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -30,10 +31,11 @@ public final class PemFiles {
 
   /** Returns the certificates in {@code file}, of which there is at least one. */
   public static List<X509Certificate> readCertificates(Path file) {
+    byte[] pem = new String(readFile(file), UTF_8).replace("\uFEFF", "").getBytes(UTF_8);
     try {
       List<X509Certificate> certificates =
           CertificateFactory.getInstance("X.509")
-              .generateCertificates(new ByteArrayInputStream(readFile(file)))
+              .generateCertificates(new ByteArrayInputStream(pem))
               .stream()
               .map(X509Certificate.class::cast)
               .toList();

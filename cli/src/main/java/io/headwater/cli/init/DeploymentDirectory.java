@@ -55,6 +55,7 @@ final class DeploymentDirectory {
       new ObjectMapper()
           .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(SerializationFeature.INDENT_OUTPUT)
+          .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
 
@@ -201,7 +202,7 @@ final class DeploymentDirectory {
 
   private static Inventory readInventory(Path file) throws IOException {
     try {
-      Inventory inventory = MAPPER.readValue(Files.readString(file), Inventory.class);
+      Inventory inventory = MAPPER.readValue(Files.readAllBytes(file), Inventory.class);
       if (inventory.formatVersion() != Inventory.FORMAT_VERSION) {
         throw new IOException(
             "%s has format_version %d; expected %d"

@@ -151,6 +151,18 @@ class InitCommandTest {
   }
 
   @Test
+  void filesMayHaveAByteOrderMarkCrlfAndTrailingSpaces() throws IOException {
+    for (Map.Entry<Path, String> file : readFiles().entrySet()) {
+      Files.writeString(file.getKey(), "\uFEFF" + file.getValue().replace("\n", " \r\n"));
+    }
+
+    assertThat(loadSecurity("east-1").getUsers().getUsers()).hasSize(4);
+    assertThat(Credentials.loadCredentials(directory.resolve("credentials/admin.toml")).userName())
+        .isEqualTo("admin");
+    runInit("--site=north=n1.invalid").assertSuccess();
+  }
+
+  @Test
   void refusesADirectoryWithOtherFiles() {
     CommandResult.runCommand(List.of("init", "--dir=" + temporaryDirectory, SITES[0]))
         .assertError(1, "is not empty");
