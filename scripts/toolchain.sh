@@ -10,8 +10,9 @@ JDK_PROGRAM=javac
 readonly NATIVE_OPTIONS=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow)
 
 # Minimal startup time. -Xlog:disable keeps class data archive warnings out of standard output.
+# By default the JVM waits 300 ms at exit for the HTTP client's selector thread.
 readonly SHORT_COMMAND_OPTIONS=("${NATIVE_OPTIONS[@]}" -XX:TieredStopAtLevel=1 -XX:+UseSerialGC
-  -XX:-UsePerfData -Xlog:disable)
+  -XX:-UsePerfData -Xlog:disable -XX:UserThreadWaitAttemptsAtExit=0)
 
 # is_required_jdk(directory: path) -> status
 # Reads the JDK's release file, because starting `java -version` takes tens of milliseconds.

@@ -40,6 +40,8 @@ abstract class AdminCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the result as one JSON object.")
   boolean json;
 
+  private @Nullable AdminClient operationClient;
+
   final AdminClient createClient() throws IOException {
     try {
       return new AdminClient(adminAddress, loadCredentials());
@@ -60,8 +62,11 @@ abstract class AdminCommand implements Callable<Integer> {
 
   /** Runs the operation at {@code path}. An option that the node rejects is a usage error. */
   final JsonNode runOperation(String path, ObjectNode options) throws IOException {
+    if (operationClient == null) {
+      operationClient = createClient();
+    }
     try {
-      return createClient().postJson(path, options);
+      return operationClient.postJson(path, options);
     } catch (AdminClient.RejectedException e) {
       if (e.getStatusCode() == HttpURLConnection.HTTP_BAD_REQUEST) {
         throw new ParameterException(spec.commandLine(), e.getMessage(), e);

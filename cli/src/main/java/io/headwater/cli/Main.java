@@ -9,6 +9,8 @@ import io.headwater.local.LinkEmulatorCommand;
 import io.headwater.local.LocalCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
@@ -34,47 +36,64 @@ import picocli.CommandLine.ScopeType;
     version = "Headwater 0.1.0",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      DemoCommand.class,
-      LocalCommand.class,
-      BenchCommand.class,
-      LinkEmulatorCommand.class,
-      CheckCommand.class,
-      InitCommand.class,
-      ServerCommand.class,
-      StatusCommand.class,
-      FullsyncCommand.class,
-      VerifyCommand.class,
-      TreeCommand.class,
-      PromoteCommand.class,
-      SwitchoverCommand.class,
-      SinkCommand.class,
-      NodeCommand.class,
-      LostWritesCommand.class,
-      KeyCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      ImportCommand.class,
-      HelpCommand.class,
-    })
+    scope = ScopeType.INHERIT)
 public final class Main {
   /** The environment variable that adds a stack trace to error messages. */
   private static final String DEBUG_VARIABLE = "HEADWATER_DEBUG";
 
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          LocalCommand.class,
+          BenchCommand.class,
+          LinkEmulatorCommand.class,
+          CheckCommand.class,
+          InitCommand.class,
+          ServerCommand.class,
+          StatusCommand.class,
+          FullsyncCommand.class,
+          VerifyCommand.class,
+          TreeCommand.class,
+          PromoteCommand.class,
+          SwitchoverCommand.class,
+          SinkCommand.class,
+          NodeCommand.class,
+          LostWritesCommand.class,
+          KeyCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          ImportCommand.class,
+          HelpCommand.class);
+
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    // Reading the options of all subcommands would delay each short command.
+    List<Class<?>> selected =
+        SUBCOMMANDS.stream()
+            .filter(type -> arguments.length > 0 && getName(type).equals(arguments[0]))
+            .filter(type -> type != HelpCommand.class)
+            .toList();
+    System.exit(createCommandLine(selected.isEmpty() ? SUBCOMMANDS : selected).execute(arguments));
   }
 
   /** Returns the command tree with its error handlers. */
   public static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
+    return createCommandLine(SUBCOMMANDS);
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+    var commandLine = new CommandLine(new Main());
+    subcommands.forEach(commandLine::addSubcommand);
+    return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setParameterExceptionHandler(Main::handleUsageError)
         .setExecutionExceptionHandler(Main::handleFailure);
+  }
+
+  private static String getName(Class<?> subcommand) {
+    return Objects.requireNonNull(subcommand.getAnnotation(Command.class)).name();
   }
 
   private static int handleUsageError(ParameterException error, String[] arguments) {

@@ -37,7 +37,11 @@ public final class AdminClient {
 
   private static final Duration DEFAULT_GET_TIMEOUT = Duration.ofSeconds(10);
   private static final ObjectMapper MAPPER = new ObjectMapper();
-  private static final HttpClient PLAINTEXT_CLIENT = createClientBuilder().build();
+
+  /** Initialized on first use, because building the client loads the system's certificates. */
+  private static final class Plaintext {
+    static final HttpClient CLIENT = createClientBuilder().build();
+  }
 
   private final String address;
   private final URI baseUri;
@@ -66,7 +70,7 @@ public final class AdminClient {
     this.credentials = credentials;
     this.httpClient =
         credentials == null
-            ? PLAINTEXT_CLIENT
+            ? Plaintext.CLIENT
             : createClientBuilder().sslContext(credentials.createJdkContext()).build();
     this.getTimeout = getTimeout;
   }

@@ -46,7 +46,7 @@ public final class TakeoverRecords {
     this.calls = calls;
   }
 
-  /** Returns the next page of one partition, which is empty once the partition has no more. */
+  /** Returns the next page. Only the last one is empty. */
   CompletableFuture<LostWritePage> listLostWrites(@Nullable String cursor) {
     Matcher matcher = CURSOR.matcher(cursor == null ? formatCursor(0, Version.ZERO) : cursor);
     int partitionCount = getPartitions().size();
@@ -59,18 +59,21 @@ public final class TakeoverRecords {
         new Version(
             Long.parseUnsignedLong(matcher.group(2), 16),
             Long.parseUnsignedLong(matcher.group(3), 16));
+    return findNextPage(partition, after);
+  }
+
+  private CompletableFuture<LostWritePage> findNextPage(int partition, Version after) {
     return calls
         .callLeaders(LIST_LOST_WRITES, after, List.of(partition), TIMEOUT)
-        .thenApply(
+        .thenCompose(
             results -> {
               List<LostWrite> writes = results.requireAll().getFirst().writes();
-              if (!writes.isEmpty()) {
-                return new LostWritePage(
-                    writes, formatCursor(partition, writes.getLast().version()));
+              if (writes.isEmpty() && partition + 1 < getPartitions().size()) {
+                return findNextPage(partition + 1, Version.ZERO);
               }
-              boolean last = partition + 1 == partitionCount;
-              return new LostWritePage(
-                  writes, last ? null : formatCursor(partition + 1, Version.ZERO));
+              String nextCursor =
+                  writes.isEmpty() ? null : formatCursor(partition, writes.getLast().version());
+              return CompletableFuture.completedFuture(new LostWritePage(writes, nextCursor));
             });
   }
 
