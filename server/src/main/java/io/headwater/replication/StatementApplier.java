@@ -25,6 +25,12 @@ final class StatementApplier {
   private static final Logger LOGGER = LoggerFactory.getLogger(StatementApplier.class);
   private static final int PAGE_SIZE = 1024;
 
+  /**
+   * A small statement can export a large lost write, so the source's packet limits do not bound a
+   * former source's log entry. Above this size, statements wait for the next comparison.
+   */
+  private static final long MAX_REJOINING_ENTRY_BYTES = 4 << 20;
+
   private final LeaderContext context;
   private final Leader leader;
 
@@ -164,7 +170,9 @@ final class StatementApplier {
     if (isNewer(held, position)) {
       return true;
     }
-    KeyState result = computeResult(key, held, statement, baseVersion);
+    boolean deferred =
+        !context.state().ownEpochs.isEmpty() && leader.getEntryBytes() > MAX_REJOINING_ENTRY_BYTES;
+    KeyState result = deferred ? null : computeResult(key, held, statement, baseVersion);
     if (result != null
         && (result.record() == null
             || statement

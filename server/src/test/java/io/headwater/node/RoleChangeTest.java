@@ -8,6 +8,8 @@ import io.headwater.cluster.PromotionReport;
 import io.headwater.cluster.SiteStatus;
 import io.headwater.cluster.TakeoverRecords.LostWritePage;
 import io.headwater.keyspace.Failure;
+import io.headwater.record.Key;
+import io.headwater.record.Records;
 import io.headwater.replication.ReplicationStatus.State;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,6 +56,31 @@ class RoleChangeTest {
     var applied = deployment.awaitResult(deployment.getOperations("a-3").applyLostWrites(false));
     assertThat(applied.appliedCount()).isEqualTo(1);
     assertThat(deployment.hasKey("b-1", "lost")).isTrue();
+  }
+
+  @Test
+  void formerSourceExportsLostWritesThatExceedOneLogEntry() {
+    var deployment = new CoreDeployment(1, List.of("a", "b"), 1, 1);
+    deployment.waitUntilReady();
+    deployment.waitUntilStreaming("a-1");
+    deployment.cutSite("a");
+    byte[] record = Records.createRecord(0, Records.NO_EXPIRY, new byte[1 << 20], 0, 1 << 20);
+    List<String> names = IntStream.range(0, 90).mapToObj(index -> "lost:" + index).toList();
+    for (String name : names) {
+      Key key = new Key(name.getBytes(UTF_8));
+      assertThat(
+              deployment.awaitResult(
+                  deployment.submitOperation(
+                      "a-1", name, true, keyspace -> keyspace.putRecord(key, record))))
+          .isNull();
+    }
+    promoteSite(deployment, "b-1", false, 0);
+
+    deployment.network.healAll();
+    deployment.waitUntilStreaming("b-1");
+
+    assertThat(listLostKeys(deployment, "a-1")).isEqualTo(names);
+    assertThat(deployment.getStatus("a-1").keyCount()).isZero();
   }
 
   @Test
