@@ -340,7 +340,7 @@ final class GroupReplica {
             membership,
             membershipIndex <= commitIndex,
             currentNodeIds,
-            isRecovering(),
+            isRecovering() || !machine.isValid(),
             machine.isReplaying()));
   }
 

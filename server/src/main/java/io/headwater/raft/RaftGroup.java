@@ -15,7 +15,8 @@ public interface RaftGroup {
    *
    * @param membershipCommitted whether this replica knows that {@code membership} is committed
    * @param currentNodeIds on the leader, the replicas that respond and have nearly all entries
-   * @param recovering whether this replica must catch up before it counts toward a quorum
+   * @param recovering whether this replica must catch up before it counts toward a quorum, or needs
+   *     a snapshot before it holds any data
    * @param replaying whether the state machine is far behind the log, as after a crash
    */
   record Status(

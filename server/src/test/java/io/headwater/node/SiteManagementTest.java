@@ -12,11 +12,41 @@ import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.replication.ReplicationStatus.State;
 import io.headwater.simulation.SimulatedBottleneck;
+import io.headwater.storage.PartitionStore;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SiteManagementTest {
+  /**
+   * A node replaces its corrupt store only while no replica recovers, or the last copy could go.
+   */
+  @Test
+  void replicaWithIntactLogAndEmptyStoreIsReportedAsRecovering() {
+    var deployment = new CoreDeployment(1, List.of("a"), 3, 1);
+    deployment.waitUntilReady();
+    deployment.waitUntilStreaming("a-1");
+    // Exceeds the log's limit, so that the log cannot rebuild the store.
+    for (int index = 0; index < 200; index++) {
+      deployment.writeKey("a-1", index + "x".repeat(10_000));
+    }
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+    deployment.crashNode("a-3");
+    deployment.hosts.get("a-3").engine = null;
+
+    deployment.startNode("a-3");
+
+    PartitionStore store = deployment.hosts.get("a-3").store.openPartition(0);
+    deployment.simulator.runUntil(
+        () -> {
+          var partition = deployment.getCore("a-3").findPartition(0);
+          return partition != null
+              && !partition.getReplica().getRaftGroup().getStatus().recovering();
+        },
+        CoreDeployment.TIMEOUT);
+    assertThat(store.getKeyCount()).isEqualTo(200);
+  }
+
   @Test
   void sitesAgreeOnEpochOneAndCountRounds() {
     var deployment = CoreDeployment.startThreeSites(1);
