@@ -289,6 +289,11 @@ public final class PeerMesh implements PeerNetwork {
         if (offered.senderNodeId() > highestRefusedNodeId) {
           highestRefusedNodeId = offered.senderNodeId();
         }
+        if (peers.isEmpty()) {
+          // A starting node that has yet to learn its peers is unreachable, which is no error.
+          close();
+          return;
+        }
         throw new MalformedDataException(
             "node %d is not a peer of node %d of site %s"
                 .formatted(offered.senderNodeId(), localNodeId, siteName));
