@@ -1,5 +1,6 @@
 package io.headwater.codec;
 
+import io.headwater.record.Records;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,14 @@ final class DeltaEncoder {
   private static final int MAX_SEARCH_STEP = 31;
   private static final int MAX_INDEX_ENTRIES = 1 << 18;
 
+  /**
+   * The first searches in a large base index only this many bytes on each side of the cursor. That
+   * finds the end of a few small edits, for a fraction of the cost of indexing the whole base.
+   */
+  private static final int NEARBY_BYTES = 4 << 10;
+
+  private static final int MAX_NEARBY_SEARCHES = 16;
+
   /** A literal grows by at most this much to start or end at a word boundary. */
   private static final int MAX_ALIGNMENT_BYTES = 3;
 
@@ -42,6 +51,7 @@ final class DeltaEncoder {
   private final DeltaBuilder builder;
   private int @Nullable [] index;
   private byte @Nullable [] windowIndex;
+  private int nearbySearchCount;
 
   DeltaEncoder(byte[] base, byte[] target) {
     this.base = base;
@@ -174,12 +184,32 @@ final class DeltaEncoder {
     if (base.length < INDEXED_BYTES) {
       return null;
     }
-    if (index == null) {
-      index = buildIndex();
+    if (base.length >= Records.MIN_LARGE_BYTES
+        && index == null
+        && nearbySearchCount++ < MAX_NEARBY_SEARCHES) {
+      int baseEnd = builder.getBaseEnd();
+      int[] nearbyIndex =
+          buildIndex(
+              Math.max(0, baseEnd - NEARBY_BYTES), Math.min(base.length, baseEnd + NEARBY_BYTES));
+      int nearbyLast = Math.min(last, builder.getTargetEnd() + NEARBY_BYTES);
+      Match match = searchIndex(nearbyIndex, nearbyLast, minEnd);
+      if (match != null || nearbyLast == last) {
+        return match;
+      }
     }
+    if (index == null) {
+      index = buildIndex(0, base.length);
+    }
+    return searchIndex(index, last, minEnd);
+  }
+
+  /**
+   * Returns the first match that starts by target offset {@code last} and reaches {@code minEnd}.
+   */
+  private @Nullable Match searchIndex(int[] table, int last, int minEnd) {
     int first = builder.getTargetEnd();
     for (int offset = first; offset <= last; offset += getSearchStep(offset - first)) {
-      int candidate = index[computeIndexHash(target, offset) & (index.length - 1)];
+      int candidate = table[computeIndexHash(target, offset) & (table.length - 1)];
       if (Bytes.getLong(base, candidate) == Bytes.getLong(target, offset)) {
         Match match = extendMatch(candidate, offset);
         if (match.length() >= MIN_JUMP_BYTES && match.getTargetEnd() >= minEnd) {
@@ -198,10 +228,11 @@ final class DeltaEncoder {
     return Math.min(distance / WINDOW_BYTES, MAX_SEARCH_STEP) | 1;
   }
 
-  private int[] buildIndex() {
-    int stride = Math.max(MIN_INDEX_STRIDE, Integer.highestOneBit(base.length / MAX_INDEX_ENTRIES));
-    int[] table = new int[4 * Integer.highestOneBit(base.length / stride)];
-    for (int offset = base.length - INDEXED_BYTES; offset >= 0; offset -= stride) {
+  private int[] buildIndex(int start, int end) {
+    int stride =
+        Math.max(MIN_INDEX_STRIDE, Integer.highestOneBit((end - start) / MAX_INDEX_ENTRIES));
+    int[] table = new int[4 * Integer.highestOneBit((end - start) / stride)];
+    for (int offset = end - INDEXED_BYTES; offset >= start; offset -= stride) {
       table[computeIndexHash(base, offset) & (table.length - 1)] = offset;
     }
     return table;

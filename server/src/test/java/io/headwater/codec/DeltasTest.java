@@ -7,8 +7,11 @@ import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.record.Records;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +44,30 @@ class DeltasTest {
     byte[] delta = Deltas.encodeDelta(base, target);
 
     assertThat(delta.length).isLessThan(64);
+    assertThat(Arrays.equals(Deltas.applyDelta(base, delta), target)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "0, 1", "40, 0", "0, 40", "0, 2000", "2000, 0"})
+  void deltaOfLargeRecordHasTheSizeOfItsInsertions(int insertedCount, int removedCount) {
+    List<String> entries =
+        new ArrayList<>(IntStream.range(0, 50_000).mapToObj(index -> "member:" + index).toList());
+    byte[] base = String.join(",", entries).getBytes(StandardCharsets.US_ASCII);
+    for (int edit = 0; edit < 3; edit++) {
+      int index = random.nextInt(40_000);
+      entries.subList(index, index + removedCount).clear();
+      entries.addAll(
+          index,
+          random
+              .ints(insertedCount, 100_000, 999_999)
+              .mapToObj(number -> "member:" + number)
+              .toList());
+    }
+    byte[] target = String.join(",", entries).getBytes(StandardCharsets.US_ASCII);
+
+    byte[] delta = Deltas.encodeDelta(base, target);
+
+    assertThat(delta.length).isLessThan(3 * 14 * insertedCount + 256);
     assertThat(Arrays.equals(Deltas.applyDelta(base, delta), target)).isTrue();
   }
 
