@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class StagedKeyspace implements Keyspace {
   private static final byte[] DELETED = new byte[0];
 
+  /** What a change adds to a log entry beside its key and record. */
+  private static final int CHANGE_OVERHEAD_BYTES = 32;
+
   private final Keyspace parent;
   private @Nullable Map<Key, byte[]> changes;
   private long changedBytes;
@@ -59,7 +62,9 @@ public final class StagedKeyspace implements Keyspace {
       changes = LinkedHashMap.newLinkedHashMap(1);
     }
     byte[] previous = changes.put(key, record);
-    changedBytes += record.length + (previous == null ? key.getBytes().length : -previous.length);
+    changedBytes +=
+        record.length
+            + (previous == null ? CHANGE_OVERHEAD_BYTES + key.getBytes().length : -previous.length);
     if (changedBytes > KeyValueService.MAX_OPERATION_BYTES) {
       throw CommandException.createSizeError(
           "write", changedBytes, KeyValueService.MAX_OPERATION_BYTES);

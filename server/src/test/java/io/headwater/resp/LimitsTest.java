@@ -9,6 +9,7 @@ import io.headwater.resp.ClientMetrics.Counter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +92,21 @@ class LimitsTest {
     }
     assertThat(client.callCommand("EXEC").text()).startsWith("ERR write of");
     assertThat(client.callCommands("DBSIZE")).containsExactly(":0");
+  }
+
+  /** Without their overhead, a million small keys would make the log entry exceed its limit. */
+  @Test
+  void countsTheOverheadOfEachKeyTowardTheWriteLimit() throws IOException {
+    startServer(ClientLimits.createDefault());
+    client.callCommand("MULTI");
+    for (int index = 0; index < 4; index++) {
+      client.callCommand("SETRANGE {a}" + index + " 16000000 x");
+    }
+    client.callCommand(
+        IntStream.range(4, 100_000)
+            .mapToObj(index -> " {a}" + index + " x")
+            .collect(Collectors.joining("", "MSET", "")));
+    assertThat(client.callCommand("EXEC").text()).startsWith("ERR write of");
   }
 
   @Test
