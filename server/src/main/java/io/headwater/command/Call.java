@@ -43,7 +43,7 @@ final class Call extends Arguments {
 
   /** Returns the collection at {@code key}, which is empty if the key is absent. */
   PackedCollection getCollection(Key key, ValueType type) {
-    return new PackedCollection(type, getRecord(key, type));
+    return new PackedCollection(type, key, getRecord(key, type));
   }
 
   /** Stores {@code collection} at {@code key}, or deletes the key if it is empty. */
@@ -51,7 +51,7 @@ final class Call extends Arguments {
     if (collection.getCount() == 0) {
       keyspace.deleteRecord(key);
     } else {
-      keyspace.putRecord(key, collection.createRecord());
+      keyspace.putRecord(key, collection.createRecord(key));
     }
   }
 

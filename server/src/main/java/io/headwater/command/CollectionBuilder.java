@@ -1,30 +1,37 @@
 package io.headwater.command;
 
+import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.record.Key;
+import io.headwater.record.Records;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Builds the record of a {@link PackedCollection} from entries given in their final order. */
+/**
+ * Builds the record of a {@link PackedCollection} from entries given in their final order. Entries
+ * of the source collection are copied once, in ranges, when the record is created.
+ */
 final class CollectionBuilder {
-  /** Bytes kept free before the entries for their count, which is known last. */
-  private static final int COUNT_BYTES = 5;
+  /**
+   * Entries {@code start} to {@code end} of the source. They begin at {@code targetIndex} of the
+   * result, after the first {@code addedBytes} of {@link #addedEntries}.
+   */
+  private record Copy(int start, int end, int targetIndex, int addedBytes) {}
 
   private final PackedCollection source;
-  private final ByteWriter payload;
+  private final ByteWriter addedEntries = new ByteWriter();
+  private final List<Copy> copies = new ArrayList<>();
+  private int copiedBytes;
   private int count;
 
   /** Starts an empty collection with the type and expiry time of {@code source}. */
   CollectionBuilder(PackedCollection source) {
     this.source = source;
-    payload = new ByteWriter(source.getEncodedBytes() + 128).writeBytes(new byte[COUNT_BYTES]);
-  }
-
-  /** Starts an empty collection that does not expire. */
-  CollectionBuilder(ValueType type) {
-    this(new PackedCollection(type, null));
   }
 
   /**
@@ -36,11 +43,11 @@ final class CollectionBuilder {
     CollectionBuilder builder = new CollectionBuilder(source);
     int nextIndex = 0;
     for (Map.Entry<byte[], byte[]> change : changes.entrySet()) {
-      int found = source.searchMember(change.getKey());
+      int found = source.searchMember(change.getKey(), nextIndex);
       int index = found >= 0 ? found : -found - 1;
       builder.copyRange(nextIndex, index).addMember(change.getKey());
       if (source.type.entryWidth == 2) {
-        builder.payload.writeSizedBytes(change.getValue());
+        builder.addedEntries.writeSizedBytes(change.getValue());
       }
       nextIndex = found >= 0 ? index + 1 : index;
     }
@@ -63,41 +70,95 @@ final class CollectionBuilder {
 
   /** Adds the source's entries from {@code start} to {@code end}, exclusive. */
   CollectionBuilder copyRange(int start, int end) {
-    source.copyEntries(start, end, payload);
-    count += end - start;
+    if (start < end) {
+      copies.add(new Copy(start, end, count, addedEntries.getLength()));
+      copiedBytes += source.getOffset(end) - source.getOffset(start);
+      count += end - start;
+    }
     return this;
   }
 
   /** Adds the source's entries from {@code start} to {@code end}, except {@code skippedIndexes}. */
   CollectionBuilder copyRange(int start, int end, BitSet skippedIndexes) {
     int runStart = start;
-    for (int index = start; index < end; index++) {
-      if (skippedIndexes.get(index)) {
-        copyRange(runStart, index);
-        runStart = index + 1;
-      }
+    for (int index = skippedIndexes.nextSetBit(start);
+        index >= 0 && index < end;
+        index = skippedIndexes.nextSetBit(runStart)) {
+      copyRange(runStart, index);
+      runStart = index + 1;
     }
     return copyRange(runStart, end);
   }
 
   /** Adds an entry to a list or set. */
   CollectionBuilder addMember(byte[] member) {
-    ValueType.requireValueSize((long) payload.getLength() - COUNT_BYTES + member.length);
-    payload.writeSizedBytes(member);
+    SetOperation.requireWorkingSetSize(
+        (long) copiedBytes + addedEntries.getLength() + member.length);
+    addedEntries.writeSizedBytes(member);
     count++;
     return this;
   }
 
   /** Adds an entry to a sorted set. Negative zero is stored as zero, to stay canonical. */
   void addScoredMember(byte[] member, double score) {
-    addMember(member).payload.writeByte(Long.BYTES).writeLong(Double.doubleToLongBits(score + 0.0));
+    addMember(member)
+        .addedEntries
+        .writeByte(Long.BYTES)
+        .writeLong(Double.doubleToLongBits(score + 0.0));
   }
 
-  byte[] createRecord() {
-    byte[] encodedCount = new ByteWriter(COUNT_BYTES).writeVarint(count).toByteArray();
-    int start = COUNT_BYTES - encodedCount.length;
-    System.arraycopy(encodedCount, 0, payload.getBuffer(), start, encodedCount.length);
-    return source.type.createRecord(
-        source.expiryMillis, payload.getBuffer(), start, payload.getLength() - start);
+  /**
+   * Returns the result as a temporary collection, which does not expire and may exceed the value
+   * limit.
+   */
+  PackedCollection createCollection() {
+    return new PackedCollection(source.type, null, encodeRecord(Records.NO_EXPIRY));
+  }
+
+  /** Returns the record to store at {@code key}, or fails if it exceeds the value limit. */
+  byte[] createRecord(Key key) {
+    byte[] record = encodeRecord(source.expiryMillis);
+    ValueType.requireValueSize(record.length - Records.getPayloadOffset(record));
+    if (!copies.isEmpty() && OffsetCache.isCacheable(record)) {
+      OffsetCache.putOffsets(key, record, computeOffsets(record));
+    }
+    return record;
+  }
+
+  private byte[] encodeRecord(long expiryMillis) {
+    byte[] encodedCount = new ByteWriter(5).writeVarint(count).toByteArray();
+    int payloadBytes = encodedCount.length + copiedBytes + addedEntries.getLength();
+    ByteWriter record =
+        Records.startRecord(source.type.code, expiryMillis, payloadBytes).writeBytes(encodedCount);
+    int addedOffset = 0;
+    for (Copy copy : copies) {
+      record.writeBytes(addedEntries.getBuffer(), addedOffset, copy.addedBytes - addedOffset);
+      source.copyEntries(copy.start, copy.end, record);
+      addedOffset = copy.addedBytes;
+    }
+    record.writeBytes(
+        addedEntries.getBuffer(), addedOffset, addedEntries.getLength() - addedOffset);
+    return record.getBuffer();
+  }
+
+  /** Parses only the added entries of {@code record}, and shifts the offsets of the copied ones. */
+  private int[] computeOffsets(byte[] record) {
+    int[] sourceOffsets = source.getOffsets();
+    int[] offsets = new int[count];
+    int entryBytes = copiedBytes + addedEntries.getLength();
+    ByteReader reader = new ByteReader(record, record.length - entryBytes, entryBytes);
+    int nextIndex = 0;
+    for (Copy copy : copies) {
+      PackedCollection.parseOffsets(source.type, reader, offsets, nextIndex, copy.targetIndex);
+      int sourceOffset = sourceOffsets[copy.start];
+      int shift = reader.skipBytes(source.getOffset(copy.end) - sourceOffset) - sourceOffset;
+      nextIndex = copy.targetIndex + copy.end - copy.start;
+      System.arraycopy(sourceOffsets, copy.start, offsets, copy.targetIndex, copy.end - copy.start);
+      for (int index = copy.targetIndex; index < nextIndex; index++) {
+        offsets[index] += shift;
+      }
+    }
+    PackedCollection.parseOffsets(source.type, reader, offsets, nextIndex, count);
+    return offsets;
   }
 }

@@ -2,12 +2,11 @@ package io.headwater.command;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the commands on hashes, lists, sets and sorted sets have in common. */
@@ -148,11 +147,14 @@ final class CollectionCommands {
 
   /** Returns up to {@code requestedCount} distinct random indexes below {@code count}. */
   static int[] chooseIndexes(int count, long requestedCount) {
-    int[] indexes = IntStream.range(0, count).toArray();
-    int chosenCount = (int) Math.min(count, requestedCount);
-    for (int index = 0; index < chosenCount; index++) {
-      IntArrays.swap(indexes, index, ThreadLocalRandom.current().nextInt(index, count));
+    // A partial Fisher-Yates shuffle that stores only the displaced indexes.
+    Int2IntMap displacedIndexes = new Int2IntOpenHashMap();
+    int[] indexes = new int[(int) Math.min(count, requestedCount)];
+    for (int index = 0; index < indexes.length; index++) {
+      int otherIndex = ThreadLocalRandom.current().nextInt(index, count);
+      indexes[index] = displacedIndexes.getOrDefault(otherIndex, otherIndex);
+      displacedIndexes.put(otherIndex, displacedIndexes.getOrDefault(index, index));
     }
-    return Arrays.copyOf(indexes, chosenCount);
+    return indexes;
   }
 }

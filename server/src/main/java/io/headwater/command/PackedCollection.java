@@ -2,6 +2,7 @@ package io.headwater.command;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.record.Key;
 import io.headwater.record.Records;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -23,22 +24,28 @@ final class PackedCollection {
   final ValueType type;
   final long expiryMillis;
 
+  private final @Nullable Key key;
   private final byte[] record;
   private final int count;
-  private final ByteReader indexReader;
+  private final int firstOffset;
 
-  /** The offset of each entry and of the end. The first {@code indexedCount} are known. */
-  private int[] offsets = {};
+  /** The offset of each entry; null until a command needs more than the first. */
+  private int @Nullable [] offsets;
 
-  private int indexedCount;
-
-  /** Creates a view of {@code record}, or an empty collection if it is null. */
-  PackedCollection(ValueType type, byte @Nullable [] record) {
+  /**
+   * Creates a view of {@code record}, or an empty collection if it is null.
+   *
+   * @param key the key under which {@link OffsetCache} holds the offsets; null for a temporary
+   *     record
+   */
+  PackedCollection(ValueType type, @Nullable Key key, byte @Nullable [] record) {
     this.type = type;
+    this.key = key;
     this.record = record == null ? new byte[] {(byte) type.code, 0} : record;
     expiryMillis = Records.getExpiryMillis(this.record);
-    indexReader = createReader(Records.getPayloadOffset(this.record));
-    count = indexReader.readVarintAsInt();
+    ByteReader reader = createReader(Records.getPayloadOffset(this.record));
+    count = reader.readVarintAsInt();
+    firstOffset = reader.getOffset();
   }
 
   int getCount() {
@@ -80,8 +87,10 @@ final class PackedCollection {
 
   /** Returns the first index at which the monotonic {@code condition} holds, or the count. */
   int findFirstIndex(IntPredicate condition) {
-    int low = 0;
-    int high = count;
+    return findFirstIndex(0, count, condition);
+  }
+
+  private static int findFirstIndex(int low, int high, IntPredicate condition) {
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (condition.test(middle)) {
@@ -95,35 +104,74 @@ final class PackedCollection {
 
   /** Searches a hash or set like {@link Arrays#binarySearch(int[], int)}. */
   int searchMember(byte[] member) {
-    int found = findFirstIndex(index -> compareMember(index, member) >= 0);
+    return searchMember(member, 0);
+  }
+
+  /** Searches from {@code start} on, in time logarithmic in the distance to the result. */
+  int searchMember(byte[] member, int start) {
+    int low = start;
+    int high = start;
+    for (int step = 1; high < count && compareMember(high, member) < 0; step *= 8) {
+      low = high + 1;
+      high = Math.min(count, high + step);
+    }
+    int found = findFirstIndex(low, high, index -> compareMember(index, member) >= 0);
     return found < count && compareMember(found, member) == 0 ? found : -found - 1;
+  }
+
+  /** Returns the index of {@code member} in a sorted set, or -1, by a linear search. */
+  int findScoredMember(byte[] member) {
+    byte[] encoded = new ByteWriter().writeSizedBytes(member).toByteArray();
+    int[] entryOffsets = getOffsets();
+    for (int index = 0; index < count; index++) {
+      int start = entryOffsets[index];
+      int end = start + encoded.length;
+      if (end <= record.length
+          && record[end - 1] == encoded[encoded.length - 1]
+          && Arrays.equals(record, start, end, encoded, 0, encoded.length)) {
+        return index;
+      }
+    }
+    return -1;
   }
 
   /** Appends the encoded entries from {@code start} to {@code end}, exclusive. */
   void copyEntries(int start, int end, ByteWriter output) {
-    int startOffset = getOffset(start);
-    output.writeBytes(record, startOffset, getOffset(end) - startOffset);
+    output.writeBytes(record, getOffset(start), getOffset(end) - getOffset(start));
   }
 
-  int getEncodedBytes() {
-    return record.length;
+  /** Returns the offset in the record of the entry at {@code index}, or of the end. */
+  int getOffset(int index) {
+    return index == count ? record.length : index == 0 ? firstOffset : getOffsets()[index];
   }
 
-  /** Indexes only as far as needed, so that the ends of a long list are cheap to reach. */
-  private int getOffset(int index) {
-    if (index == count) {
-      return record.length;
+  /** Returns the offset of each entry. The caller must not modify the array. */
+  int[] getOffsets() {
+    if (offsets == null && key != null) {
+      offsets = OffsetCache.findOffsets(key, record);
     }
-    if (index >= offsets.length) {
-      offsets = Arrays.copyOf(offsets, Math.min(count, 2 * index + 16));
-    }
-    while (indexedCount <= index) {
-      offsets[indexedCount++] = indexReader.getOffset();
-      for (int part = 0; part < type.entryWidth; part++) {
-        indexReader.skipBytes(indexReader.readVarintAsInt());
+    if (offsets == null) {
+      offsets = new int[count];
+      parseOffsets(type, createReader(firstOffset), offsets, 0, count);
+      if (key != null) {
+        OffsetCache.putOffsets(key, record, offsets);
       }
     }
-    return offsets[index];
+    return offsets;
+  }
+
+  /**
+   * Fills {@code offsets} from {@code start} to {@code end} with the next entries of {@code
+   * reader}.
+   */
+  static void parseOffsets(ValueType type, ByteReader reader, int[] offsets, int start, int end) {
+    for (int index = start; index < end; index++) {
+      offsets[index] = reader.getOffset();
+      reader.skipBytes(reader.readVarintAsInt());
+      if (type.entryWidth == 2) {
+        reader.skipBytes(reader.readVarintAsInt());
+      }
+    }
   }
 
   private ByteReader createReader(int offset) {

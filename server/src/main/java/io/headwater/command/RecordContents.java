@@ -21,7 +21,7 @@ public record RecordContents(String type, List<byte[]> elements) {
       elements.add(Arrays.copyOfRange(record, Records.getPayloadOffset(record), record.length));
       return new RecordContents(type.protocolName, elements);
     }
-    var collection = new PackedCollection(type, record);
+    var collection = new PackedCollection(type, null, record);
     for (int index = 0; index < collection.getCount(); index++) {
       elements.add(collection.getMember(index));
       if (type == ValueType.HASH) {

@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** Commands on sets. */
 final class SetCommands {
@@ -18,7 +17,8 @@ final class SetCommands {
 
   static void addCommands(CommandGroup group) {
     group.addRead("scard", 2, call -> CollectionCommands.countEntries(call, SET));
-    group.addRead("smembers", 2, SetCommands::getMembers);
+    group.addRead(
+        "smembers", 2, call -> writeMembers(call, call.getCollection(call.getKey(), SET)));
     group.addRead("sismember", 3, SetCommands::writeMemberships);
     group.addRead("smismember", -3, SetCommands::checkMembers);
     group.addRead("srandmember", -2, call -> CollectionCommands.getRandomEntries(call, SET, null));
@@ -33,14 +33,17 @@ final class SetCommands {
     group.addWrite("smove", 4, KeyPositions.FIRST_TWO, SetCommands::moveMember);
     for (SetOperation operation : SetOperation.values()) {
       String name = "s" + operation.commandSuffix;
-      group.addRead(name, -2, KeyPositions.ALL, call -> getCombination(call, operation));
+      group.addRead(
+          name,
+          -2,
+          KeyPositions.ALL,
+          call -> writeMembers(call, combineSets(call, operation, call.keys)));
       group.addWrite(
           name + "store", -3, KeyPositions.ALL, call -> storeCombination(call, operation));
     }
   }
 
-  private static void getMembers(Call call) {
-    PackedCollection set = call.getCollection(call.getKey(), SET);
+  private static void writeMembers(Call call, PackedCollection set) {
     call.reply.writeSetHeader(set.getCount());
     for (int index = 0; index < set.getCount(); index++) {
       set.writeMember(index, call.reply);
@@ -99,16 +102,10 @@ final class SetCommands {
     call.reply.writeFlag(index >= 0);
   }
 
-  private static void getCombination(Call call, SetOperation operation) {
-    Set<byte[]> members = combineSets(call, operation, call.keys);
-    call.reply.writeSetHeader(members.size());
-    members.forEach(call.reply::writeBulk);
-  }
-
   private static void storeCombination(Call call, SetOperation operation) {
-    CollectionBuilder result = new CollectionBuilder(SET);
-    combineSets(call, operation, call.keys.subList(1, call.keys.size())).forEach(result::addMember);
-    call.putCollection(call.getKey(), result);
+    PackedCollection result = combineSets(call, operation, call.keys.subList(1, call.keys.size()));
+    call.putCollection(
+        call.getKey(), new CollectionBuilder(result).copyRange(0, result.getCount()));
     call.reply.writeInteger(result.getCount());
   }
 
@@ -123,14 +120,19 @@ final class SetCommands {
       }
       limit = call.parseLong(index + 1, 0, "ERR LIMIT can't be negative");
     }
-    int count = combineSets(call, SetOperation.INTERSECTION, call.keys).size();
+    int count = combineSets(call, SetOperation.INTERSECTION, call.keys).getCount();
     call.reply.writeInteger(limit == 0 ? count : Math.min(limit, count));
   }
 
-  private static Set<byte[]> combineSets(Call call, SetOperation operation, List<Key> keys) {
-    return operation
-        .combineCollections(
-            keys.size(), index -> call.getCollection(keys.get(index), SET), (_, _) -> 0, Math::max)
-        .keySet();
+  /** Returns a temporary set, without the expiry time of any input. */
+  private static PackedCollection combineSets(Call call, SetOperation operation, List<Key> keys) {
+    PackedCollection result = call.getCollection(keys.getFirst(), SET);
+    if (keys.size() == 1) {
+      return new CollectionBuilder(result).copyRange(0, result.getCount()).createCollection();
+    }
+    for (Key key : keys.subList(1, keys.size())) {
+      result = operation.mergeSets(result, call.getCollection(key, SET));
+    }
+    return result;
   }
 }

@@ -54,13 +54,42 @@ enum SetOperation {
           next.put(member, score);
           resultBytes += member.length + MEMBER_OVERHEAD_BYTES;
         }
-        if (resultBytes > KeyValueService.MAX_OPERATION_BYTES) {
-          throw CommandException.createSizeError(
-              "working set", resultBytes, KeyValueService.MAX_OPERATION_BYTES);
-        }
+        requireWorkingSetSize(resultBytes);
       }
       result = next;
     }
     return result;
+  }
+
+  /** Merges two sets, with one search per member of the smaller or the subtracted one. */
+  PackedCollection mergeSets(PackedCollection first, PackedCollection second) {
+    if (this != DIFFERENCE && second.getCount() > first.getCount()) {
+      return mergeSets(/* first= */ second, /* second= */ first);
+    }
+    CollectionBuilder result = new CollectionBuilder(first);
+    int nextIndex = 0;
+    for (int secondIndex = 0; secondIndex < second.getCount(); secondIndex++) {
+      byte[] member = second.getMember(secondIndex);
+      int found = first.searchMember(member, nextIndex);
+      int index = found >= 0 ? found : -found - 1;
+      if (this != INTERSECTION) {
+        result.copyRange(nextIndex, index);
+      }
+      if (this == UNION || (this == INTERSECTION && found >= 0)) {
+        result.addMember(member);
+      }
+      nextIndex = found >= 0 ? index + 1 : index;
+    }
+    if (this != INTERSECTION) {
+      result.copyRange(nextIndex, first.getCount());
+    }
+    return result.createCollection();
+  }
+
+  static void requireWorkingSetSize(long byteCount) {
+    if (byteCount > KeyValueService.MAX_OPERATION_BYTES) {
+      throw CommandException.createSizeError(
+          "working set", byteCount, KeyValueService.MAX_OPERATION_BYTES);
+    }
   }
 }

@@ -28,6 +28,9 @@ final class SortedSetCommands {
   private static final Comparator<Map.Entry<byte[], Double>> SCORE_ORDER =
       Comparator.comparingDouble(entry -> entry.getValue() + 0.0);
 
+  /** For more members, one pass with a look-up per entry is faster than a pass per member. */
+  private static final int MAX_SEPARATE_SEARCHES = 16;
+
   private SortedSetCommands() {}
 
   static void addCommands(CommandGroup group) {
@@ -232,7 +235,8 @@ final class SortedSetCommands {
             (index, score) -> replaceNaN(weights[index] * score),
             aggregate);
     call.putCollection(
-        call.getKey(), mergeScores(new PackedCollection(SORTED_SET, null), new BitSet(), scores));
+        call.getKey(),
+        mergeScores(new PackedCollection(SORTED_SET, null, null), new BitSet(), scores));
     call.reply.writeInteger(scores.size());
   }
 
@@ -251,11 +255,16 @@ final class SortedSetCommands {
     return Double.isNaN(score) ? 0 : score;
   }
 
-  /** Returns the indexes of those {@code members} that are in {@code set}, found in one pass. */
+  /** Returns the indexes of those {@code members} that are in {@code set}. */
   private static Map<byte[], Integer> findMembers(PackedCollection set, List<byte[]> members) {
+    Map<byte[], Integer> indexes = CollectionBuilder.createMemberMap();
+    if (members.size() <= MAX_SEPARATE_SEARCHES) {
+      members.forEach(member -> indexes.put(member, set.findScoredMember(member)));
+      indexes.values().removeIf(index -> index < 0);
+      return indexes;
+    }
     Set<byte[]> missing = new TreeSet<>(Arrays::compareUnsigned);
     missing.addAll(members);
-    Map<byte[], Integer> indexes = CollectionBuilder.createMemberMap();
     for (int index = 0; index < set.getCount() && !missing.isEmpty(); index++) {
       byte[] member = set.getMember(index);
       if (missing.remove(member)) {

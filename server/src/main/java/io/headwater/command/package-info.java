@@ -4,7 +4,8 @@
  *
  * <p>Every value is one record with a canonical encoding, and a collection is never empty. Commands
  * write to a {@link io.headwater.command.StagedKeyspace}, so one that fails changes nothing. The
- * package does no I/O and has no shared mutable state; a task runs on one thread at a time.
+ * package does no I/O and its only shared mutable state is {@code OffsetCache}; a task runs on one
+ * thread at a time.
  */
 @NullMarked
 package io.headwater.command;

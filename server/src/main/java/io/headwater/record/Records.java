@@ -19,6 +19,9 @@ public final class Records {
   /** The expiry time of a record that does not expire. */
   public static final long NO_EXPIRY = Long.MAX_VALUE;
 
+  /** Operations share one array for a record of at least this size, instead of copying it. */
+  public static final int MIN_LARGE_BYTES = 128 << 10;
+
   private static final int EXPIRY_FLAG = 0x80;
 
   private Records() {}
@@ -28,13 +31,18 @@ public final class Records {
    */
   public static byte[] createRecord(
       int type, long expiryMillis, byte[] source, int offset, int length) {
+    return startRecord(type, expiryMillis, length).writeBytes(source, offset, length).getBuffer();
+  }
+
+  /** Returns a writer whose buffer is a record once {@code length} payload bytes are added. */
+  public static ByteWriter startRecord(int type, long expiryMillis, int length) {
     boolean expires = expiryMillis != NO_EXPIRY;
     ByteWriter writer = new ByteWriter((expires ? 1 + Long.BYTES : 1) + length);
     writer.writeByte(expires ? type | EXPIRY_FLAG : type);
     if (expires) {
       writer.writeLong(expiryMillis);
     }
-    return writer.writeBytes(source, offset, length).getBuffer();
+    return writer;
   }
 
   /** Returns whether {@code record} holds its whole header and does not exceed the size limit. */

@@ -17,6 +17,9 @@ final class RequestBatch implements Operation {
   /** A task that would take the batch's writes above this runs in a later batch. */
   private static final int MAX_WRITE_BYTES = 1 << 20;
 
+  /** The same for a batch on one key, of which only the last record is hashed and stored. */
+  private static final int MAX_SINGLE_KEY_WRITE_BYTES = 32 << 20;
+
   final SlotQueue queue;
   final List<RoutedTask> tasks;
 
@@ -76,16 +79,17 @@ final class RequestBatch implements Operation {
   }
 
   private void executeTasks(Keyspace keyspace) {
+    long maxBytes = keys.size() == 1 ? MAX_SINGLE_KEY_WRITE_BYTES : MAX_WRITE_BYTES;
     long writtenBytes = 0;
     while (executedCount < tasks.size()) {
       RoutedTask routed = tasks.get(executedCount);
-      if (writtenBytes > 0 && routed.task.comparesChangeTokens()) {
+      if (writtenBytes > maxBytes || (writtenBytes > 0 && routed.task.comparesChangeTokens())) {
         return;
       }
       Request request = routed.request;
       StagedKeyspace changes = routed.task.evaluateTask(keyspace, request.reply);
       writtenBytes += changes.getChangedBytes();
-      if (executedCount > 0 && writtenBytes > MAX_WRITE_BYTES) {
+      if (executedCount > 0 && writtenBytes > maxBytes) {
         request.dropReply();
         return;
       }

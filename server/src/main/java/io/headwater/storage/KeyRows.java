@@ -5,6 +5,7 @@ import io.headwater.codec.Patches;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
+import io.headwater.record.Records;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,12 @@ final class KeyRows {
       List<Mutation> mutations) {
     byte[] rowKey = rowKeys.encodeKey(key);
     byte[] record = next == null ? null : next.record();
+    if (previous != null
+        && isLarge(previous.recordBytes())
+        && cache.getLargeRecords().removeValue(previous.hash())
+        && next != null) {
+      cacheIfLarge(next);
+    }
     byte[] payload = record == null ? MetadataRow.NO_PAYLOAD : record;
     if (record != null && record.length > MetadataRow.MAX_INLINE_BYTES) {
       byte[] patch =
@@ -143,7 +150,10 @@ final class KeyRows {
     engine.writeBatch(mutations);
     index = 0;
     for (Update update : updates) {
-      if (cached[index++] && update.row != null && update.record != null) {
+      if (cached[index++]
+          && update.row != null
+          && update.record != null
+          && !isLarge(update.record.length)) {
         CacheShard.Entry entry = new CacheShard.Entry(update.row, update.record);
         getShard(update.key).putEntry(cacheOwner, update.key, entry, () -> true);
       }
@@ -178,7 +188,7 @@ final class KeyRows {
       }
     }
     byte[] record = state.record();
-    if (record != null && stamp % 2 == 0) {
+    if (record != null && !isLarge(record.length) && stamp % 2 == 0) {
       getShard(key)
           .putEntry(owner, key, new CacheShard.Entry(row, record), () -> commitStamp == stamp);
     }
@@ -215,9 +225,29 @@ final class KeyRows {
     return cache.getShard(key.getHash());
   }
 
-  private static KeyState assembleState(EngineView view, Key key, byte[] rowKey, MetadataRow row) {
-    boolean hasRecordRow = MetadataRow.hasRecordRow(row.metadata());
-    return row.assembleState(key, hasRecordRow ? view.getValue(Family.RECORDS, rowKey) : null);
+  private KeyState assembleState(EngineView view, Key key, byte[] rowKey, MetadataRow row) {
+    KeyMetadata metadata = row.metadata();
+    byte[] cachedRecord =
+        isLarge(metadata.recordBytes()) ? cache.getLargeRecords().getValue(metadata.hash()) : null;
+    if (cachedRecord != null) {
+      return new KeyState(metadata, cachedRecord);
+    }
+    boolean hasRecordRow = MetadataRow.hasRecordRow(metadata);
+    KeyState state =
+        row.assembleState(key, hasRecordRow ? view.getValue(Family.RECORDS, rowKey) : null);
+    cacheIfLarge(state);
+    return state;
+  }
+
+  private void cacheIfLarge(KeyState state) {
+    byte[] record = state.record();
+    if (record != null && isLarge(record.length)) {
+      cache.getLargeRecords().putValue(state.metadata().hash(), record);
+    }
+  }
+
+  private static boolean isLarge(int recordBytes) {
+    return recordBytes >= Records.MIN_LARGE_BYTES;
   }
 
   private static KeyMetadata decodeCachedMetadata(byte[] row) {

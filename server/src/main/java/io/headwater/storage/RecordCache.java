@@ -1,5 +1,7 @@
 package io.headwater.storage;
 
+import io.headwater.record.LruCache;
+import io.headwater.record.RecordHash;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -11,14 +13,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's cache of current records with their metadata rows. It lives outside the Java heap: there
- * every write would replace an array that has survived several collections. Thread-safe.
+ * every write would replace an array that has survived several collections. Large records are the
+ * exception, because copying one out would cost more than the command that reads it. Thread-safe.
  */
 final class RecordCache implements AutoCloseable {
   private static final int MIN_SHARD_COUNT = 64;
   private static final long MAX_SHARD_BYTES = 64 << 20;
 
+  /** Large records take this part of the capacity on the heap: under a tenth of the heap. */
+  private static final int LARGE_RECORD_DIVISOR = 8;
+
   private final @Nullable Arena arena;
   private final CacheShard[] shards;
+  private final LruCache<RecordHash, byte[]> largeRecords;
   private final AtomicInteger lastOwner = new AtomicInteger();
 
   /** A {@code capacityBytes} of 0 caches nothing. */
@@ -32,6 +39,7 @@ final class RecordCache implements AutoCloseable {
     arena = shardBytes == 0 ? null : Arena.ofShared();
     MemorySegment memory =
         arena == null ? MemorySegment.NULL : allocateMemory(shardBytes * shardCount, arena);
+    largeRecords = new LruCache<>(capacityBytes / LARGE_RECORD_DIVISOR, record -> record.length);
     shards = new CacheShard[shardCount];
     for (int index = 0; index < shardCount; index++) {
       shards[index] = new CacheShard(memory.asSlice(index * shardBytes, shardBytes));
@@ -41,6 +49,13 @@ final class RecordCache implements AutoCloseable {
   /** Returns a new namespace of keys. The entries of an abandoned one are evicted over time. */
   int createOwner() {
     return lastOwner.incrementAndGet();
+  }
+
+  /**
+   * Returns the large records. A hash covers key, version and content, so no entry is ever stale.
+   */
+  LruCache<RecordHash, byte[]> getLargeRecords() {
+    return largeRecords;
   }
 
   CacheShard getShard(long keyHash) {

@@ -2,11 +2,14 @@ package io.headwater.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.record.Records;
 import io.headwater.resp.WireClient.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Random;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -88,6 +91,51 @@ class ValkeyDifferentialTest {
       String[] commands = script.split("; ");
       assertThat(server.connectClient().callCommands(commands))
           .isEqualTo(reference.callCommands(commands));
+    }
+  }
+
+  /**
+   * The collections are large enough for cached offsets, which each write derives from the last.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "HSET | m# v# | HSET @ m# v# m# #; HDEL @ m# m#; HINCRBY @ n# #; HMGET @ m# m# | HGETALL @",
+        "RPUSH | m# | LPUSH @ m#; RPOP @ 2; LSET @ # #; LINSERT @ AFTER m# #; LREM @ 0 m#; LINDEX @ # | LRANGE @ 0 -1",
+        "SADD | m# | SADD @ m# m#; SREM @ m# m#; SMOVE @ @ m#; SISMEMBER @ m#; SINTERCARD 2 @ @;"
+            + " SUNIONSTORE {a}2 @ @; SDIFFSTORE {a}2 @ @; SINTERSTORE {a}2 @; TTL {a}2; SISMEMBER {a}2 m# | SMEMBERS @",
+        "ZADD | # m# | ZADD @ # m# # m#; ZINCRBY @ # m#; ZREM @ m#; ZPOPMIN @; ZRANK @ m#; ZCOUNT @ 0 # | ZRANGE @ 0 -1 WITHSCORES"
+      })
+  void changesLargeCollectionsAsValkeyDoes(
+      String add, String entry, String templates, String readAll) throws IOException {
+    Random random = new Random(1);
+    List<String> commands = new ArrayList<>();
+    commands.add(add + " {a}0" + (" " + entry).repeat(40_000));
+    commands.add(add + " {a}1" + (" " + entry).repeat(40_000));
+    String[] choices = (templates + "; EXPIRE @ 9999#; PERSIST @").split("; ", -1);
+    random.ints(500, 0, choices.length).forEach(index -> commands.add(choices[index]));
+    commands.addAll(List.of(readAll.replace("@", "{a}0"), readAll.replace("@", "{a}1")));
+    try (TestServer server = new TestServer();
+        WireClient reference = new WireClient(valkey.port)) {
+      WireClient client = server.connectClient();
+      reference.callCommand("FLUSHALL");
+      for (String template : commands) {
+        String text =
+            Pattern.compile("[#@]")
+                .matcher(template)
+                .replaceAll(
+                    match ->
+                        match.group().equals("@")
+                            ? "{a}" + random.nextInt(2)
+                            : "" + random.nextInt(50_000));
+        List<List<String>> command = List.of(List.of(text.toLowerCase(Locale.ROOT).split(" ")));
+        assertThat(runCommands(client, command))
+            .as("%.100s", text)
+            .isEqualTo(runCommands(reference, command));
+      }
+      assertThat(server.service.getStoredRecord("{a}0"))
+          .hasSizeGreaterThan(Records.MIN_LARGE_BYTES);
     }
   }
 

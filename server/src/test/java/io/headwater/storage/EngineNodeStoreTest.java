@@ -103,6 +103,32 @@ class EngineNodeStoreTest {
   }
 
   @Test
+  void readersShareTheCurrentVersionOfALargeRecordUntilItIsEvicted() {
+    try (var nodeStore = new EngineNodeStore(engine, 8 << 20, KeyRows.DEFAULT_PATCH_DIVISOR)) {
+      PartitionStore cached = nodeStore.openPartition(1);
+      Key key = createKey(0);
+      byte[] first = createRecord(1, Records.MIN_LARGE_BYTES);
+      byte[] second = Arrays.copyOf(first, first.length + 1);
+      writeRecord(cached, key, 1, createRecord(1, 300));
+      writeRecord(cached, key, 2, first);
+      assertThat(cached.getRecord(key)).isEqualTo(first);
+      try (PartitionSnapshot snapshot = cached.openSnapshot()) {
+        writeRecord(cached, key, 3, second);
+        assertThat(snapshot.getRecord(key)).isEqualTo(first);
+      }
+      assertThat(cached.getRecord(key)).isSameAs(second);
+
+      for (int index = 1; index <= 8; index++) {
+        writeRecord(cached, createKey(index), 3 + index, first);
+        cached.getRecord(createKey(index));
+      }
+      assertThat(cached.getRecord(key)).isEqualTo(second).isNotSameAs(second);
+      writeRecord(cached, key, 20, createRecord(2, 300));
+      assertThat(cached.getRecord(key)).isEqualTo(createRecord(2, 300));
+    }
+  }
+
+  @Test
   void copiesPartitionInSeveralChunks() {
     writeRecords(store, 1000, 3000);
     writeRecord(store, new Key(new byte[Key.MAX_BYTES]), 1001, createRecord(1, 16 << 20));
