@@ -123,7 +123,7 @@ public final class SiteClient implements AutoCloseable {
     return slots;
   }
 
-  private List<String> scanKeys(InetSocketAddress node) {
+  List<String> scanKeys(InetSocketAddress node) {
     List<String> keys = new ArrayList<>();
     String cursor = "0";
     do {

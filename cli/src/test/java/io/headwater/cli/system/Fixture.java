@@ -1,0 +1,96 @@
+package io.headwater.cli.system;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import io.headwater.cluster.Json;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * A ZIP file of data that one release wrote: the data directory of each node under the node's name,
+ * {@code backup/}, and {@code expected.json}, which is the result of {@link #readData}.
+ */
+final class Fixture implements AutoCloseable {
+  static final Path DIRECTORY = Path.of("src/test/fixtures");
+  static final String SINK = "site-b";
+  static final String LOST_KEY = "lost";
+
+  /** Expires soon after the fixture is created, so it is not part of the expected data. */
+  static final String EXPIRED_KEY = "expired";
+
+  private final FileSystem archive;
+
+  /** Opens {@code file}, or creates it if it does not exist. */
+  Fixture(Path file) throws IOException {
+    archive = FileSystems.newFileSystem(file, Map.of("create", true));
+  }
+
+  /** Starts empty sites with the settings of every fixture. */
+  static void startSites(TestDeployment deployment, int siteCount) throws IOException {
+    deployment.start(siteCount, 1, "--rtt-ms=2", "--set=cluster.partition_count=2");
+  }
+
+  /** Returns the type, the expiry time and the elements of each key of a one-node site. */
+  static Map<String, List<String>> readData(SiteClient client) {
+    Map<String, List<String>> data = new TreeMap<>();
+    for (String key : client.scanKeys(client.getNodes().getFirst())) {
+      String type = client.sendCommand("TYPE", key).join().getText();
+      String[] command =
+          switch (type) {
+            case "hash" -> new String[] {"HGETALL", key};
+            case "list" -> new String[] {"LRANGE", key, "0", "-1"};
+            case "set" -> new String[] {"SMEMBERS", key};
+            case "zset" -> new String[] {"ZRANGE", key, "0", "-1", "WITHSCORES"};
+            default -> new String[] {"MGET", key};
+          };
+      long expiryMillis = client.sendCommand("PEXPIRETIME", key).join().getLong();
+      List<String> fields = new ArrayList<>(List.of(type, Long.toString(expiryMillis)));
+      client
+          .sendCommand(command)
+          .join()
+          .getList()
+          .forEach(element -> fields.add(SiteClient.decodeValue(element)));
+      data.put(key, fields);
+    }
+    return data;
+  }
+
+  Map<String, List<String>> readExpectedData() throws IOException {
+    return Json.MAPPER.readValue(
+        Files.readAllBytes(archive.getPath("expected.json")), new TypeReference<>() {});
+  }
+
+  void writeExpectedData(Map<String, List<String>> data) throws IOException {
+    Files.write(archive.getPath("expected.json"), Json.encodeValue(data));
+  }
+
+  void addDirectory(String name, Path directory) throws IOException {
+    copyDirectory(directory, archive.getPath(name));
+  }
+
+  void extractDirectory(String name, Path directory) throws IOException {
+    copyDirectory(archive.getPath(name), directory);
+  }
+
+  @Override
+  public void close() throws IOException {
+    archive.close();
+  }
+
+  /** Omits RocksDB's diagnostic logs, which describe the machine. */
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path :
+          paths.filter(file -> !file.getFileName().toString().startsWith("LOG")).toList()) {
+        Files.copy(path, target.resolve(source.relativize(path).toString()));
+      }
+    }
+  }
+}

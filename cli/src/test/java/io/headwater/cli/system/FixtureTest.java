@@ -1,0 +1,96 @@
+package io.headwater.cli.system;
+
+import static io.headwater.cli.system.Fixture.SINK;
+import static io.headwater.cli.system.TestDeployment.SOURCE;
+import static io.headwater.cli.system.TestDeployment.awaitCondition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.headwater.local.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Opens the data directories and the backup of each release's {@link Fixture}. */
+class FixtureTest {
+  @RegisterExtension final TestDeployment deployment = new TestDeployment();
+
+  static List<Path> listFixtures() throws IOException {
+    try (Stream<Path> files = Files.list(Fixture.DIRECTORY)) {
+      return files.sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void dataDirectoriesOpenAndReplicationResumesFromTheQueue(Path file) throws IOException {
+    Fixture.startSites(deployment, 2);
+    deployment.runLocal("down");
+    Fixture fixture = deployment.registerResource(new Fixture(file));
+    for (LocalNode node : deployment.getLocalDeployment().getNodes()) {
+      Files.move(node.getDataDirectory(), deployment.getScratchDirectory().resolve(node.name()));
+      fixture.extractDirectory(node.name(), node.getDataDirectory());
+    }
+    Map<String, List<String>> expectedData = fixture.readExpectedData();
+
+    deployment.runLocal("up", "--cut");
+
+    awaitData(SOURCE, expectedData);
+    assertThat(Fixture.readData(deployment.getClient(SINK)))
+        .containsKeys("string:2", "initial:3")
+        .doesNotContainKey("string:3");
+    assertThat(deployment.getSiteStatus(SOURCE).required("epoch").asInt()).isEqualTo(3);
+    assertThat(deployment.getSiteStatus(SOURCE).required("tombstone_bytes").asLong()).isPositive();
+    assertThat(runAdmin(SOURCE, "lost-writes list").findValuesAsText("key"))
+        .containsExactly(Fixture.LOST_KEY);
+    JsonNode sinkStatus = deployment.getSinkStatus(SINK);
+    assertThat(sinkStatus.required("pending_writes").asLong()).isPositive();
+
+    // The delta of this write is composed with a stored patch.
+    deployment.getClient(SOURCE).sendCommand("APPEND", "patched", "+").join().getLong();
+    List<String> patched = expectedData.get("patched");
+    patched.add(patched.removeLast() + "+");
+    deployment.runLocal("link", "heal");
+
+    awaitData(SINK, expectedData);
+    deployment.runAdmin(SOURCE, "verify").assertSuccess();
+    assertThat(deployment.getSinkStatus(SINK).required("fullsync_keys_sent"))
+        .isEqualTo(sinkStatus.required("fullsync_keys_sent"));
+    for (String site : List.of(SOURCE, SINK)) {
+      JsonNode rebuild = runAdmin(site, "tree rebuild --wait");
+      assertThat(rebuild.required("damaged_replica_count").asInt()).isZero();
+      assertThat(rebuild.required("keys_read").asInt()).isEqualTo(expectedData.size());
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void backupRestoresToTheExpectedData(Path file) throws IOException {
+    Fixture.startSites(deployment, 1);
+    Fixture fixture = deployment.registerResource(new Fixture(file));
+    Path backupDirectory = deployment.getScratchDirectory().resolve("backup");
+    fixture.extractDirectory("backup", backupDirectory);
+
+    deployment
+        .runAdmin(SOURCE, "restore", backupDirectory.toString(), "--as=source", "--yes")
+        .assertSuccess();
+
+    awaitData(SOURCE, fixture.readExpectedData());
+  }
+
+  private void awaitData(String site, Map<String, List<String>> expectedData) {
+    awaitCondition()
+        .untilAsserted(
+            () -> assertThat(Fixture.readData(deployment.getClient(site))).isEqualTo(expectedData));
+  }
+
+  private JsonNode runAdmin(String site, String command) throws IOException {
+    return deployment.runAdmin(site, (command + " --json").split(" ")).parseJson();
+  }
+}
