@@ -11,12 +11,18 @@ import java.util.ArrayDeque;
  *   <li>Queueing delay is the one-way delay minus its recent minimum, so reverse traffic that
  *       delays acknowledgements is not mistaken for congestion. The clocks' offset cancels out.
  *   <li>The target is higher for a slower connection. Connections see the same queue, so they
- *       converge to the same rate whatever their round trips.
+ *       converge to the same rate per {@link #setWeight weight} whatever their round trips.
  *   <li>The minimum is valid only if the queue is sometimes empty; see {@link #pauseForDrain}.
  * </ul>
  */
 final class DelayWindow {
   private static final double INITIAL_BYTES = 8 << 10;
+
+  /**
+   * Used until the first acknowledgement. The handshake is no sample: a cut may have held it up.
+   */
+  private static final double INITIAL_ROUND_TRIP_NANOS = 100e6;
+
   private static final double MIN_BYTES = 2 << 10;
   private static final double MAX_BYTES = 64 << 20;
 
@@ -57,7 +63,8 @@ final class DelayWindow {
   private double windowBytes = INITIAL_BYTES;
   private long inFlightBytes;
   private long acknowledgedBytes;
-  private double roundTripNanos;
+  private double roundTripNanos = INITIAL_ROUND_TRIP_NANOS;
+  private double weight = 1;
   private long queueDelayNanos;
   private double targetNanos = MAX_TARGET_NANOS;
   private double meanDeviationNanos;
@@ -76,13 +83,17 @@ final class DelayWindow {
   private long intervalRoundTripNanos;
   private long intervalMaxInFlightBytes;
 
-  DelayWindow(long nowNanos, long estimatedRoundTripNanos) {
-    roundTripNanos = (double) Math.max(1, estimatedRoundTripNanos);
+  DelayWindow(long nowNanos) {
     nextSendNanos = nowNanos;
     pauseEndNanos = nowNanos;
     drainEndNanos = nowNanos;
     basePeriodStartNanos = nowNanos;
     intervalStartNanos = nowNanos;
+  }
+
+  /** Sets this connection's share of a full link, relative to that of an average connection. */
+  void setWeight(double weight) {
+    this.weight = weight;
   }
 
   boolean isOpen() {
@@ -147,6 +158,9 @@ final class DelayWindow {
     long delayNanos = arrivalNanos - chunk.sendNanos;
     updateBaseDelay(delayNanos, nowNanos);
     long sampleNanos = Math.max(1, nowNanos - chunk.sendNanos);
+    if (acknowledgedBytes == chunk.byteCount) {
+      roundTripNanos = (double) sampleNanos;
+    }
     // After a stall, roundTripNanos is seconds too high. Without this limit, one drain would last
     // until the next, and no sample would correct it.
     drainEndNanos =
@@ -199,7 +213,7 @@ final class DelayWindow {
     queueDelayNanos =
         Math.max(0, intervalMinDelayNanos - Math.min(currentBaseNanos, previousBaseNanos));
     roundTripNanos += (intervalRoundTripNanos - roundTripNanos) / 2;
-    double bytesPerSecond = intervalMaxInFlightBytes * 1e9 / intervalRoundTripNanos;
+    double bytesPerSecond = intervalMaxInFlightBytes * 1e9 / intervalRoundTripNanos / weight;
     targetNanos =
         Math.clamp(
             MIN_TARGET_NANOS

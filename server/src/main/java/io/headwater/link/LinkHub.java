@@ -57,17 +57,14 @@ public final class LinkHub {
     this.isSource = isSource;
     Scheduler ioScheduler = schedulerFactory.apply("link-io");
     var cap = new BandwidthCap(config.maxBytesPerSecond(), clock.getNanoTime());
-    node = new NodeContext(config, peers.getLocalNodeId(), network, clock, ioScheduler, cap);
+    node =
+        new NodeContext(
+            config, peers.getLocalNodeId(), network, clock, ioScheduler, new LeaderShare(), cap);
     this.schedulerFactory = schedulerFactory;
     config.remoteSites().forEach(site -> setLinkAddresses(site.name(), site.linkAddresses()));
     router =
         new PacketRouter(
-            peers,
-            config.partitionCount(),
-            sites,
-            leaders,
-            receiver,
-            () -> ioScheduler.execute(this::pauseForDrain));
+            peers, config.partitionCount(), sites, leaders, receiver, new PacingHandler());
     gateway = new Gateway(node, sites, new FrameDispatcher(node, links, router));
     ioScheduler.execute(() -> links.values().forEach(OutboundLink::startDialing));
     ioScheduler.scheduleRepeatedly(LinkProtocol.TICK_PERIOD, this::handleTick);
@@ -139,8 +136,10 @@ public final class LinkHub {
   }
 
   private void handleTick() {
-    if (node.config().maxBytesPerSecond() > 0) {
-      node.cap().setSenderCount(router.findSenders().size());
+    node.share().updateShare(router.countLeaders(), node.nodeId());
+    CapUsage usage = node.cap().finishTick(node.share().getFraction(), node.clock().getNanoTime());
+    if (usage != null) {
+      router.broadcastCapUsage(usage);
     }
     gateway.handleTick();
     links.values().forEach(OutboundLink::handleTick);
@@ -156,6 +155,19 @@ public final class LinkHub {
     if (ticksSinceDrain >= MIN_DRAIN_SPACING_TICKS) {
       ticksSinceDrain = 0;
       links.values().forEach(OutboundLink::pauseForDrain);
+    }
+  }
+
+  private final class PacingHandler implements PacketRouter.PacingListener {
+    @Override
+    public void onDrainRequest() {
+      node.ioScheduler().execute(LinkHub.this::pauseForDrain);
+    }
+
+    @Override
+    public void onCapUsage(int nodeId, CapUsage usage) {
+      node.ioScheduler()
+          .execute(() -> node.cap().recordReport(nodeId, usage, node.clock().getNanoTime()));
     }
   }
 }

@@ -11,4 +11,5 @@ record NodeContext(
     Network network,
     Clock clock,
     Scheduler ioScheduler,
+    LeaderShare share,
     BandwidthCap cap) {}

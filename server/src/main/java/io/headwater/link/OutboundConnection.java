@@ -43,7 +43,6 @@ final class OutboundConnection implements Network.Listener {
   private final Owner owner;
   private final Network.Connection connection;
   private final LinkProtocol.Handshake handshake;
-  private final long startNanos;
   private final ArrayDeque<byte[]> unsentFrames = new ArrayDeque<>();
   private DelayWindow window;
   private Map<String, RelayCredit> relayCredits = Map.of();
@@ -66,10 +65,10 @@ final class OutboundConnection implements Network.Listener {
     this.site = site;
     this.address = address;
     this.owner = owner;
-    startNanos = node.clock().getNanoTime();
+    long startNanos = node.clock().getNanoTime();
     capReleaseNanos = startNanos;
     limitedUntilNanos = startNanos;
-    window = new DelayWindow(startNanos, 0);
+    window = new DelayWindow(startNanos);
 
     connection = node.network().connect(address, node.ioScheduler(), this);
     LinkConfig config = node.config();
@@ -203,9 +202,7 @@ final class OutboundConnection implements Network.Listener {
     }
     accepted = true;
     long nowNanos = node.clock().getNanoTime();
-    // The handshakes of TCP, TLS and this protocol took one round trip each.
-    int roundTripCount = connection.getCertifiedSite() == null ? 2 : 3;
-    window = new DelayWindow(nowNanos, (nowNanos - startNanos) / roundTripCount);
+    window = new DelayWindow(nowNanos);
     sendChunk(LinkProtocol.encodeHeartbeatChunk(), nowNanos);
     owner.onAccepted(this);
   }
@@ -213,6 +210,7 @@ final class OutboundConnection implements Network.Listener {
   private void handleStatus(Status status) {
     undecodedFrameCount = status.undecodedFrameCount();
     if (status.arrivalMicros() != Status.NO_ARRIVAL) {
+      window.setWeight(node.share().getWeight());
       window.recordAcknowledgement(status.arrivalMicros() * 1000, node.clock().getNanoTime());
     }
     sendChunks();

@@ -275,6 +275,7 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
       pump.close();
       activateConnection(successor);
     } else {
+      bytesPerSecond = pump.getConnection().getBytesPerSecond();
       pump.setSuspended(successor != null);
       pump.pumpFrames();
     }
@@ -287,6 +288,7 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
     ratePeriodStartNanos = node.clock().getNanoTime();
     ratePeriodStartBytes = 0;
     deliveryBytesPerSecond = 0;
+    bytesPerSecond = connection.getBytesPerSecond();
     publishPathState();
     queue.open();
     publishRelayCredits();
@@ -305,7 +307,6 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
       return;
     }
     OutboundConnection connection = pump.getConnection();
-    bytesPerSecond = connection.getBytesPerSecond();
     DelayWindow window = connection.getWindow();
     long elapsedNanos = node.clock().getNanoTime() - ratePeriodStartNanos;
     if (elapsedNanos >= RATE_PERIOD_NANOS) {

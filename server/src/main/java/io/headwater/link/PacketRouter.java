@@ -8,9 +8,8 @@ import io.headwater.transport.Network;
 import io.headwater.transport.PeerNetwork;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
+import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntUnaryOperator;
 import org.slf4j.Logger;
@@ -23,6 +22,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * packets:        version:u8 | 0:u8 | remoteSite:string | packets in {@link ForwardCodec}'s encoding
  * drain request:  version:u8 | 1:u8
+ * cap usage:      version:u8 | 2:u8 | shareRate:varint | sentRate:varint
  * </pre>
  */
 final class PacketRouter {
@@ -30,34 +30,41 @@ final class PacketRouter {
   private static final int FORMAT_VERSION = 1;
   private static final int PACKETS = 0;
   private static final int DRAIN_REQUEST = 1;
+  private static final int CAP_USAGE = 2;
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   /** The bound of forwarded messages that wait for a decode scheduler. */
   private static final long MAX_WAITING_BYTES = 128 << 20;
+
+  /** Receives the pacing messages of the site's nodes, on the consensus scheduler. */
+  interface PacingListener {
+    void onDrainRequest();
+
+    void onCapUsage(int nodeId, CapUsage usage);
+  }
 
   private final PeerNetwork peers;
   private final int partitionCount;
   private final Map<String, SiteContext> sites;
   private final IntUnaryOperator leaders;
   private final SiteLink.Receiver receiver;
-  private final Runnable drainListener;
+  private final PacingListener pacingListener;
   private final AtomicLong waitingBytes = new AtomicLong();
 
-  /** {@code drainListener} runs on the consensus scheduler, once for each drain request. */
   PacketRouter(
       PeerNetwork peers,
       int partitionCount,
       Map<String, SiteContext> sites,
       IntUnaryOperator leaders,
       SiteLink.Receiver receiver,
-      Runnable drainListener) {
+      PacingListener pacingListener) {
     this.peers = peers;
     this.partitionCount = partitionCount;
     this.sites = sites;
     this.leaders = leaders;
     this.receiver = receiver;
-    this.drainListener = drainListener;
-    peers.setReceiver(PeerNetwork.Channel.FORWARD, (_, message) -> handlePeerMessage(message));
+    this.pacingListener = pacingListener;
+    peers.setReceiver(PeerNetwork.Channel.FORWARD, this::handlePeerMessage);
   }
 
   /** Delivers or forwards each of {@code packets}; drops it if its partition has no leader. */
@@ -80,19 +87,32 @@ final class PacketRouter {
     batches.forEach(this::forwardBatch);
   }
 
-  /** Returns this node and all nodes that lead a partition. */
-  SortedSet<Integer> findSenders() {
-    SortedSet<Integer> nodeIds = new TreeSet<>(List.of(peers.getLocalNodeId()));
+  /** Returns the number of partitions that each node leads, with at least 1 for this node. */
+  Map<Integer, Integer> countLeaders() {
+    NavigableMap<Integer, Integer> countsByNode = new TreeMap<>();
     for (int partition = 0; partition < partitionCount; partition++) {
-      nodeIds.add(leaders.applyAsInt(partition));
+      countsByNode.merge(leaders.applyAsInt(partition), 1, Integer::sum);
     }
-    return nodeIds.tailSet(0);
+    countsByNode.putIfAbsent(peers.getLocalNodeId(), 1);
+    return countsByNode.tailMap(0);
   }
 
-  /** Asks {@link #findSenders} to let the link's queue drain. */
+  /** Asks the nodes of {@link #countLeaders} to let the link's queue drain. */
   void broadcastDrainRequest() {
     byte[] message = startMessage(DRAIN_REQUEST).toByteArray();
-    findSenders().forEach(nodeId -> peers.send(nodeId, PeerNetwork.Channel.FORWARD, message));
+    countLeaders()
+        .keySet()
+        .forEach(nodeId -> peers.send(nodeId, PeerNetwork.Channel.FORWARD, message));
+  }
+
+  /** Sends {@code usage} to the other nodes that lead a partition. */
+  void broadcastCapUsage(CapUsage usage) {
+    ByteWriter writer = startMessage(CAP_USAGE);
+    usage.writeTo(writer);
+    byte[] message = writer.toByteArray();
+    countLeaders().keySet().stream()
+        .filter(nodeId -> nodeId != peers.getLocalNodeId())
+        .forEach(nodeId -> peers.send(nodeId, PeerNetwork.Channel.FORWARD, message));
   }
 
   private static ByteWriter startMessage(int type) {
@@ -117,12 +137,13 @@ final class PacketRouter {
     peers.send(nodeId, PeerNetwork.Channel.FORWARD, batch.toByteArray());
   }
 
-  private void handlePeerMessage(byte[] message) {
+  private void handlePeerMessage(int nodeId, byte[] message) {
     var reader = new ByteReader(message);
     reader.readFormatVersion("forwarded message", FORMAT_VERSION);
     int type = reader.readByte();
     switch (type) {
-      case DRAIN_REQUEST -> drainListener.run();
+      case DRAIN_REQUEST -> pacingListener.onDrainRequest();
+      case CAP_USAGE -> pacingListener.onCapUsage(nodeId, CapUsage.readFrom(reader));
       case PACKETS -> submitForwardedPackets(reader.readString(), reader);
       default -> throw new MalformedDataException("forwarded message has unknown type=" + type);
     }

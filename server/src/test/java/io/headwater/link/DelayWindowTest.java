@@ -10,7 +10,7 @@ final class DelayWindowTest {
   private static final long ROUND_TRIP_NANOS = 100 * MILLISECOND;
   private static final long DRAIN_PERIOD_NANOS = 4000 * MILLISECOND;
 
-  private final DelayWindow window = new DelayWindow(0, ROUND_TRIP_NANOS);
+  private final DelayWindow window = new DelayWindow(0);
   private long nowNanos;
 
   @Test

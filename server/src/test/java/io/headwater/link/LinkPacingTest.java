@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Utilization, fairness and delay in virtual time, with both sinks behind the source's one cap. */
 class LinkPacingTest {
@@ -168,6 +169,39 @@ class LinkPacingTest {
     load.runSeconds(2);
     assertThat(load.measure("configured cap, one node down", MBPS, 4).utilization())
         .isBetween(0.95, 1.01);
+  }
+
+  @Test
+  void busyNodeGetsThePartOfTheConfiguredCapThatOthersLeave() {
+    var sites = new SimulatedSites(1, 1000, 3, 3, 3);
+    sites.maxBytesPerSecond = SimulatedSites.toBytesPerSecond(MBPS);
+    var load = new LinkLoad(sites.startAll(), PACKET_BYTES);
+    load.startSender("a0", "c", Traffic.STREAM);
+    Sender other = load.startSender("a1", "b", Traffic.STREAM);
+    other.bytesPerSecond = 0.1 * sites.maxBytesPerSecond;
+    load.runSeconds(2);
+    assertThat(load.measure("configured cap, one busy node", MBPS, 8).utilization())
+        .isBetween(0.95, 1.01);
+
+    other.bytesPerSecond = Double.POSITIVE_INFINITY;
+    Result result = load.measure("configured cap, a second node becomes busy", MBPS, 16);
+    assertThat(result.utilization()).isBetween(0.95, 1.01);
+    assertThat(result.fairness()).isGreaterThan(0.85);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodesShareTheLinkByTheirLeaderCounts(boolean configuredCap) {
+    var sites = new SimulatedSites(1, configuredCap ? 1000 : MBPS, 3, 3, 3);
+    sites.maxBytesPerSecond = configuredCap ? SimulatedSites.toBytesPerSecond(MBPS) : 0;
+    sites.getHosts("a").forEach(host -> sites.leaderOverrides.put(host, leader -> leader % 2));
+    var load = new LinkLoad(sites.startAll(), PACKET_BYTES);
+    Sender twoThirds = load.startSender("a0", "c", Traffic.STREAM);
+    Sender oneThird = load.startSender("a1", "c", Traffic.STREAM);
+    load.runSeconds(10);
+
+    assertThat(load.measure("80 and 40 leaders", MBPS, 20).utilization()).isGreaterThan(0.95);
+    assertThat((double) twoThirds.deliveredBytes / oneThird.deliveredBytes).isBetween(1.7, 2.3);
   }
 
   @Test
