@@ -20,7 +20,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 
 /** The statements and packets that one node of a source site sends for the game workload. */
-final class GameTraffic {
+public final class GameTraffic {
   static final int PARTITION_COUNT = 8;
   static final int STATEMENTS_PER_FRAME = 250;
 
@@ -36,16 +36,16 @@ final class GameTraffic {
   private final Map<Key, Version> sentVersions = new HashMap<>();
   private long packetOffset;
 
-  GameTraffic(WorkloadConfig config) {
+  public GameTraffic(WorkloadConfig config) {
     workload = new GameWorkload(config);
   }
 
-  GameWorkload getWorkload() {
+  public GameWorkload getWorkload() {
     return workload;
   }
 
   /** Returns the record after {@code write}, which is not a delete. */
-  byte[] buildRecord(Write write) {
+  public byte[] buildRecord(Write write) {
     if (write.type() != WriteType.HSET_INVENTORY) {
       return createRecord(workload.buildValue(write));
     }

@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Simulated sites of {@link NodeCore}s, for tests of the control plane. Nodes are SITE-1, ... */
 final class CoreDeployment {
@@ -56,7 +57,8 @@ final class CoreDeployment {
   final TestConfigs configs;
   final Map<String, Host> hosts = new LinkedHashMap<>();
 
-  private final String replicationSettings;
+  private final UnaryOperator<String> configEditor;
+  private final Consumer<SimulatedProcess> processConfigurer;
 
   /** The configuration files that differ from those of {@link #configs}, by node. */
   final Map<String, String> configTexts = new HashMap<>();
@@ -72,7 +74,25 @@ final class CoreDeployment {
       int nodeCount,
       int partitionCount,
       String replicationSettings) {
-    this.replicationSettings = replicationSettings;
+    this(
+        seed,
+        siteNames,
+        nodeCount,
+        partitionCount,
+        text -> text.replace("[replication]", "[replication]\n" + replicationSettings),
+        _ -> {});
+  }
+
+  /** {@code configEditor} and {@code processConfigurer} are applied at each start of a node. */
+  CoreDeployment(
+      long seed,
+      List<String> siteNames,
+      int nodeCount,
+      int partitionCount,
+      UnaryOperator<String> configEditor,
+      Consumer<SimulatedProcess> processConfigurer) {
+    this.configEditor = configEditor;
+    this.processConfigurer = processConfigurer;
     simulator = new Simulator(seed);
     network = new SimulatedNetwork(simulator);
     Map<String, String> addresses = new HashMap<>();
@@ -96,6 +116,7 @@ final class CoreDeployment {
   void startNode(String name) {
     Host host = hosts.computeIfAbsent(name, _ -> new Host());
     var process = new SimulatedProcess(simulator, name);
+    processConfigurer.accept(process);
     host.process = process;
     host.engine =
         new MemoryEngine(
@@ -113,7 +134,7 @@ final class CoreDeployment {
                     host.mark,
                     process.getClock(),
                     process.createScheduler(),
-                    process.createScheduler(),
+                    process.createSyncScheduler(),
                     process.createExecutor()),
                 host.store,
                 () -> false,
@@ -128,10 +149,7 @@ final class CoreDeployment {
 
   String getConfigText(String name) {
     return configTexts.getOrDefault(
-        name,
-        configs
-            .formatConfig(getSite(name), name)
-            .replace("[replication]", "[replication]\n" + replicationSettings));
+        name, configEditor.apply(configs.formatConfig(getSite(name), name)));
   }
 
   /** Runs `node add` or `node replace` at {@code entryNode}, without starting the node. */

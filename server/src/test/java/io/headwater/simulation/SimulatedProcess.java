@@ -31,6 +31,8 @@ public final class SimulatedProcess {
   private Scheduler runningScheduler;
   private long maxDelayNanos = 2_000_000;
   private long wallClockOffsetMillis;
+  private long syncDelayNanos;
+  private long backgroundBytesPerSecond;
   private boolean paused;
   private boolean crashed;
 
@@ -87,9 +89,24 @@ public final class SimulatedProcess {
     fatalErrorHandler = handler;
   }
 
+  /** Sets the duration of a log sync (default 0), before {@link #createSyncScheduler}. */
+  public void setSyncDelay(Duration delay) {
+    syncDelayNanos = delay.toNanos();
+  }
+
+  /** Sets the background rate limit (default none), before {@link #createBackgroundExecutor}. */
+  public void setBackgroundBytesPerSecond(long bytesPerSecond) {
+    backgroundBytesPerSecond = bytesPerSecond;
+  }
+
   /** Returns a new simulated thread. */
   public Scheduler createScheduler() {
-    return new SimulatedScheduler();
+    return new SimulatedScheduler(0);
+  }
+
+  /** Returns a new simulated thread whose tasks wait for the sync delay. */
+  public Scheduler createSyncScheduler() {
+    return new SimulatedScheduler(syncDelayNanos);
   }
 
   /** Returns a simulated thread pool, whose tasks run in any order. */
@@ -99,6 +116,9 @@ public final class SimulatedProcess {
 
   /** Returns an executor whose tasks run in any order, each after up to 2 ms of throttling. */
   public BackgroundExecutor createBackgroundExecutor() {
+    if (backgroundBytesPerSecond > 0) {
+      return new RateLimitedExecutor(createScheduler(), backgroundBytesPerSecond);
+    }
     return task ->
         runAfterNanos(
             drawDelayNanos() + random.nextLong(2_000_000),
@@ -170,7 +190,12 @@ public final class SimulatedProcess {
 
   private final class SimulatedScheduler implements Scheduler {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final long turnDelayNanos;
     private boolean turnScheduled;
+
+    SimulatedScheduler(long turnDelayNanos) {
+      this.turnDelayNanos = turnDelayNanos;
+    }
 
     @Override
     public void execute(Runnable task) {
@@ -194,7 +219,7 @@ public final class SimulatedProcess {
     private void scheduleTurn() {
       if (!turnScheduled && !tasks.isEmpty()) {
         turnScheduled = true;
-        runAfterNanos(drawDelayNanos(), this::runTurn);
+        runAfterNanos(turnDelayNanos + drawDelayNanos(), this::runTurn);
       }
     }
 

@@ -1,0 +1,323 @@
+package io.headwater.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.headwater.cluster.SiteStatus;
+import io.headwater.codec.GameTraffic;
+import io.headwater.keyspace.Failure;
+import io.headwater.record.Key;
+import io.headwater.simulation.SimulatedBottleneck;
+import io.headwater.simulation.Simulator;
+import io.headwater.workload.GameWorkload;
+import io.headwater.workload.GameWorkload.Write;
+import io.headwater.workload.GameWorkload.WriteType;
+import io.headwater.workload.ValueFormat;
+import io.headwater.workload.WorkloadConfig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
+
+/**
+ * The benchmark's cut and catch-up in virtual time: the game workload, two sinks at 80 and 150 ms,
+ * and one shared link. Nodes have a sync delay and a background rate limit, but unlimited CPU.
+ * {@link #main} takes settings such as {@code nodes=40} and prints the link use of every second.
+ */
+final class CatchUpScenario {
+  private static final Map<String, String> DEFAULT_SETTINGS =
+      parseSettings(
+          "seed=1 nodes=3 partitions=24 writers=SESSIONS writes_per_second=15000 players=125000"
+              + " cut_seconds=120 link_factor=1 later_link_factor=1 configured_cap=false"
+              + " queue=32GiB background_mib=1024 sync_ms=5");
+
+  private static final double LINK_BYTES_PER_WRITE = 941e6 / 8 / 300_000;
+  private static final long UNLIMITED_BYTES_PER_SECOND = 10_000_000_000L;
+  private static final Duration WRITE_PERIOD = Duration.ofMillis(10);
+  private static final Duration POLL_PERIOD = Duration.ofMillis(100);
+  private static final Duration CAPACITY_CHANGE_DELAY = Duration.ofSeconds(8);
+  private static final int BULK_WRITE_COUNT = 200;
+  private static final double MAX_LAG_SECONDS = 2;
+  private static final double TIMEOUT_SECONDS = 600;
+
+  /**
+   * One catch-up, from the heal until {@code status} reports a lag of at most 2 s for both sinks.
+   *
+   * @param firstSinkSeconds when the faster sink had caught up
+   * @param maxLiveLagSeconds the longest delay of a write to a key that did not change in the cut
+   */
+  record Result(
+      double seconds,
+      double firstSinkSeconds,
+      double utilization,
+      long linkBytes,
+      double maxLiveLagSeconds) {
+    @Override
+    public String toString() {
+      return "seconds=%.1f firstSinkSeconds=%.1f utilization=%.3f linkBytes=%d maxLiveLagSeconds=%.2f"
+          .formatted(seconds, firstSinkSeconds, utilization, linkBytes, maxLiveLagSeconds);
+    }
+  }
+
+  private final Map<String, String> settings = new HashMap<>(DEFAULT_SETTINGS);
+  private final CoreDeployment deployment;
+  private final Simulator simulator;
+  private final SimulatedBottleneck link;
+  private final SimulatedBottleneck reverseLink;
+  private final WorkloadConfig workloadConfig;
+  private final GameTraffic traffic;
+  private final List<Long> utilizationPercents = new ArrayList<>();
+  private double linkBytesPerSecond;
+  private long maxLiveLagNanos;
+
+  /** {@code overrides} are NAME=VALUE pairs, separated by spaces. */
+  CatchUpScenario(String overrides) {
+    settings.putAll(parseSettings(overrides));
+    if (!settings.keySet().equals(DEFAULT_SETTINGS.keySet())) {
+      throw new IllegalArgumentException(
+          "overrides=%s must name only %s".formatted(overrides, DEFAULT_SETTINGS.keySet()));
+    }
+    linkBytesPerSecond =
+        getNumber("writes_per_second") * LINK_BYTES_PER_WRITE * getNumber("link_factor");
+    deployment =
+        new CoreDeployment(
+            (long) getNumber("seed"),
+            List.of("a", "b", "c"),
+            (int) getNumber("nodes"),
+            (int) getNumber("partitions"),
+            this::editConfig,
+            process -> {
+              process.setSyncDelay(Duration.ofMillis((long) getNumber("sync_ms")));
+              process.setBackgroundBytesPerSecond((long) (getNumber("background_mib") * (1 << 20)));
+            });
+    simulator = deployment.simulator;
+    link = new SimulatedBottleneck(simulator, UNLIMITED_BYTES_PER_SECOND);
+    reverseLink = new SimulatedBottleneck(simulator, UNLIMITED_BYTES_PER_SECOND);
+    workloadConfig =
+        new WorkloadConfig(
+            (long) getNumber("seed"),
+            (int) getNumber("players"),
+            WorkloadConfig.Writers.valueOf(settings.get("writers")),
+            ValueFormat.JSON,
+            countMissedWrites() / 120,
+            WorkloadConfig.DEFAULT_WRITES_PER_SESSION);
+    traffic = new GameTraffic(workloadConfig);
+  }
+
+  public static void main(String[] arguments) {
+    var scenario = new CatchUpScenario(String.join(" ", arguments));
+    System.out.println(scenario.measureCatchUp());
+    System.out.println("link use per second, %: " + scenario.utilizationPercents);
+  }
+
+  Result measureCatchUp() {
+    deployment.waitUntilStreaming("a-1");
+    writeAll(listInitialRecords());
+    deployment.waitUntilStreaming("a-1");
+    connectSink("b", Duration.ofMillis(40));
+    connectSink("c", Duration.ofMillis(75));
+    setCapacity(linkBytesPerSecond);
+    simulator.runFor(Duration.ofSeconds(2));
+    offerWrites(simulator.getNanoTime() + Duration.ofSeconds(3).toNanos());
+    simulator.runFor(Duration.ofSeconds(3));
+    deployment.cutSite("a");
+    simulator.runFor(Duration.ofSeconds(4));
+    writeMissedWrites();
+    offerWrites(Long.MAX_VALUE);
+    simulator.runFor(Duration.ofMillis(simulator.getRandom().nextInt(500)));
+    deployment.network.healAll();
+    simulator.schedule(Duration.ofSeconds(2), this::writeProbe);
+    simulator.schedule(
+        CAPACITY_CHANGE_DELAY,
+        () -> setCapacity(linkBytesPerSecond * getNumber("later_link_factor")));
+    return waitUntilCaughtUp();
+  }
+
+  private Result waitUntilCaughtUp() {
+    long healNanos = simulator.getNanoTime();
+    long healBytes = link.getTransferredBytes();
+    double seconds = 0;
+    double firstSinkSeconds = 0;
+    double busySeconds = 0;
+    double reportedSeconds = 0;
+    double reportedBusySeconds = 0;
+    for (long laggingCount = 2; laggingCount > 0; ) {
+      long startBytes = link.getTransferredBytes();
+      simulator.runFor(POLL_PERIOD);
+      SiteStatus status = deployment.getStatus("a-1");
+      seconds = (simulator.getNanoTime() - healNanos) / 1e9;
+      if (seconds > TIMEOUT_SECONDS) {
+        throw new AssertionError("no catch-up after %.0f s: %s".formatted(seconds, status));
+      }
+      firstSinkSeconds = laggingCount == 2 ? seconds : firstSinkSeconds;
+      laggingCount =
+          status.sinks().stream()
+              .filter(sink -> sink.progress().lagSeconds() > MAX_LAG_SECONDS)
+              .count();
+      busySeconds += (link.getTransferredBytes() - startBytes) / linkBytesPerSecond;
+      if (seconds >= utilizationPercents.size() + 1) {
+        utilizationPercents.add(
+            Math.round(100 * (busySeconds - reportedBusySeconds) / (seconds - reportedSeconds)));
+        reportedSeconds = seconds;
+        reportedBusySeconds = busySeconds;
+      }
+    }
+    return new Result(
+        seconds,
+        firstSinkSeconds,
+        busySeconds / seconds,
+        link.getTransferredBytes() - healBytes,
+        maxLiveLagNanos / 1e9);
+  }
+
+  private static Map<String, String> parseSettings(String text) {
+    Map<String, String> parsed = new HashMap<>();
+    Pattern.compile("([^ =]+)=?(\\S*)")
+        .matcher(text)
+        .results()
+        .forEach(match -> parsed.put(match.group(1), match.group(2)));
+    return parsed;
+  }
+
+  private double getNumber(String name) {
+    return Double.parseDouble(settings.get(name));
+  }
+
+  private boolean isCapConfigured() {
+    return Boolean.parseBoolean(settings.get("configured_cap"));
+  }
+
+  private int countMissedWrites() {
+    return (int) (getNumber("writes_per_second") * getNumber("cut_seconds"));
+  }
+
+  private String editConfig(String text) {
+    return text.replace("[cluster]", "[cluster]\nreplication_factor = 1")
+        .replace(
+            "[replication]",
+            "[replication]\nqueue_max_bytes = \"%s\"\nlink_max_mbps = %s"
+                .formatted(
+                    settings.get("queue"), isCapConfigured() ? linkBytesPerSecond * 8 / 1e6 : 0));
+  }
+
+  private void connectSink(String site, Duration latency) {
+    for (String source : deployment.configs.getNodeNames("a")) {
+      for (String sink : deployment.configs.getNodeNames(site)) {
+        deployment.network.setLatency(source, sink, latency, Duration.ofMillis(1));
+        deployment.network.setBottleneck(source, sink, link);
+        deployment.network.setBottleneck(sink, source, reverseLink);
+        deployment.network.resetConnections(source, sink);
+      }
+    }
+  }
+
+  private void setCapacity(double bytesPerSecond) {
+    linkBytesPerSecond = bytesPerSecond;
+    if (!isCapConfigured()) {
+      link.setBytesPerSecond((long) bytesPerSecond);
+      reverseLink.setBytesPerSecond((long) bytesPerSecond);
+    }
+  }
+
+  /**
+   * Returns version 0 of the keys that are changed in the cut or in half of its duration after it.
+   */
+  private Set<Write> listInitialRecords() {
+    var workload = new GameWorkload(workloadConfig);
+    Set<Write> records = new LinkedHashSet<>();
+    for (int count = 0; count < countMissedWrites() * 3 / 2; count++) {
+      Write write = workload.nextWrite();
+      if (write.type() == WriteType.SET_PROFILE || write.type() == WriteType.HSET_INVENTORY) {
+        records.add(new Write(write.type(), write.id(), 0));
+      }
+    }
+    return records;
+  }
+
+  /** Writes at most the last four versions of each key, which leaves the same repairs as all do. */
+  private void writeMissedWrites() {
+    Map<Write, List<Write>> writesByKey = new LinkedHashMap<>();
+    Set<Write> writes = new LinkedHashSet<>();
+    for (int count = 0; count < countMissedWrites(); count++) {
+      Write write = traffic.getWorkload().nextWrite();
+      List<Write> versions =
+          writesByKey.computeIfAbsent(
+              new Write(write.type(), write.id(), 0), _ -> new ArrayList<>());
+      versions.add(write);
+      writes.add(write);
+      if (versions.size() > 4) {
+        writes.remove(versions.removeFirst());
+      }
+    }
+    writeAll(writes);
+  }
+
+  private void writeAll(Collection<Write> writes) {
+    for (List<Write> batch :
+        writes.stream().gather(Gatherers.windowFixed(BULK_WRITE_COUNT)).toList()) {
+      for (CompletableFuture<Failure> result : batch.stream().map(this::submitWrite).toList()) {
+        if (deployment.awaitResult(result) != null) {
+          throw new AssertionError("write failed: " + result.join());
+        }
+      }
+    }
+  }
+
+  private void offerWrites(long endNanos) {
+    if (simulator.getNanoTime() < endNanos) {
+      for (int count = 0;
+          count < getNumber("writes_per_second") * WRITE_PERIOD.toMillis() / 1000;
+          count++) {
+        var _ = submitWrite(traffic.getWorkload().nextWrite());
+      }
+      simulator.schedule(WRITE_PERIOD, () -> offerWrites(endNanos));
+    }
+  }
+
+  private CompletableFuture<Failure> submitWrite(Write write) {
+    Key key = new Key(traffic.getWorkload().buildKey(write));
+    byte[] record = write.type() == WriteType.DEL_MATCH ? null : traffic.buildRecord(write);
+    return deployment.submitOperation(
+        "a-1",
+        new String(key.getBytes(), UTF_8),
+        true,
+        keyspace -> {
+          if (record == null) {
+            keyspace.deleteRecord(key);
+          } else {
+            keyspace.putRecord(key, record);
+          }
+        });
+  }
+
+  /** Writes a new key in every poll period, and measures when each sink has it. */
+  private void writeProbe() {
+    long writeNanos = simulator.getNanoTime();
+    String key = "probe:" + writeNanos;
+    var _ = deployment.submitWrite("a-1", key);
+    List.of("b-1", "c-1").forEach(node -> pollProbe(node, key, writeNanos));
+    simulator.schedule(POLL_PERIOD, this::writeProbe);
+  }
+
+  private void pollProbe(String node, String key, long writeNanos) {
+    maxLiveLagNanos = Math.max(maxLiveLagNanos, simulator.getNanoTime() - writeNanos);
+    var _ =
+        deployment.submitOperation(
+            node,
+            key,
+            false,
+            keyspace -> {
+              if (keyspace.getRecord(new Key(key.getBytes(UTF_8))) == null) {
+                simulator.schedule(
+                    POLL_PERIOD.dividedBy(2), () -> pollProbe(node, key, writeNanos));
+              }
+            });
+  }
+}
