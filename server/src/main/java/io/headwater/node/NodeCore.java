@@ -20,6 +20,7 @@ import io.headwater.link.SiteLink;
 import io.headwater.partition.ReplicaContext;
 import io.headwater.raft.Membership;
 import io.headwater.raft.RaftHost;
+import io.headwater.replication.ReadAdmission;
 import io.headwater.replication.ReplicatedPartition;
 import io.headwater.replication.ReplicationConfig;
 import io.headwater.replication.ReplicationContext;
@@ -114,7 +115,8 @@ public final class NodeCore implements KeyValueService {
                 () -> replicationConfig,
                 links::getLink,
                 controlPlane::getDirective,
-                controlPlane::observeEpoch));
+                controlPlane::observeEpoch,
+                new ReadAdmission()));
     mesh.listen(config.node().listenAddresses().peer().toString());
     links.listen(config.node().listenAddresses().link().toString());
     controlPlane.start();

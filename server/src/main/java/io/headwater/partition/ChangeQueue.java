@@ -84,19 +84,25 @@ public final class ChangeQueue {
    * maxBytes}.
    */
   public List<Row> readRows(Version position, long maxBytes) {
-    List<Row> rows = new ArrayList<>();
     if (recentRows.isEmpty() || recentRows.firstKey().isAfter(position)) {
-      store.scanTable(
-          Table.QUEUE,
-          position.encodeSortable(),
-          (key, value) -> addRow(rows, decodeRow(key, value)) < maxBytes);
-      return rows;
+      return readStoredRows(store, position, maxBytes);
     }
+    List<Row> rows = new ArrayList<>();
     for (Map.Entry<Version, byte[]> row : recentRows.tailMap(position, true).entrySet()) {
       if (addRow(rows, decodeRow(row.getKey().encodeSortable(), row.getValue())) >= maxBytes) {
         break;
       }
     }
+    return rows;
+  }
+
+  /** Like {@link #readRows}, for the queue of {@code view}. Thread-safe. */
+  public static List<Row> readStoredRows(PartitionView view, Version position, long maxBytes) {
+    List<Row> rows = new ArrayList<>();
+    view.scanTable(
+        Table.QUEUE,
+        position.encodeSortable(),
+        (key, value) -> addRow(rows, decodeRow(key, value)) < maxBytes);
     return rows;
   }
 

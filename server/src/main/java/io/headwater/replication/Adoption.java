@@ -99,19 +99,21 @@ final class Adoption {
       context.state().inheritedHorizon =
           Version.max(context.state().inheritedHorizon, hello.tombstoneHorizon());
     }
-    window.commitState(
-        () -> {
-          if (undecidableKey != null) {
-            sink.refuseSession(
-                "tombstones were purged beyond replication.tombstone_max_bytes or by a reset, so it may have shown a newer state of key "
-                    + undecidableKey
-                    + "; discard its data with `sink reset`");
-          } else if (firstHash == 0) {
-            onFinished.run();
-          } else {
-            window.sendMessage(new SourceMessage.Pull(firstHash));
-          }
-        });
+    window
+        .getScope()
+        .commitState(
+            () -> {
+              if (undecidableKey != null) {
+                sink.refuseSession(
+                    "tombstones were purged beyond replication.tombstone_max_bytes or by a reset, so it may have shown a newer state of key "
+                        + undecidableKey
+                        + "; discard its data with `sink reset`");
+              } else if (firstHash == 0) {
+                onFinished.run();
+              } else {
+                window.sendMessage(new SourceMessage.Pull(firstHash));
+              }
+            });
   }
 
   private void adoptChange(Statement statement) {

@@ -87,7 +87,7 @@ final class Fullsync {
 
   /** Starts whatever can start now. */
   void advanceFullsync() {
-    if (window.isClosed()) {
+    if (window.getScope().isClosed()) {
       return;
     }
     if (requests.isVerificationDue() && !verificationInFlight) {
@@ -96,8 +96,12 @@ final class Fullsync {
     if (gaps.getCoverage().hasGap()) {
       rootCheckNeeded = true;
       repairs.advanceRepairs();
-      if (!scanning && repairs.isReadyForKeys() && checkHandlers.size() < MAX_CHECKS_IN_FLIGHT) {
-        scanNextRange();
+      if (!scanning
+          && repairs.isReadyForKeys()
+          && checkHandlers.size() < MAX_CHECKS_IN_FLIGHT
+          && hasRangeToScan()) {
+        scanning = true;
+        window.getScope().requestReadAdmission(this::scanNextRange);
       }
     } else if ((rootCheckNeeded || requests.isFullsyncDue())
         && !rootCheckInFlight
@@ -273,20 +277,29 @@ final class Fullsync {
     }
   }
 
+  private boolean hasRangeToScan() {
+    return differingRanges.isEmpty()
+        ? !findSelectableLeaves().isEmpty()
+        : sentSketches.size() < MAX_SKETCHES_IN_FLIGHT
+            && window.hasCapacity(SiteLink.Traffic.REPAIR);
+  }
+
   private void scanNextRange() {
-    if (!differingRanges.isEmpty()) {
-      if (sentSketches.size() < MAX_SKETCHES_IN_FLIGHT
-          && window.hasCapacity(SiteLink.Traffic.REPAIR)) {
-        sendSketch(differingRanges.remove());
-      }
-      return;
-    }
-    BitSet selectableLeaves = gaps.getCoverage().findGapLeaves();
-    selectableLeaves.andNot(activeLeaves);
-    if (!selectableLeaves.isEmpty()) {
+    if (!hasRangeToScan()) {
+      scanning = false;
+    } else if (!differingRanges.isEmpty()) {
+      sendSketch(differingRanges.remove());
+    } else {
+      BitSet selectableLeaves = findSelectableLeaves();
       int leaf = selectableLeaves.nextSetBit(nextLeaf);
       listChangedKeys(leaf >= 0 ? leaf : selectableLeaves.nextSetBit(0));
     }
+  }
+
+  private BitSet findSelectableLeaves() {
+    BitSet leaves = gaps.getCoverage().findGapLeaves();
+    leaves.andNot(activeLeaves);
+    return leaves;
   }
 
   private boolean isSelectable(int leaf) {
@@ -317,37 +330,38 @@ final class Fullsync {
     LeafRange range = new LeafRange(firstLeaf, end);
     activeLeaves.set(firstLeaf, end);
     nextLeaf = end;
-    scanning = true;
     int skipCount = gaps.getSkipCount();
     RetainedSnapshot.Lease retained = context.getReplica().getRetainedSnapshot().acquireLease();
     // The stream waits for the scan, so that the listed versions are the last ones that it has
     // passed.
-    window.readInBackground(
-        keyCount * METADATA_BYTES_PER_KEY,
-        view -> {
-          try (retained) {
-            return RepairReader.listCandidates(
-                view, retained == null ? null : retained.getView(), changedLeaves, complete);
-          }
-        },
-        candidates ->
-            insertion.setAction(
-                () -> {
-                  scanning = false;
-                  List<RepairSender.Candidate> awaited =
-                      candidates.stream()
-                          .filter(
-                              candidate ->
-                                  gaps.isAwaitingRepair(candidate.key(), candidate.version()))
-                          .toList();
-                  repairs.addKeys(
-                      range,
-                      awaited,
-                      RepairSender.Method.DELTA_IF_CHANGED,
-                      skipCount,
-                      repaired -> prepareCheck(repaired, 1, 0, skipCount));
-                  advanceFullsync();
-                }));
+    window
+        .getScope()
+        .readInBackground(
+            keyCount * METADATA_BYTES_PER_KEY,
+            view -> {
+              try (retained) {
+                return RepairReader.listCandidates(
+                    view, retained == null ? null : retained.getView(), changedLeaves, complete);
+              }
+            },
+            candidates ->
+                insertion.setAction(
+                    () -> {
+                      scanning = false;
+                      List<RepairSender.Candidate> awaited =
+                          candidates.stream()
+                              .filter(
+                                  candidate ->
+                                      gaps.isAwaitingRepair(candidate.key(), candidate.version()))
+                              .toList();
+                      repairs.addKeys(
+                          range,
+                          awaited,
+                          RepairSender.Method.DELTA_IF_CHANGED,
+                          skipCount,
+                          repaired -> prepareCheck(repaired, 1, 0, skipCount));
+                      advanceFullsync();
+                    }));
   }
 
   private void sendSketch(DifferingRange range) {
@@ -363,25 +377,27 @@ final class Fullsync {
             range.skipCount);
     PartitionStore.TreeSummary summary = context.getStore().summarizeLeaves(target.range);
     StreamSender.Insertion insertion = stream.reserveInsertion();
-    scanning = true;
-    window.readInBackground(
-        summary.keyCount() * METADATA_BYTES_PER_KEY,
-        view -> RepairReader.indexRecords(view, target.range, summary.hash()),
-        keysByHash ->
-            insertion.setAction(
-                () -> {
-                  scanning = false;
-                  sentSketches.put(++lastRequestId, new SentSketch(target, keysByHash));
-                  byte[] cells =
-                      SetSketch.encodeSketch(keysByHash.keySet().toLongArray(), target.cellCount);
-                  requests.countPacket(
-                      window.sendPacket(
-                          new SourceMessage.Sketch(lastRequestId, target.range, cells),
-                          List.of(),
-                          SiteLink.Traffic.REPAIR),
-                      0);
-                  advanceFullsync();
-                }));
+    window
+        .getScope()
+        .readInBackground(
+            summary.keyCount() * METADATA_BYTES_PER_KEY,
+            view -> RepairReader.indexRecords(view, target.range, summary.hash()),
+            keysByHash ->
+                insertion.setAction(
+                    () -> {
+                      scanning = false;
+                      sentSketches.put(++lastRequestId, new SentSketch(target, keysByHash));
+                      byte[] cells =
+                          SetSketch.encodeSketch(
+                              keysByHash.keySet().toLongArray(), target.cellCount);
+                      requests.countPacket(
+                          window.sendPacket(
+                              new SourceMessage.Sketch(lastRequestId, target.range, cells),
+                              List.of(),
+                              SiteLink.Traffic.REPAIR),
+                          0);
+                      advanceFullsync();
+                    }));
   }
 
   private int estimateRecordBytes(LeafRange range) {

@@ -3,39 +3,22 @@ package io.headwater.replication;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.codec.Packet;
 import io.headwater.codec.Statement;
-import io.headwater.link.SiteLink;
-import io.headwater.partition.PartitionState;
-import io.headwater.partition.Role;
-import io.headwater.record.Key;
-import io.headwater.record.LeafRange;
-import io.headwater.record.Version;
-import io.headwater.replication.protocol.Coverage;
-import io.headwater.replication.protocol.History;
-import io.headwater.replication.protocol.Reply;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
-import io.headwater.storage.PartitionStore;
-import io.headwater.storage.PartitionView;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The sink's end of one session. It evaluates packets in order, commits one log entry at a time,
- * and sends replies and acknowledgements only once that entry is applied.
+ * The sink's end of one session. It evaluates packets in order and in small batches, and sends
+ * replies and acknowledgements only once a batch is applied.
  */
 final class InboundSession {
   private static final Logger LOGGER = LoggerFactory.getLogger(InboundSession.class);
@@ -43,45 +26,52 @@ final class InboundSession {
   /** Reads wait while an entry is applied, so entries are small. */
   private static final long MAX_ENTRY_BYTES = 192 << 10;
 
-  private static final long ASKED_BYTES_PER_KEY = 1024;
+  /** With one entry at a time, the commit latency would limit a replay (journal/link-use.md). */
+  private static final int MAX_UNAPPLIED_ENTRIES = 3;
 
-  private record Received(Packet packet, SourceMessage message) {}
+  private record Received(Packet packet, SourceMessage message) {
+    boolean hasChanges() {
+      return (message instanceof SourceMessage.Stream || message instanceof SourceMessage.Repair)
+          && !packet.statements().isEmpty();
+    }
 
-  /** The keys of an {@code Ask} and, once it is answered, what the sink reported for them. */
-  private record Question(List<Key> keys, List<SinkMessage.Holding> holdings) {}
+    /** Returns whether it compares stored data with the source's at the stream position. */
+    boolean readsAppliedState() {
+      return message instanceof SourceMessage.Check || message instanceof SourceMessage.Sketch;
+    }
+  }
 
   private final LeaderContext context;
-  private final ReplicationState state;
   private final SinkRole role;
   private final SessionChannel channel;
-  private final boolean reset;
-  private final StatementApplier applier;
-  private final long openNanos;
+  private final SessionScope scope;
+  private final InboundBatches batches;
+  private final InboundHandshake handshake;
+  private final StreamReceiver streamReceiver;
+  private final FullsyncReceiver fullsyncReceiver;
   private final Deque<Received> inbox = new ArrayDeque<>();
-  private final Map<Long, Question> questions = new HashMap<>();
-  private List<Runnable> actionsAfterCommit = new ArrayList<>();
-  private SourceMessage.@Nullable Open open;
-  private SinkMessage.@Nullable Hello hello;
-  private @Nullable OfferReader offers;
   private @Nullable LostWriteRestore restore;
   private long lastReceiveNanos;
   private long evaluatedOffset;
-  private boolean started;
-  private boolean entryPending;
-  private boolean committing;
-  private boolean closed;
+
+  /** The last packets that were submitted to the background rate limit, and that passed it. */
+  private long chargedOffset = -1;
+
+  private long admittedOffset = -1;
 
   /** Set when the sink has a gap that the source does not know of. The next session tells it. */
   private boolean failed;
 
   InboundSession(LeaderContext context, SinkRole role, SessionChannel channel, boolean reset) {
     this.context = context;
-    this.state = context.state();
     this.role = role;
     this.channel = channel;
-    this.reset = reset;
-    this.applier = new StatementApplier(context);
-    this.openNanos = context.getNanoTime();
+    this.scope = new SessionScope(context);
+    this.batches = new InboundBatches(scope);
+    this.handshake = new InboundHandshake(context, role, channel, scope, batches, reset);
+    var applier = new StatementApplier(context);
+    this.streamReceiver = new StreamReceiver(context, role, batches, applier);
+    this.fullsyncReceiver = new FullsyncReceiver(context, channel, scope, batches, applier);
   }
 
   long getSessionId() {
@@ -93,7 +83,7 @@ final class InboundSession {
   }
 
   void closeSession() {
-    closed = true;
+    scope.closeScope();
     if (restore != null) {
       restore.failRestore("the session with the source has ended");
     }
@@ -101,7 +91,7 @@ final class InboundSession {
 
   void applyLostWrites(
       boolean overwrite, CompletableFuture<ReplicationControl.ApplyResult> result) {
-    if (!started || !state.ownEpochs.isEmpty()) {
+    if (!handshake.isStarted() || !context.state().ownEpochs.isEmpty()) {
       throw new RequestRefusedException("this site has not finished rejoining its source");
     }
     if (restore != null && !restore.isDone()) {
@@ -120,302 +110,114 @@ final class InboundSession {
     }
   }
 
+  /** Continues with packets that have waited for the link to the source. */
+  void runTick() {
+    processInbox();
+  }
+
   private void resetSession() {
     channel.sendMessage(new SinkMessage.Reset());
     role.closeSession();
   }
 
+  /** Evaluates at most one batch, so that the partition's other tasks wait for no more. */
   private void processInbox() {
-    if (committing || inbox.isEmpty()) {
+    if (!isBatchAllowed() || !admitNextPacket()) {
       return;
     }
-    while (!inbox.isEmpty()
-        && !failed
-        && context.leader().getEntryBytes() < MAX_ENTRY_BYTES
-        && !(entryPending && readsAppliedState(inbox.element().message))) {
-      Received received = inbox.remove();
-      try {
-        evaluateMessage(received.message, received.packet.statements());
-      } catch (MalformedDataException exception) {
-        LOGGER.warn(
-            "partition={} got an invalid message from {}: {}",
-            received.packet.partition(),
-            state.sourceSite,
-            exception.getMessage());
-        failed = true;
-      }
-      evaluatedOffset = received.packet.offset() + 1;
-    }
-    if (entryPending) {
-      committing = true;
-      context.commitState(this::finishBatch);
-    } else {
-      finishBatch();
-    }
-  }
-
-  /**
-   * Returns whether {@code message} compares stored data with the source's at the stream position.
-   */
-  private boolean readsAppliedState(SourceMessage message) {
-    return (message instanceof SourceMessage.Check || message instanceof SourceMessage.Sketch)
-        && context.leader().getEntryBytes() > 0;
-  }
-
-  private void finishBatch() {
-    committing = false;
-    entryPending = false;
-    if (closed) {
-      return;
-    }
-    List<Runnable> actions = actionsAfterCommit;
-    actionsAfterCommit = new ArrayList<>();
-    actions.forEach(Runnable::run);
+    do {
+      evaluatePacket(inbox.remove());
+    } while (admitNextPacket() && context.leader().getEntryBytes() < MAX_ENTRY_BYTES);
     if (failed) {
-      resetSession();
-      return;
+      batches.runAfterCommit(this::resetSession);
+    } else {
+      Supplier<SinkMessage.Ack> ack = streamReceiver.prepareAck(evaluatedOffset);
+      batches.runAfterCommit(() -> channel.sendMessage(ack.get()));
+      batches.runAfterCommit(this::scheduleInbox);
     }
-    Version position = context.getAppliedState().position();
-    channel.sendMessage(
-        new SinkMessage.Ack(
-            evaluatedOffset,
-            position,
-            state.coverage.getCompletePosition(position),
-            TimeUnit.NANOSECONDS.toMillis(context.getNanoTime() - openNanos)));
-    processInbox();
+    batches.commitBatch();
+    scheduleInbox();
+  }
+
+  private void scheduleInbox() {
+    if (isBatchAllowed()) {
+      scope.executeTask(this::processInbox);
+    }
+  }
+
+  private boolean isBatchAllowed() {
+    // After a cut, the link back may connect a little later. It would drop the Hello until then.
+    return !inbox.isEmpty()
+        && (evaluatedOffset > 0 || channel.getLink().isConnected())
+        && batches.getUnappliedCount() < (inbox.element().hasChanges() ? MAX_UNAPPLIED_ENTRIES : 1);
+  }
+
+  /** Returns whether the next packet can be evaluated now; a throttled one starts its wait. */
+  private boolean admitNextPacket() {
+    Received next = inbox.peek();
+    if (next == null || failed) {
+      return false;
+    }
+    if (next.message instanceof SourceMessage.Stream stream && stream.throttled()) {
+      long offset = next.packet.offset();
+      if (chargedOffset < offset) {
+        chargedOffset = offset;
+        scope.awaitRateLimit(
+            next.packet.statements().size() * StatementApplier.THROTTLED_BYTES_PER_KEY,
+            () -> {
+              admittedOffset = offset;
+              processInbox();
+            });
+      }
+      return admittedOffset == offset;
+    }
+    return !next.readsAppliedState()
+        || (batches.getUnappliedCount() == 0 && context.leader().getEntryBytes() == 0);
+  }
+
+  private void evaluatePacket(Received received) {
+    try {
+      evaluateMessage(received.message, received.packet.statements());
+    } catch (MalformedDataException exception) {
+      LOGGER.warn(
+          "partition={} got an invalid message from {}: {}",
+          received.packet.partition(),
+          context.state().sourceSite,
+          exception.getMessage());
+      failed = true;
+    }
+    evaluatedOffset = received.packet.offset() + 1;
   }
 
   private void evaluateMessage(SourceMessage message, List<Statement> statements) {
-    boolean handshake =
+    boolean precedesStream =
         message instanceof SourceMessage.Open
             || message instanceof SourceMessage.Pull
             || message instanceof SourceMessage.Start;
-    if (handshake == started && !message.equals(SourceMessage.Stream.HEARTBEAT)) {
+    if (precedesStream == handshake.isStarted()
+        && !message.equals(SourceMessage.Stream.HEARTBEAT)) {
       throw new MalformedDataException(
           message.getClass().getSimpleName() + " arrived in the wrong phase");
     }
     switch (message) {
-      case SourceMessage.Open received -> evaluateOpen(received);
-      case SourceMessage.Pull pull -> answerPull(pull);
-      case SourceMessage.Start start -> evaluateStart(start);
-      case SourceMessage.Stream stream -> evaluateStream(stream, statements);
-      case SourceMessage.Skip skip -> evaluateSkip(skip.position());
-      case SourceMessage.Check check -> evaluateCheck(check);
-      case SourceMessage.Sketch sketch -> answerSketch(sketch);
-      case SourceMessage.Ask ask -> answerAsk(ask, Statements.getKeys(statements));
-      case SourceMessage.Repair repair -> evaluateRepair(repair, statements);
+      case SourceMessage.Open received -> handshake.evaluateOpen(received);
+      case SourceMessage.Pull pull -> handshake.answerPull(pull);
+      case SourceMessage.Start start -> handshake.evaluateStart(start);
+      case SourceMessage.Stream stream ->
+          failed = !streamReceiver.evaluateStream(stream, statements);
+      case SourceMessage.Skip skip -> streamReceiver.evaluateSkip(skip.position());
+      case SourceMessage.Check check -> fullsyncReceiver.evaluateCheck(check);
+      case SourceMessage.Sketch sketch -> fullsyncReceiver.answerSketch(sketch);
+      case SourceMessage.Ask ask -> fullsyncReceiver.answerAsk(ask, Statements.getKeys(statements));
+      case SourceMessage.Repair repair ->
+          failed = !fullsyncReceiver.evaluateRepair(repair, statements);
       case SourceMessage.RestoreReply reply ->
-          actionsAfterCommit.add(
+          batches.runAfterCommit(
               () -> {
                 if (restore != null) {
                   restore.receiveReply(reply);
                 }
               });
     }
-  }
-
-  /**
-   * The entry proves that this replica leads, and that the previous session's entries are applied.
-   */
-  private void evaluateOpen(SourceMessage.Open received) {
-    open = received;
-    entryPending = true;
-    actionsAfterCommit.add(
-        () -> {
-          if (reset) {
-            hello =
-                new SinkMessage.Hello(
-                    context.createRandomId(),
-                    History.EMPTY,
-                    Version.ZERO,
-                    new Coverage(),
-                    0,
-                    false,
-                    Version.ZERO);
-          } else {
-            offers = new OfferReader(context, received.history());
-            hello =
-                new SinkMessage.Hello(
-                    context.createRandomId(),
-                    state.history,
-                    context.getAppliedState().position(),
-                    state.coverage.createCopy(),
-                    state.runId,
-                    offers.hasOffer(),
-                    offers.getTombstoneHorizon());
-          }
-          channel.sendMessage(hello);
-        });
-  }
-
-  private void answerPull(SourceMessage.Pull pull) {
-    OfferReader reader = offers;
-    if (reader == null) {
-      throw new MalformedDataException("Pull arrived before Hello was sent");
-    }
-    readInBackground(0, view -> reader.readOffer(view, pull.firstHash()), this::sendReply);
-  }
-
-  private void evaluateStart(SourceMessage.Start start) {
-    if (open == null
-        || hello == null
-        || start.nonce() != hello.nonce()
-        || hello.position().isAfter(start.position())
-        || start.position().epoch() != state.epoch) {
-      throw new MalformedDataException(
-          "Start at position=" + start.position() + " does not answer this session's Hello");
-    }
-    PartitionState partition = context.leader().getState();
-    if (reset) {
-      state.resetId = open.resetId();
-      state.seeded = false;
-      if (state.history.getRootEpoch() != open.history().getRootEpoch()) {
-        state.forgetOwnEpochs();
-      }
-      state.completeThroughMillis = 0;
-      state.agreementMillis = 0;
-      state.inheritedHorizon = start.position();
-      role.setCompleteThrough(Watermark.convertWallTime(0, context.getClock()));
-    }
-    hello.openStartGap(state.coverage, open.history(), start.position());
-    state.history = open.history();
-    state.runId = start.runId();
-    context
-        .leader()
-        .setState(partition.withRole(reset ? Role.REJOINING : partition.role(), start.position()));
-    offers = null;
-    started = true;
-    entryPending = true;
-  }
-
-  private void evaluateStream(SourceMessage.Stream stream, List<Statement> statements) {
-    if (stream.changeCount() > 0) {
-      entryPending = true;
-      failed = !applier.applyStream(stream, statements);
-    }
-    SourceMessage.Mark mark = stream.mark();
-    if (mark == null) {
-      return;
-    }
-    Version position = context.leader().getState().position();
-    if (mark.confirmedDistance() > 0) {
-      // Every site has confirmed a position of this epoch.
-      state.unfencedSources.clear();
-      role.setConfirmedByAllSinks(
-          new Version(position.epoch(), position.sequence() - (mark.confirmedDistance() - 1)));
-    }
-    Watermark time =
-        Watermark.convertNanoTime(
-            openNanos + TimeUnit.MILLISECONDS.toNanos(mark.probeMillis()), context.getClock());
-    // The source measured the age after the probe was sent.
-    state.agreementMillis = Math.max(0, time.wallMillis() - mark.agreementAgeMillis());
-    if (!state.coverage.hasGap()) {
-      entryPending = role.proposeCompleteThrough(time, entryPending);
-      actionsAfterCommit.add(() -> role.setCompleteThrough(time));
-    }
-  }
-
-  private void evaluateSkip(Version position) {
-    PartitionState partition = context.leader().getState();
-    if (position.epoch() != state.epoch || partition.position().isAfter(position)) {
-      throw new MalformedDataException(
-          "Skip to position=%s from %s".formatted(position, partition.position()));
-    }
-    state.coverage.openGap(LeafRange.ALL, partition.position());
-    context.leader().setState(partition.withPosition(position));
-    entryPending = true;
-  }
-
-  private void evaluateCheck(SourceMessage.Check check) {
-    PartitionState partition = context.leader().getState();
-    boolean hadGap = state.coverage.hasGap();
-    BitSet differingParts = new BitSet();
-    for (int index = 0; index < check.hashes().size(); index++) {
-      LeafRange part = check.range().getPart(index, check.hashes().size());
-      differingParts.set(
-          index,
-          !context.getStore().summarizeLeaves(part).hash().equals(check.hashes().get(index)));
-      if (check.binding() && differingParts.get(index)) {
-        state.coverage.openGap(part, partition.position());
-      } else if (check.binding()) {
-        state.coverage.closeGap(part);
-      }
-    }
-    if (check.binding() && (hadGap || state.coverage.hasGap())) {
-      state.inheritedHorizon = Version.max(state.inheritedHorizon, check.tombstoneHorizon());
-      entryPending = true;
-    }
-    if (hadGap && !state.coverage.hasGap()) {
-      state.seeded = true;
-      state.restorePending = false;
-      state.forgetOwnEpochs();
-      context.leader().setState(partition.withRole(Role.SINK, partition.position()));
-    }
-    actionsAfterCommit.add(
-        () -> channel.sendMessage(new SinkMessage.CheckReply(check.requestId(), differingParts)));
-  }
-
-  private void answerSketch(SourceMessage.Sketch sketch) {
-    PartitionStore.TreeSummary summary = context.getStore().summarizeLeaves(sketch.range());
-    readInBackground(
-        summary.keyCount() * Fullsync.METADATA_BYTES_PER_KEY,
-        view -> RepairReader.compareSketch(view, sketch, summary.hash()),
-        this::sendReply);
-  }
-
-  private void answerAsk(SourceMessage.Ask ask, List<Key> keys) {
-    if (questions.size() > 2 * RepairSender.MAX_ASKED_CHUNKS) {
-      throw new MalformedDataException(
-          "more than " + questions.size() + " questions await their repairs");
-    }
-    questions.put(ask.requestId(), new Question(keys, List.of()));
-    Coverage coverage = state.coverage.createCopy();
-    Version position = context.getAppliedState().position();
-    // The source sends no repair before this answer, so the background rate limit also paces
-    // repairs.
-    readInBackground(
-        keys.size() * ASKED_BYTES_PER_KEY,
-        view -> RepairReader.readHoldings(view, keys, ask, coverage, position),
-        holdings -> {
-          questions.put(ask.requestId(), new Question(keys, holdings));
-          channel.sendMessage(
-              new SinkMessage.AskReply(ask.requestId(), position.epoch(), holdings));
-        });
-  }
-
-  private void evaluateRepair(SourceMessage.Repair repair, List<Statement> statements) {
-    Question question = questions.remove(repair.requestId());
-    BitSet indexes = repair.repairedKeys();
-    if (question == null
-        || indexes.length() > question.holdings.size()
-        || indexes.cardinality() != statements.size()) {
-      throw new MalformedDataException(
-          "Repair with requestId=" + repair.requestId() + " matches no answered question");
-    }
-    entryPending = true;
-    state.inheritedHorizon = Version.max(state.inheritedHorizon, repair.tombstoneHorizon());
-    failed =
-        !applier.applyRepairs(
-            indexes.stream().mapToObj(question.keys::get).toList(),
-            indexes.stream().mapToObj(index -> question.holdings.get(index).version()).toList(),
-            statements);
-  }
-
-  private void sendReply(Reply reply) {
-    channel.sendPacket(reply.message(), reply.statements(), SiteLink.Traffic.STREAM);
-  }
-
-  private <T> void readInBackground(
-      long estimatedBytes, Function<PartitionView, T> work, Consumer<T> continuation) {
-    context
-        .leader()
-        .readInBackground(
-            estimatedBytes,
-            work,
-            result -> {
-              if (!closed) {
-                continuation.accept(result);
-              }
-            });
   }
 }

@@ -75,7 +75,7 @@ final class OutboundSession {
   }
 
   void closeSession() {
-    window.closeWindow();
+    window.getScope().closeScope();
   }
 
   void runTick() {
@@ -166,25 +166,28 @@ final class OutboundSession {
     long runId = context.createRandomId();
     sink.getRecord().beginRun(received.runId(), runId);
     sink.getRecord().awaitingAdoption = false;
-    window.commitState(
-        () -> {
-          boolean replays =
-              isInQueue(received.position()) && CatchUpPolicy.shouldReplay(context, received);
-          Version start = replays ? received.position() : context.getAppliedState().position();
-          sink.countOverflow();
+    window
+        .getScope()
+        .commitState(
+            () -> {
+              boolean replays =
+                  isInQueue(received.position()) && CatchUpPolicy.shouldReplay(context, received);
+              Version start = replays ? received.position() : context.getAppliedState().position();
+              sink.countOverflow();
 
-          received.openStartGap(received.coverage(), context.state().history, start);
-          startOffset = window.sendMessage(new SourceMessage.Start(received.nonce(), runId, start));
-          stream =
-              new StreamSender(
-                  context,
-                  window,
-                  new GapTracker(received.coverage(), start),
-                  sink.getRecord(),
-                  start);
-          fullsync = new Fullsync(context, window, stream, sink.getRequests());
-          runTick();
-        });
+              received.openStartGap(received.coverage(), context.state().history, start);
+              startOffset =
+                  window.sendMessage(new SourceMessage.Start(received.nonce(), runId, start));
+              stream =
+                  new StreamSender(
+                      context,
+                      window,
+                      new GapTracker(received.coverage(), start),
+                      sink.getRecord(),
+                      start);
+              fullsync = new Fullsync(context, window, stream, sink.getRequests());
+              runTick();
+            });
   }
 
   private boolean isInQueue(Version position) {

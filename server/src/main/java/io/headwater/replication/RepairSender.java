@@ -11,6 +11,7 @@ import io.headwater.record.Version;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -37,9 +38,17 @@ final class RepairSender {
 
   private static final int MIN_CHUNK_BYTES = 4 << 10;
   private static final int MAX_CHUNK_KEYS = 128;
+  private static final int MAX_LISTED_CHUNKS = 8;
 
-  /** Enough questions in flight to hide their round trip. */
-  static final int MAX_ASKED_CHUNKS = 8;
+  /**
+   * The range of the number of questions in flight. Above the minimum, a session asks for as many
+   * chunks as it sent in the last {@link #ASK_AHEAD_PERIOD}, which hides their round trip at any
+   * rate.
+   */
+  private static final int MIN_ASKED_CHUNKS = 8;
+
+  static final int MAX_ASKED_CHUNKS = 64;
+  private static final Duration ASK_AHEAD_PERIOD = Duration.ofMillis(750);
 
   /** How the keys of a chunk are sent. */
   enum Method {
@@ -94,6 +103,7 @@ final class RepairSender {
   private final Runnable onProgress;
   private final Deque<Listing> listings = new ArrayDeque<>();
   private final Deque<Chunk> askedChunks = new ArrayDeque<>();
+  private final Deque<Long> recentLoadNanos = new ArrayDeque<>();
   private double linkBytesPerRecordByte = 1;
   private int unaskedKeyCount;
   private long lastRequestId;
@@ -113,8 +123,8 @@ final class RepairSender {
   }
 
   boolean isReadyForKeys() {
-    return listings.size() < MAX_ASKED_CHUNKS
-        && unaskedKeyCount < MAX_ASKED_CHUNKS * MAX_CHUNK_KEYS;
+    return listings.size() < MAX_LISTED_CHUNKS
+        && unaskedKeyCount < MAX_LISTED_CHUNKS * MAX_CHUNK_KEYS;
   }
 
   /**
@@ -184,7 +194,12 @@ final class RepairSender {
   }
 
   void advanceRepairs() {
-    while (askedChunks.size() < MAX_ASKED_CHUNKS && !listings.isEmpty()) {
+    while (!recentLoadNanos.isEmpty()
+        && context.hasElapsed(ASK_AHEAD_PERIOD, recentLoadNanos.element())) {
+      recentLoadNanos.remove();
+    }
+    int maxAskedCount = Math.min(MAX_ASKED_CHUNKS, MIN_ASKED_CHUNKS + recentLoadNanos.size());
+    while (askedChunks.size() < maxAskedCount && !listings.isEmpty()) {
       askChunk(cutChunk());
     }
     Chunk chunk = askedChunks.peek();
@@ -192,7 +207,18 @@ final class RepairSender {
         && chunk != null
         && chunk.holdings != null
         && window.hasCapacity(SiteLink.Traffic.REPAIR)) {
-      loadChunk(askedChunks.remove(), chunk.holdings);
+      loading = true;
+      List<SinkMessage.Holding> holdings = chunk.holdings;
+      window
+          .getScope()
+          .requestReadAdmission(
+              () -> {
+                // The sessions that were admitted earlier may have used the capacity.
+                loading = window.hasCapacity(SiteLink.Traffic.REPAIR);
+                if (loading) {
+                  loadChunk(askedChunks.remove(), holdings);
+                }
+              });
     }
   }
 
@@ -216,34 +242,36 @@ final class RepairSender {
   }
 
   private void loadChunk(Chunk chunk, List<SinkMessage.Holding> holdings) {
-    loading = true;
+    recentLoadNanos.add(context.getNanoTime());
     StreamSender.Insertion insertion = stream.reserveInsertion();
     Runnable check =
         chunk.finishedLeaves == null ? () -> {} : chunk.checkFactory.apply(chunk.finishedLeaves);
     RetainedSnapshot.Lease retained = context.getReplica().getRetainedSnapshot().acquireLease();
     List<Key> keys = getKeys(chunk);
     long estimatedBytes = chunk.candidates.stream().mapToLong(Candidate::recordBytes).sum();
-    window.readInBackground(
-        estimatedBytes,
-        view -> {
-          try (retained) {
-            return RepairReader.readRepairs(
-                view,
-                retained == null ? null : retained.getView(),
-                insertion.getPosition(),
-                keys,
-                holdings,
-                chunk.method);
-          }
-        },
-        repairs ->
-            insertion.setAction(
-                () -> {
-                  sendRepairs(chunk, keys, repairs);
-                  check.run();
-                  loading = false;
-                  onProgress.run();
-                }));
+    window
+        .getScope()
+        .readInBackground(
+            estimatedBytes,
+            view -> {
+              try (retained) {
+                return RepairReader.readRepairs(
+                    view,
+                    retained == null ? null : retained.getView(),
+                    insertion.getPosition(),
+                    keys,
+                    holdings,
+                    chunk.method);
+              }
+            },
+            repairs ->
+                insertion.setAction(
+                    () -> {
+                      sendRepairs(chunk, keys, repairs);
+                      check.run();
+                      loading = false;
+                      onProgress.run();
+                    }));
   }
 
   private void sendRepairs(Chunk chunk, List<Key> keys, RepairReader.Repairs repairs) {

@@ -14,7 +14,8 @@ public record ReplicationContext(
     Supplier<ReplicationConfig> config,
     Function<String, SiteLink> links,
     Supplier<SiteDirective> directive,
-    EpochListener epochListener) {
+    EpochListener epochListener,
+    ReadAdmission readAdmission) {
   /** Learns of epochs above that of the directive. */
   public interface EpochListener {
     /** Called on any thread, and again until the directive has caught up. */

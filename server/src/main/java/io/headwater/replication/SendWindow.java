@@ -5,13 +5,10 @@ import io.headwater.codec.Statement;
 import io.headwater.link.SiteLink;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SourceMessage;
-import io.headwater.storage.PartitionView;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * The sending half of a source's session. It bounds what the sink must hold in memory, and does
@@ -28,10 +25,10 @@ final class SendWindow {
 
   private final LeaderContext context;
   private final SessionChannel channel;
+  private final SessionScope scope;
   private final Deque<SentPacket> unconfirmedPackets = new ArrayDeque<>();
   private long unconfirmedBytes;
   private long lastSendNanos;
-  private boolean closed;
 
   /**
    * One packet at a time is timed: the first that was sent after the last timed one's confirmation.
@@ -44,6 +41,7 @@ final class SendWindow {
   SendWindow(LeaderContext context, SessionChannel channel) {
     this.context = context;
     this.channel = channel;
+    this.scope = new SessionScope(context);
   }
 
   SessionChannel getChannel() {
@@ -54,17 +52,13 @@ final class SendWindow {
     return channel.getLink();
   }
 
-  boolean isClosed() {
-    return closed;
-  }
-
-  void closeWindow() {
-    closed = true;
+  SessionScope getScope() {
+    return scope;
   }
 
   boolean hasCapacity(SiteLink.Traffic traffic) {
     long maxBytes = traffic == SiteLink.Traffic.STREAM ? MAX_STREAM_BYTES : MAX_REPAIR_BYTES;
-    return !closed
+    return !scope.isClosed()
         && unconfirmedBytes < maxBytes
         && getLink().hasCapacity(context.getReplica().getPartition(), traffic);
   }
@@ -75,7 +69,9 @@ final class SendWindow {
 
   /** Sends a small message regardless of capacity, and returns its offset. */
   long sendMessage(SourceMessage message) {
-    return closed ? -1 : transmitPacket(message, List.of(), SiteLink.Traffic.STREAM).offset();
+    return scope.isClosed()
+        ? -1
+        : transmitPacket(message, List.of(), SiteLink.Traffic.STREAM).offset();
   }
 
   /** Sends a packet regardless of capacity. The session must be open. */
@@ -110,36 +106,5 @@ final class SendWindow {
     while (!unconfirmedPackets.isEmpty() && unconfirmedPackets.element().offset < endOffset) {
       unconfirmedBytes -= unconfirmedPackets.remove().byteCount;
     }
-  }
-
-  /**
-   * Like {@link LeaderContext#commitState}, but {@code onApplied} runs only if the session is still
-   * open.
-   */
-  void commitState(Runnable onApplied) {
-    context.commitState(
-        () -> {
-          if (!closed) {
-            onApplied.run();
-          }
-        });
-  }
-
-  /**
-   * Like {@link Leader#readInBackground}, but {@code continuation} runs only if the session is
-   * still open.
-   */
-  <T> void readInBackground(
-      long estimatedBytes, Function<PartitionView, T> work, Consumer<T> continuation) {
-    context
-        .leader()
-        .readInBackground(
-            estimatedBytes,
-            work,
-            result -> {
-              if (!closed) {
-                continuation.accept(result);
-              }
-            });
   }
 }

@@ -60,8 +60,9 @@ final class SinkRole implements SiteRole {
           confirmedByAllSinks,
           state.coverage.getCompletePosition(context.leader().getState().position()));
     }
-    if (session == null
-        && !state.history.isEmpty()
+    if (session != null) {
+      session.runTick();
+    } else if (!state.history.isEmpty()
         && context.hasElapsed(ANNOUNCE_INTERVAL, lastAnnounceNanos)
         && context.getDirective().findRemoteSite(state.sourceSite) != null) {
       // After a switchover, this is how the new source learns of its epoch.

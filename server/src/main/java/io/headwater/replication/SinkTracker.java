@@ -214,14 +214,14 @@ final class SinkTracker {
   void readQueue() {
     StreamSender stream = getStream();
     if (stream != null) {
-      stream.fillBuffer();
+      stream.getBuffer().fillBuffer();
     }
   }
 
   /** Returns the position of the first change that no session has read from the queue. */
   Version getUnreadPosition() {
     StreamSender stream = getStream();
-    return stream != null ? stream.getReadPosition() : record.streamPosition;
+    return stream != null ? stream.getBuffer().getReadPosition() : record.streamPosition;
   }
 
   /** Returns the position from which this sink may need the queue, or the end of the queue. */

@@ -4,13 +4,11 @@ import io.headwater.codec.Statement;
 import io.headwater.link.SiteLink;
 import io.headwater.partition.Change;
 import io.headwater.partition.ChangeQueue;
-import io.headwater.partition.PartitionState;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.KeyReferences;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
-import io.headwater.storage.DamagedDataException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,7 +31,6 @@ final class StreamSender {
   /** The sink holds all records that a packet's deltas produce until it has committed them. */
   private static final int MAX_PACKET_RECORD_BYTES = 256 << 10;
 
-  private static final int MAX_BUFFER_BYTES = 256 << 10;
   private static final int MAX_MARKS = 64;
 
   /**
@@ -64,7 +61,7 @@ final class StreamSender {
   private final SendWindow window;
   private final GapTracker gaps;
   private final SinkRecord record;
-  private final Deque<ChangeQueue.Row> buffer = new ArrayDeque<>();
+  private final QueueBuffer buffer;
   private final Deque<Insertion> insertions = new ArrayDeque<>();
   private final Deque<PendingMark> marks = new ArrayDeque<>();
 
@@ -72,9 +69,7 @@ final class StreamSender {
   private final BitSet sentVersions = new BitSet();
 
   private Version sentPosition;
-  private Version readPosition;
 
-  private long bufferBytes;
   private long lastBatchNanos;
   private boolean blocked;
   private boolean sending;
@@ -86,7 +81,7 @@ final class StreamSender {
     this.gaps = gaps;
     this.record = record;
     this.sentPosition = start;
-    this.readPosition = start;
+    this.buffer = new QueueBuffer(context, window.getScope(), record, start, this::resumeStream);
     record.streamPosition = start;
     record.backlogDropped = false;
     this.lastBatchNanos = context.getNanoTime() - BATCH_INTERVAL.toNanos();
@@ -96,8 +91,8 @@ final class StreamSender {
     return gaps;
   }
 
-  Version getReadPosition() {
-    return readPosition;
+  QueueBuffer getBuffer() {
+    return buffer;
   }
 
   /**
@@ -125,35 +120,7 @@ final class StreamSender {
     }
   }
 
-  /** Reads rows from the queue, so that they can be sent even if the queue drops them. */
-  void fillBuffer() {
-    PartitionState applied = context.getAppliedState();
-    if (bufferBytes >= MAX_BUFFER_BYTES / 2
-        || !applied.position().isAfter(readPosition)
-        || applied.queueStart().position().isAfter(readPosition)) {
-      return;
-    }
-    List<ChangeQueue.Row> rows =
-        context.getReplica().getQueue().readRows(readPosition, MAX_BUFFER_BYTES - bufferBytes);
-    if (rows.isEmpty()) {
-      throw new DamagedDataException("the queue has no row at position=" + readPosition);
-    }
-    for (ChangeQueue.Row row : rows) {
-      if (!row.start().position().equals(readPosition)) {
-        throw new DamagedDataException(
-            "the queue has a row at position=%s; expected %s"
-                .formatted(row.start().position(), readPosition));
-      }
-      buffer.add(row);
-      bufferBytes += row.byteCount();
-      readPosition = row.getEndPosition();
-    }
-    // An entry that drops these rows may be proposed but unapplied, and then no skip follows.
-    record.backlogDropped &=
-        context.leader().getState().queueStart().position().isAfter(readPosition);
-  }
-
-  /** Continues a stream that stopped for lack of capacity. */
+  /** Continues a stream that stopped for lack of capacity or of rows. */
   void resumeStream() {
     if (blocked) {
       sendStream(true);
@@ -171,9 +138,11 @@ final class StreamSender {
     if (batchDue) {
       lastBatchNanos = context.getNanoTime();
     }
-    while (!window.isClosed() && sendNext()) {}
-    if (!window.isClosed() && !marks.isEmpty() && !marks.element().position.isAfter(sentPosition)) {
-      window.sendMessage(new SourceMessage.Stream(0, OptionalInt.empty(), takeMark()));
+    while (!window.getScope().isClosed() && sendNext()) {}
+    if (!window.getScope().isClosed()
+        && !marks.isEmpty()
+        && !marks.element().position.isAfter(sentPosition)) {
+      window.sendMessage(new SourceMessage.Stream(0, OptionalInt.empty(), takeMark(), false));
     }
     sending = false;
   }
@@ -190,10 +159,10 @@ final class StreamSender {
       insertion.action.run();
       return true;
     }
-    fillBuffer();
-    if (buffer.isEmpty()) {
+    buffer.requestRows();
+    if (buffer.isEmpty() && !buffer.isReading()) {
       skipStream(limit);
-    } else if (window.hasCapacity(SiteLink.Traffic.STREAM)) {
+    } else if (!buffer.isEmpty() && window.hasCapacity(SiteLink.Traffic.STREAM)) {
       sendChanges(limit);
     } else {
       blocked = true;
@@ -206,7 +175,7 @@ final class StreamSender {
     window.sendMessage(new SourceMessage.Skip(position));
     sentVersions.clear();
     sentPosition = position;
-    readPosition = position;
+    buffer.skipRows(position);
     record.streamPosition = position;
     record.backlogDropped = context.leader().getState().queueStart().position().isAfter(position);
   }
@@ -217,12 +186,13 @@ final class StreamSender {
     List<Statement> statements = new ArrayList<>();
     int checksum = 0;
     long recordBytes = 0;
+    long rowBytes = 0;
     while (!buffer.isEmpty()
         && limit.isAfter(sentPosition)
         && statements.size() < MAX_PACKET_CHANGES
         && recordBytes < MAX_PACKET_RECORD_BYTES) {
-      ChangeQueue.Row row = buffer.remove();
-      bufferBytes -= row.byteCount();
+      ChangeQueue.Row row = buffer.removeRow();
+      rowBytes += row.byteCount();
       sentPosition = row.getEndPosition();
       for (Change change : row.changes()) {
         boolean withheld = hasGap && gaps.withholdChange(change);
@@ -241,7 +211,8 @@ final class StreamSender {
         new SourceMessage.Stream(
             sentPosition.sequence() - firstSequence,
             hasGap ? OptionalInt.empty() : OptionalInt.of(checksum),
-            takeMark());
+            takeMark(),
+            buffer.recordSentRows(sentPosition, rowBytes));
     window.sendPacket(message, statements, SiteLink.Traffic.STREAM);
   }
 

@@ -36,7 +36,7 @@ final class CatchUpScenario {
       parseSettings(
           "seed=1 nodes=3 partitions=24 writers=SESSIONS writes_per_second=15000 players=125000"
               + " cut_seconds=120 link_factor=1 later_link_factor=1 configured_cap=false"
-              + " queue=32GiB background_mib=1024 sync_ms=5");
+              + " queue=32GiB background_mib=1024 sync_ms=5 timeout_seconds=56");
 
   private static final double LINK_BYTES_PER_WRITE = 941e6 / 8 / 300_000;
   private static final long UNLIMITED_BYTES_PER_SECOND = 10_000_000_000L;
@@ -45,7 +45,6 @@ final class CatchUpScenario {
   private static final Duration CAPACITY_CHANGE_DELAY = Duration.ofSeconds(8);
   private static final int BULK_WRITE_COUNT = 200;
   private static final double MAX_LAG_SECONDS = 2;
-  private static final double TIMEOUT_SECONDS = 600;
 
   /**
    * One catch-up, from the heal until {@code status} reports a lag of at most 2 s for both sinks.
@@ -131,7 +130,7 @@ final class CatchUpScenario {
     simulator.runFor(Duration.ofSeconds(4));
     writeMissedWrites();
     offerWrites(Long.MAX_VALUE);
-    simulator.runFor(Duration.ofMillis(simulator.getRandom().nextInt(500)));
+    simulator.runFor(Duration.ofMillis(simulator.getRandom().nextInt(2000, 2500)));
     deployment.network.healAll();
     simulator.schedule(Duration.ofSeconds(2), this::writeProbe);
     simulator.schedule(
@@ -153,7 +152,7 @@ final class CatchUpScenario {
       simulator.runFor(POLL_PERIOD);
       SiteStatus status = deployment.getStatus("a-1");
       seconds = (simulator.getNanoTime() - healNanos) / 1e9;
-      if (seconds > TIMEOUT_SECONDS) {
+      if (seconds > getNumber("timeout_seconds")) {
         throw new AssertionError("no catch-up after %.0f s: %s".formatted(seconds, status));
       }
       firstSinkSeconds = laggingCount == 2 ? seconds : firstSinkSeconds;
@@ -226,13 +225,15 @@ final class CatchUpScenario {
     }
   }
 
-  /**
-   * Returns version 0 of the keys that are changed in the cut or in half of its duration after it.
-   */
+  /** Returns version 0 of the keys that are changed before the timeout. */
   private Set<Write> listInitialRecords() {
     var workload = new GameWorkload(workloadConfig);
     Set<Write> records = new LinkedHashSet<>();
-    for (int count = 0; count < countMissedWrites() * 3 / 2; count++) {
+    for (int count = 0;
+        count
+            < countMissedWrites()
+                + getNumber("writes_per_second") * (getNumber("timeout_seconds") + 6);
+        count++) {
       Write write = workload.nextWrite();
       if (write.type() == WriteType.SET_PROFILE || write.type() == WriteType.HSET_INVENTORY) {
         records.add(new Write(write.type(), write.id(), 0));

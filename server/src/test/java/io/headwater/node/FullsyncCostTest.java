@@ -52,6 +52,21 @@ class FullsyncCostTest {
   }
 
   @Test
+  void sessionStartsAsSoonAsTheSinkHasReconnected() {
+    Sites sites = new Sites("", 0);
+    String sourceAddress = sites.deployment.configs.addresses().apply("a-1/link");
+    sites.deployment.network.setRefusing(sourceAddress, true);
+    sites.runCut(() -> sites.writeKeys(0, 1, FullsyncCostTest::createValue));
+    sites.deployment.simulator.runFor(Duration.ofSeconds(4));
+    assertThat(sites.readAtSink(0)).isNull();
+
+    sites.deployment.network.setRefusing(sourceAddress, false);
+    sites.deployment.simulator.runFor(Duration.ofMillis(1500));
+
+    assertThat(sites.readAtSink(0)).isEqualTo(createValue(0));
+  }
+
+  @Test
   void interruptedFullsyncResumes() {
     int keyCount = 6_000;
     Sites sites = new Sites(SMALL_QUEUE, 0);

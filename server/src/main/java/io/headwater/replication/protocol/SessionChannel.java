@@ -31,6 +31,10 @@ public final class SessionChannel {
     sendPacket(message, List.of(), SiteLink.Traffic.STREAM);
   }
 
+  public void sendReply(Reply reply) {
+    sendPacket(reply.message(), reply.statements(), SiteLink.Traffic.STREAM);
+  }
+
   public Packet sendPacket(Message message, List<Statement> statements, SiteLink.Traffic traffic) {
     Packet packet =
         new Packet(partition, sessionId, sendOffset++, message.encodeMessage(), statements);

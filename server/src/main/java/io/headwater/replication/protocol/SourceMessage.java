@@ -62,10 +62,12 @@ public sealed interface SourceMessage extends Message {
    * from those to keys that await repair. With no changes it is also the heartbeat.
    *
    * @param checksum covers all statements; if it is empty, each has its own
+   * @param throttled whether the changes shorten a backlog, and so wait for the sink's background
+   *     rate limit. It is an optional last byte, which a sink may ignore.
    */
-  record Stream(long changeCount, OptionalInt checksum, @Nullable Mark mark)
+  record Stream(long changeCount, OptionalInt checksum, @Nullable Mark mark, boolean throttled)
       implements SourceMessage {
-    public static final Stream HEARTBEAT = new Stream(0, OptionalInt.empty(), null);
+    public static final Stream HEARTBEAT = new Stream(0, OptionalInt.empty(), null, false);
 
     /**
      * Returns the {@link #checksum} after one more statement, whose result has {@code
@@ -80,7 +82,8 @@ public sealed interface SourceMessage extends Message {
           reader.readVarint(),
           reader.readBoolean() ? OptionalInt.of(reader.readInt()) : OptionalInt.empty(),
           reader.readNullable(
-              input -> new Mark(input.readVarint(), input.readVarint(), input.readVarint())));
+              input -> new Mark(input.readVarint(), input.readVarint(), input.readVarint())),
+          reader.getRemaining() > 0 && reader.readBoolean());
     }
 
     @Override
@@ -94,6 +97,9 @@ public sealed interface SourceMessage extends Message {
                   .writeVarint(value.probeMillis)
                   .writeVarint(value.confirmedDistance)
                   .writeVarint(value.agreementAgeMillis));
+      if (throttled) {
+        writer.writeBoolean(true);
+      }
     }
   }
 

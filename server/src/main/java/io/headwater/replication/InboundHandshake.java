@@ -1,0 +1,121 @@
+package io.headwater.replication;
+
+import io.headwater.binary.MalformedDataException;
+import io.headwater.partition.PartitionState;
+import io.headwater.partition.Role;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.Coverage;
+import io.headwater.replication.protocol.History;
+import io.headwater.replication.protocol.SessionChannel;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
+import org.jspecify.annotations.Nullable;
+
+/** The sink's side of a session until its stream starts: Open, Pull and Start. */
+final class InboundHandshake {
+  private final LeaderContext context;
+  private final SinkRole role;
+  private final SessionChannel channel;
+  private final SessionScope scope;
+  private final InboundBatches batches;
+  private final boolean reset;
+  private final ReplicationState state;
+  private SourceMessage.@Nullable Open open;
+  private SinkMessage.@Nullable Hello hello;
+  private @Nullable OfferReader offers;
+  private boolean started;
+
+  InboundHandshake(
+      LeaderContext context,
+      SinkRole role,
+      SessionChannel channel,
+      SessionScope scope,
+      InboundBatches batches,
+      boolean reset) {
+    this.context = context;
+    this.role = role;
+    this.channel = channel;
+    this.scope = scope;
+    this.batches = batches;
+    this.reset = reset;
+    this.state = context.state();
+  }
+
+  boolean isStarted() {
+    return started;
+  }
+
+  /**
+   * The entry proves that this replica leads, and that the previous session's entries are applied.
+   */
+  void evaluateOpen(SourceMessage.Open received) {
+    open = received;
+    batches.requireEntry();
+    batches.runAfterCommit(
+        () -> {
+          if (reset) {
+            hello =
+                new SinkMessage.Hello(
+                    context.createRandomId(),
+                    History.EMPTY,
+                    Version.ZERO,
+                    new Coverage(),
+                    0,
+                    false,
+                    Version.ZERO);
+          } else {
+            offers = new OfferReader(context, received.history());
+            hello =
+                new SinkMessage.Hello(
+                    context.createRandomId(),
+                    state.history,
+                    context.getAppliedState().position(),
+                    state.coverage.createCopy(),
+                    state.runId,
+                    offers.hasOffer(),
+                    offers.getTombstoneHorizon());
+          }
+          channel.sendMessage(hello);
+        });
+  }
+
+  void answerPull(SourceMessage.Pull pull) {
+    OfferReader reader = offers;
+    if (reader == null) {
+      throw new MalformedDataException("Pull arrived before Hello was sent");
+    }
+    scope.readInBackground(0, view -> reader.readOffer(view, pull.firstHash()), channel::sendReply);
+  }
+
+  void evaluateStart(SourceMessage.Start start) {
+    if (open == null
+        || hello == null
+        || start.nonce() != hello.nonce()
+        || hello.position().isAfter(start.position())
+        || start.position().epoch() != state.epoch) {
+      throw new MalformedDataException(
+          "Start at position=" + start.position() + " does not answer this session's Hello");
+    }
+    PartitionState partition = context.leader().getState();
+    if (reset) {
+      state.resetId = open.resetId();
+      state.seeded = false;
+      if (state.history.getRootEpoch() != open.history().getRootEpoch()) {
+        state.forgetOwnEpochs();
+      }
+      state.completeThroughMillis = 0;
+      state.agreementMillis = 0;
+      state.inheritedHorizon = start.position();
+      role.setCompleteThrough(Watermark.convertWallTime(0, context.getClock()));
+    }
+    hello.openStartGap(state.coverage, open.history(), start.position());
+    state.history = open.history();
+    state.runId = start.runId();
+    context
+        .leader()
+        .setState(partition.withRole(reset ? Role.REJOINING : partition.role(), start.position()));
+    offers = null;
+    started = true;
+    batches.requireEntry();
+  }
+}

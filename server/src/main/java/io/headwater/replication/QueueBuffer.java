@@ -1,0 +1,151 @@
+package io.headwater.replication;
+
+import io.headwater.partition.ChangeQueue;
+import io.headwater.partition.PartitionState;
+import io.headwater.record.Version;
+import io.headwater.storage.DamagedDataException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * The rows of the queue that one session has read but not sent. The backlog with which a session
+ * starts is read in the background. Only the changes that shorten it are throttled, at both sites,
+ * so a replay finishes at any rate limit and any write rate that the link carries.
+ */
+final class QueueBuffer {
+  private static final int MAX_BUFFER_BYTES = 256 << 10;
+  private static final int READ_BYTES = 64 << 10;
+
+  /** A shorter backlog is sent like new changes. */
+  private static final long MIN_REPLAY_CHANGES = 1024;
+
+  private final LeaderContext context;
+  private final SessionScope scope;
+  private final SinkRecord record;
+  private final Runnable onRowsRead;
+  private final Deque<ChangeQueue.Row> rows = new ArrayDeque<>();
+  private Version readPosition;
+  private long byteCount;
+  private long minBacklogChanges;
+  private long unchargedBytes;
+  private boolean reading;
+
+  /** {@code onRowsRead} runs after each background read. */
+  QueueBuffer(
+      LeaderContext context,
+      SessionScope scope,
+      SinkRecord record,
+      Version start,
+      Runnable onRowsRead) {
+    this.context = context;
+    this.scope = scope;
+    this.record = record;
+    this.onRowsRead = onRowsRead;
+    this.readPosition = start;
+    this.minBacklogChanges = countChangesAfter(start);
+  }
+
+  Version getReadPosition() {
+    return readPosition;
+  }
+
+  boolean isEmpty() {
+    return rows.isEmpty();
+  }
+
+  boolean isReading() {
+    return reading;
+  }
+
+  ChangeQueue.Row removeRow() {
+    byteCount -= rows.element().byteCount();
+    return rows.remove();
+  }
+
+  /** Moves an empty buffer to {@code position}, which ends a replay. */
+  void skipRows(Version position) {
+    readPosition = position;
+    minBacklogChanges = 0;
+  }
+
+  /**
+   * Notes that {@code rowBytes} through {@code sentPosition} are sent, and returns whether they are
+   * throttled.
+   */
+  boolean recordSentRows(Version sentPosition, long rowBytes) {
+    long backlogChanges = countChangesAfter(sentPosition);
+    if (!isReplaying() || backlogChanges >= minBacklogChanges) {
+      return false;
+    }
+    minBacklogChanges = backlogChanges;
+    unchargedBytes += rowBytes;
+    return true;
+  }
+
+  /** Reads the next rows if few are left: in the background during a replay, and otherwise now. */
+  void requestRows() {
+    if (!isReplaying()) {
+      readRows(READ_BYTES);
+    } else if (!reading && needsRows()) {
+      reading = true;
+      Version position = readPosition;
+      scope.readInBackground(
+          unchargedBytes,
+          view -> ChangeQueue.readStoredRows(view, position, READ_BYTES),
+          readRows -> {
+            reading = false;
+            if (position.equals(readPosition)) {
+              addRows(readRows);
+            }
+            onRowsRead.run();
+          });
+      unchargedBytes = 0;
+    }
+  }
+
+  /** Reads as many rows as fit now, so that they can be sent even if the queue drops them. */
+  void fillBuffer() {
+    readRows(MAX_BUFFER_BYTES - byteCount);
+  }
+
+  private boolean isReplaying() {
+    return minBacklogChanges >= MIN_REPLAY_CHANGES;
+  }
+
+  private long countChangesAfter(Version position) {
+    return context.getAppliedState().position().sequence() - position.sequence();
+  }
+
+  private boolean needsRows() {
+    PartitionState applied = context.getAppliedState();
+    return byteCount < MAX_BUFFER_BYTES / 2
+        && applied.position().isAfter(readPosition)
+        && !applied.queueStart().position().isAfter(readPosition);
+  }
+
+  private void readRows(long maxBytes) {
+    if (needsRows()) {
+      addRows(context.getReplica().getQueue().readRows(readPosition, maxBytes));
+    }
+  }
+
+  private void addRows(List<ChangeQueue.Row> newRows) {
+    if (newRows.isEmpty()) {
+      throw new DamagedDataException("the queue has no row at position=" + readPosition);
+    }
+    for (ChangeQueue.Row row : newRows) {
+      if (!row.start().position().equals(readPosition)) {
+        throw new DamagedDataException(
+            "the queue has a row at position=%s; expected %s"
+                .formatted(row.start().position(), readPosition));
+      }
+      rows.add(row);
+      byteCount += row.byteCount();
+      readPosition = row.getEndPosition();
+    }
+    // An entry that drops these rows may be proposed but unapplied, and then no skip follows.
+    record.backlogDropped &=
+        context.leader().getState().queueStart().position().isAfter(readPosition);
+  }
+}

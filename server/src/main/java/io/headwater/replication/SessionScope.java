@@ -1,0 +1,67 @@
+package io.headwater.replication;
+
+import io.headwater.partition.Leader;
+import io.headwater.storage.PartitionView;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The lifetime of one end of a session. Continuations do not run once it is closed. */
+final class SessionScope {
+  private final LeaderContext context;
+  private boolean closed;
+
+  SessionScope(LeaderContext context) {
+    this.context = context;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void closeScope() {
+    closed = true;
+  }
+
+  /** See {@link LeaderContext#commitState}. */
+  void commitState(Runnable onApplied) {
+    context.commitState(() -> runIfOpen(onApplied));
+  }
+
+  /** See {@link Leader#execute}. */
+  void executeTask(Runnable task) {
+    context.leader().execute(() -> runIfOpen(task));
+  }
+
+  /** See {@link ReadAdmission#requestAdmission}. */
+  void requestReadAdmission(Runnable task) {
+    context.site().readAdmission().requestAdmission(context.leader(), () -> runIfOpen(task));
+  }
+
+  /** See {@link Leader#readInBackground}. */
+  <T> void readInBackground(
+      long estimatedBytes, Function<PartitionView, T> work, Consumer<T> continuation) {
+    context
+        .leader()
+        .readInBackground(
+            estimatedBytes, work, result -> runIfOpen(() -> continuation.accept(result)));
+  }
+
+  /** Charges {@code byteCount} to the background rate limit, and runs {@code task} in its turn. */
+  void awaitRateLimit(long byteCount, Runnable task) {
+    context
+        .getReplica()
+        .getContext()
+        .backgroundExecutor()
+        .submit(
+            () -> {
+              executeTask(task);
+              return byteCount;
+            });
+  }
+
+  private void runIfOpen(Runnable task) {
+    if (!closed) {
+      task.run();
+    }
+  }
+}

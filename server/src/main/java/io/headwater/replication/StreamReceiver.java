@@ -1,0 +1,92 @@
+package io.headwater.replication;
+
+import io.headwater.binary.MalformedDataException;
+import io.headwater.codec.Statement;
+import io.headwater.partition.PartitionState;
+import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** The sink's side of a session's real-time stream: its changes, marks and skips. */
+final class StreamReceiver {
+  private final LeaderContext context;
+  private final SinkRole role;
+  private final InboundBatches batches;
+  private final StatementApplier applier;
+  private final ReplicationState state;
+  private final long openNanos;
+
+  StreamReceiver(
+      LeaderContext context, SinkRole role, InboundBatches batches, StatementApplier applier) {
+    this.context = context;
+    this.role = role;
+    this.batches = batches;
+    this.applier = applier;
+    this.state = context.state();
+    this.openNanos = context.getNanoTime();
+  }
+
+  /**
+   * Returns the supplier of the acknowledgement of the evaluated state, for the packets below
+   * {@code endOffset}. Call it once that state is applied.
+   */
+  Supplier<SinkMessage.Ack> prepareAck(long endOffset) {
+    Version position = context.leader().getState().position();
+    Version completePosition = state.coverage.getCompletePosition(position);
+    return () ->
+        new SinkMessage.Ack(
+            endOffset,
+            position,
+            completePosition,
+            TimeUnit.NANOSECONDS.toMillis(context.getNanoTime() - openNanos));
+  }
+
+  /** Returns false if {@code stream} opened a gap that the source does not know of. */
+  boolean evaluateStream(SourceMessage.Stream stream, List<Statement> statements) {
+    boolean complete = true;
+    if (stream.changeCount() > 0) {
+      batches.requireEntry();
+      complete = applier.applyStream(stream, statements);
+    }
+    if (stream.mark() != null) {
+      evaluateMark(stream.mark());
+    }
+    return complete;
+  }
+
+  void evaluateSkip(Version position) {
+    PartitionState partition = context.leader().getState();
+    if (position.epoch() != state.epoch || partition.position().isAfter(position)) {
+      throw new MalformedDataException(
+          "Skip to position=%s from %s".formatted(position, partition.position()));
+    }
+    state.coverage.openGap(LeafRange.ALL, partition.position());
+    context.leader().setState(partition.withPosition(position));
+    batches.requireEntry();
+  }
+
+  private void evaluateMark(SourceMessage.Mark mark) {
+    Version position = context.leader().getState().position();
+    if (mark.confirmedDistance() > 0) {
+      // Every site has confirmed a position of this epoch.
+      state.unfencedSources.clear();
+      role.setConfirmedByAllSinks(
+          new Version(position.epoch(), position.sequence() - (mark.confirmedDistance() - 1)));
+    }
+    Watermark time =
+        Watermark.convertNanoTime(
+            openNanos + TimeUnit.MILLISECONDS.toNanos(mark.probeMillis()), context.getClock());
+    // The source measured the age after the probe was sent.
+    state.agreementMillis = Math.max(0, time.wallMillis() - mark.agreementAgeMillis());
+    if (!state.coverage.hasGap()) {
+      if (role.proposeCompleteThrough(time, batches.isEntryRequired())) {
+        batches.requireEntry();
+      }
+      batches.runAfterCommit(() -> role.setCompleteThrough(time));
+    }
+  }
+}
