@@ -34,7 +34,7 @@ final class RepairSender {
    * link, full chunks would delay the stream and the heartbeats behind them past the silence
    * timeout.
    */
-  private static final double CHUNK_SECONDS = 0.125;
+  private static final double CHUNK_SECONDS = 0.05;
 
   private static final int MIN_CHUNK_BYTES = 4 << 10;
   private static final int MAX_CHUNK_KEYS = 128;
