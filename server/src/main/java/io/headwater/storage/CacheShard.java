@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class CacheShard {
   /** An encoded {@link MetadataRow} and the record that it describes. */
-  record Entry(byte[] row, byte[] record) {}
+  record Entry(byte[] row, byte[] record) {
+    /** States that a key has no record. Only {@link #isMissing} finds it. */
+    static final Entry MISSING = new Entry(new byte[0], new byte[0]);
+  }
 
   private static final int SIZE_OFFSET = 8;
   private static final int FLAGS_OFFSET = 12;
@@ -36,6 +39,9 @@ final class CacheShard {
   private static final int INDEXED_FLAG = 1;
   private static final int VALID_FLAG = 2;
   private static final int REFERENCED_FLAG = 4;
+
+  /** Replaces {@link #VALID_FLAG} in an entry that only states that its key has no record. */
+  private static final int MISSING_FLAG = 8;
 
   /** Keeps the index, which is on the heap, below an eighth of the ring's size. */
   private static final int MIN_ENTRY_BYTES = 256;
@@ -59,18 +65,23 @@ final class CacheShard {
   }
 
   synchronized @Nullable Entry getEntry(int owner, Key key) {
-    int offset = findValidEntry(owner, key);
+    int offset = findEntry(owner, key, VALID_FLAG);
     return offset == ABSENT ? null : new Entry(copyRow(offset), copyRecord(offset));
   }
 
   synchronized byte @Nullable [] getRow(int owner, Key key) {
-    int offset = findValidEntry(owner, key);
+    int offset = findEntry(owner, key, VALID_FLAG);
     return offset == ABSENT ? null : copyRow(offset);
   }
 
   synchronized byte @Nullable [] getRecord(int owner, Key key) {
-    int offset = findValidEntry(owner, key);
+    int offset = findEntry(owner, key, VALID_FLAG);
     return offset == ABSENT ? null : copyRecord(offset);
+  }
+
+  /** Returns whether {@code key} is known to have no record. */
+  synchronized boolean isMissing(int owner, Key key) {
+    return findEntry(owner, key, MISSING_FLAG) != ABSENT;
   }
 
   /** Hides the entry of {@code key} but keeps its space; returns whether there was one. */
@@ -91,7 +102,8 @@ final class CacheShard {
     }
     long indexKey = computeIndexKey(owner, key);
     int offset = offsets.get(indexKey);
-    int flags = INDEXED_FLAG | VALID_FLAG | (offset == ABSENT ? 0 : REFERENCED_FLAG);
+    int typeFlag = entry.row.length == 0 ? MISSING_FLAG : VALID_FLAG;
+    int flags = INDEXED_FLAG | typeFlag | (offset == ABSENT ? 0 : REFERENCED_FLAG);
     if (offset == ABSENT || getField(offset, SIZE_OFFSET) < usedBytes) {
       // An entry that has outgrown its space probably grows again, as its patch does.
       int slackBytes = offset == ABSENT ? 0 : usedBytes / 8;
@@ -120,16 +132,16 @@ final class CacheShard {
     return key.getHash() + owner;
   }
 
-  private int findValidEntry(int owner, Key key) {
+  private int findEntry(int owner, Key key, int typeFlag) {
     int offset = offsets.get(computeIndexKey(owner, key));
     if (offset == ABSENT
-        || (getField(offset, FLAGS_OFFSET) & VALID_FLAG) == 0
+        || (getField(offset, FLAGS_OFFSET) & typeFlag) == 0
         || !Arrays.equals(
             key.getBytes(),
             copyBytes(offset + HEADER_BYTES, getField(offset, KEY_LENGTH_OFFSET)))) {
       return ABSENT;
     }
-    ring.set(JAVA_INT, offset + FLAGS_OFFSET, INDEXED_FLAG | VALID_FLAG | REFERENCED_FLAG);
+    ring.set(JAVA_INT, offset + FLAGS_OFFSET, INDEXED_FLAG | typeFlag | REFERENCED_FLAG);
     return offset;
   }
 

@@ -64,11 +64,16 @@ final class KeyRows {
 
   byte @Nullable [] getRecord(Key key) {
     byte[] record = findCachedRecord(key);
-    if (record != null) {
+    if (record != null || getShard(key).isMissing(cacheOwner, key)) {
       return record;
     }
+    long stamp = commitStamp;
     KeyState state = loadState(key);
-    return state == null ? null : state.record();
+    if (state == null || state.record() == null) {
+      cacheUnlessChanged(key, CacheShard.Entry.MISSING, stamp);
+      return null;
+    }
+    return state.record();
   }
 
   @Nullable KeyMetadata getMetadata(Key key) {
@@ -172,7 +177,7 @@ final class KeyRows {
 
   private @Nullable KeyState loadState(Key key) {
     long stamp = commitStamp;
-    int owner = cacheOwner;
+
     byte[] rowKey = rowKeys.encodeKey(key);
     byte[] row = engine.getValue(Family.METADATA, rowKey);
     if (row == null) {
@@ -188,11 +193,17 @@ final class KeyRows {
       }
     }
     byte[] record = state.record();
-    if (record != null && !isLarge(record.length) && stamp % 2 == 0) {
-      getShard(key)
-          .putEntry(owner, key, new CacheShard.Entry(row, record), () -> commitStamp == stamp);
+    if (record != null && !isLarge(record.length)) {
+      cacheUnlessChanged(key, new CacheShard.Entry(row, record), stamp);
     }
     return state;
+  }
+
+  /** Caches the result of a read that began at {@code stamp}, unless a commit overlapped it. */
+  private void cacheUnlessChanged(Key key, CacheShard.Entry entry, long stamp) {
+    if (stamp % 2 == 0) {
+      getShard(key).putEntry(cacheOwner, key, entry, () -> commitStamp == stamp);
+    }
   }
 
   /** Returns the key's next patch, or null if its base record must be rewritten. */
