@@ -23,6 +23,10 @@ final class WritePipeline {
   /** Further operations wait, and so share the next entry. */
   private static final int MAX_ENTRIES_IN_FLIGHT = 4;
 
+  /** Beyond this many, an entry is proposed only for {@link #MIN_PIPELINED_OPERATIONS}. */
+  private static final int MAX_SMALL_ENTRIES_IN_FLIGHT = 2;
+
+  private static final int MIN_PIPELINED_OPERATIONS = 8;
   private static final int MAX_ENTRY_OPERATIONS = 64;
   private static final long MAX_ENTRY_BYTES = 1 << 20;
   private static final int MAX_WAITING_OPERATIONS = 1 << 15;
@@ -89,7 +93,11 @@ final class WritePipeline {
       failOperations(waitingOperations, refusal);
       waitingOperations.clear();
     }
-    if (!waitingOperations.isEmpty() && proposedOperations.size() < MAX_ENTRIES_IN_FLIGHT) {
+    int maxEntryCount =
+        waitingOperations.size() < MIN_PIPELINED_OPERATIONS
+            ? MAX_SMALL_ENTRIES_IN_FLIGHT
+            : MAX_ENTRIES_IN_FLIGHT;
+    if (!waitingOperations.isEmpty() && proposedOperations.size() < maxEntryCount) {
       proposeEntry();
       scheduleProposal();
     } else if (onDrained != null && proposedOperations.isEmpty()) {
