@@ -37,7 +37,7 @@ final class PlanOptions {
   private static final int ONE_MACHINE_WRITES_PER_SECOND = PEAK_WRITES_PER_SECOND / 20;
   private static final int ONE_MACHINE_CORE_COUNT = 32;
   private static final int SMALL_MACHINE_WRITES_PER_CORE = 300;
-  private static final int REQUESTS_PER_THREAD = 25_000;
+  private static final int REQUESTS_PER_THREAD = 30_000;
   private static final double OVERFLOW_QUEUE_FRACTION = 0.05;
 
   /**

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The open-loop reads and writes of one stream. Latency runs from a request's scheduled time. */
 final class StreamLoad {
-  private static final long TICK_NANOS = 500_000;
+  private static final long TICK_NANOS = 1_000_000;
   private static final long PROBE_INTERVAL_NANOS = 10_000_000;
 
   /** Over all streams. */
