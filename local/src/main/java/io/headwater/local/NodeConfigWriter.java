@@ -68,7 +68,7 @@ final class NodeConfigWriter {
     if (!settings.configOverrides().containsKey(MEMORY_KEY)) {
       text.setString(MEMORY_KEY, (computeNodeMemoryBytes() >> 20) + "MiB");
     }
-    text.setInteger("node.cores", Math.ceilDiv(machineCores, nodes.size()));
+    text.setInteger("node.cores", Math.max(1, machineCores / nodes.size()));
     text.setString("cluster.site", node.site());
     text.setInteger(
         "cluster.partition_count",

@@ -41,6 +41,7 @@ public final class NodeJvmOptions {
     options.add("-Xmx" + ((config.node().memoryBytes() / 3) >> 20) + "m");
     // Pauses stay below a millisecond, and the read latency target is 10 ms at p99.
     options.add("-XX:+UseZGC");
+    options.add("-XX:+UseCompactObjectHeaders");
 
     // Collects early, so that a burst of allocation, as at the start of a catch-up, does not stall.
     options.add("-XX:SoftMaxHeapSize=" + ((config.node().memoryBytes() / 5) >> 20) + "m");

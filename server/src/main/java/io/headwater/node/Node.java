@@ -139,9 +139,10 @@ public final class Node implements AutoCloseable {
   public static void runUntilStopped(Path configFile, UnaryOperator<Network> decorator) {
     NodeConfig config = NodeConfig.load(configFile);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
+    // No Java thread gets a lower priority: one that waits for a core delays every safepoint.
     ThreadPriorities.startAdjusting(
         "client|consensus|log-sync|read-|partition|VM Thread|ZDriver|ZWorker",
-        "link-encode|link-decode|background|rocksdb|C2 Compiler");
+        "rocksdb|C2 Compiler");
     var stopping = new AtomicBoolean();
     Node node =
         start(
