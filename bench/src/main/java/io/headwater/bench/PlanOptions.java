@@ -48,10 +48,11 @@ final class PlanOptions {
 
   /** Sets of defaults. */
   enum Profile {
-    QUICK(500_000, 30, 120, 20, 4L << 30),
-    FULL(2_000_000, 120, PEAK_CUT_SECONDS, 60, 8L << 30);
+    QUICK(500_000, 20, 30, 120, 20, 4L << 30),
+    FULL(2_000_000, 90, 120, PEAK_CUT_SECONDS, 60, 8L << 30);
 
     private final long keyCount;
+    private final double warmUpSeconds;
     private final double steadySeconds;
     private final double cutSeconds;
     private final double settleSeconds;
@@ -59,11 +60,13 @@ final class PlanOptions {
 
     Profile(
         long keyCount,
+        double warmUpSeconds,
         double steadySeconds,
         double cutSeconds,
         double settleSeconds,
         long maxNodeMemoryBytes) {
       this.keyCount = keyCount;
+      this.warmUpSeconds = warmUpSeconds;
       this.steadySeconds = steadySeconds;
       this.cutSeconds = cutSeconds;
       this.settleSeconds = settleSeconds;
@@ -119,7 +122,7 @@ final class PlanOptions {
   int processCount = 1;
 
   @Option(names = "--warm-up", paramLabel = "DURATION", description = "Unmeasured initial load.")
-  String warmUp = "20s";
+  @Nullable String warmUp;
 
   @Option(
       names = "--steady",
@@ -251,7 +254,7 @@ final class PlanOptions {
     }
     double defaultTimeout = (processCount > 1 ? 1 : 3) * cutSeconds + settleSeconds;
     return new BenchmarkPlan.Schedule(
-        parseSeconds("--warm-up", warmUp, 0),
+        parseSeconds("--warm-up", warmUp, profile.warmUpSeconds),
         steadySeconds,
         cutSeconds,
         settleSeconds,
