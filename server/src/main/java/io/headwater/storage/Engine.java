@@ -31,4 +31,11 @@ public interface Engine extends EngineView, AutoCloseable {
 
   @Override
   void close();
+
+  /**
+   * Returns a value in [0, 1) that keeps nodes with equal writes from flushing at the same time.
+   */
+  default double getFlushPhase() {
+    return 0;
+  }
 }

@@ -42,7 +42,7 @@ public final class EngineNodeStore implements NodeStore {
       throw exception;
     }
     cache = new RecordCache(cacheBytes);
-    replayLimiter = new ReplayLimiter(engine);
+    replayLimiter = new ReplayLimiter(engine, engine.getFlushPhase());
   }
 
   /**

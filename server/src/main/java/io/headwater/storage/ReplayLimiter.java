@@ -13,9 +13,11 @@ final class ReplayLimiter {
 
   private final Engine engine;
 
-  private final AtomicLong changeCount = new AtomicLong();
+  private final AtomicLong changeCount;
 
-  ReplayLimiter(Engine engine) {
+  /** The first flush comes earlier by the fraction {@code phase} of the interval. */
+  ReplayLimiter(Engine engine, double phase) {
+    changeCount = new AtomicLong((long) (phase * CHANGES_PER_FLUSH));
     this.engine = engine;
   }
 

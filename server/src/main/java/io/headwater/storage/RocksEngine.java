@@ -151,6 +151,11 @@ public final class RocksEngine implements Engine {
     return budget.getRecordCacheBytes();
   }
 
+  @Override
+  public double getFlushPhase() {
+    return ThreadLocalRandom.current().nextDouble();
+  }
+
   RocksDB getDatabase() {
     return database;
   }

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -132,13 +133,16 @@ final class RocksOptions implements AutoCloseable {
       table.setPartitionFilters(true);
       options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.01);
       // A flush leaves small files in these families; merging more at once rewrites less.
-      options.setLevel0FileNumCompactionTrigger(8);
+      // Replicas get the same writes, and with equal triggers would all compact at the same time.
+      options.setLevel0FileNumCompactionTrigger(ThreadLocalRandom.current().nextInt(6, 11));
       // A record row is read only if its metadata says that it exists.
       options.setOptimizeFiltersForHits(family == Family.RECORDS);
     }
     if (family == Family.RECORDS) {
-      options.setCompressionType(CompressionType.ZSTD_COMPRESSION);
-      options.setCompressionOptions(addResource(new CompressionOptions()).setLevel(1));
+      // The last level has nine tenths of the bytes; the others have most of the rewrites.
+      options.setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
+      options.setBottommostCompressionOptions(
+          addResource(new CompressionOptions()).setEnabled(true).setLevel(1));
     }
     if (family == Family.QUEUE) {
       // A file of one partition's rows overlaps no other, so it moves down without a rewrite.

@@ -50,7 +50,7 @@ class EngineNodeStoreTest {
 
   @Test
   void flushesOnceTheChangesSinceTheLastFlushReachTheLimit() {
-    var limiter = new ReplayLimiter(engine);
+    var limiter = new ReplayLimiter(engine, 0);
     writeRecords(store, 1, 300);
     limiter.addChanges((int) ReplayLimiter.CHANGES_PER_FLUSH - 1);
     assertThat(engine.getDurableImage()).isSameAs(MemoryEngine.Image.EMPTY);

@@ -167,7 +167,7 @@ class RocksEngineTest {
     try (RecordCache cache = new RecordCache(12 << 10);
         ExecutorService readers = Executors.newFixedThreadPool(2)) {
       PartitionStore shared =
-          new EnginePartitionStore(engine, 1, cache, 4, new ReplayLimiter(engine));
+          new EnginePartitionStore(engine, 1, cache, 4, new ReplayLimiter(engine, 0));
       AtomicLongArray committedSequences = new AtomicLongArray(keyCount);
       AtomicBoolean finished = new AtomicBoolean();
       Runnable reader =
