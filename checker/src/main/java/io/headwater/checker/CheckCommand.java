@@ -3,6 +3,7 @@ package io.headwater.checker;
 import io.headwater.checker.history.History;
 import io.headwater.checker.load.Site;
 import io.headwater.checker.promises.CheckReport;
+import io.headwater.client.ClientOptions;
 import io.headwater.local.LocalDeployment;
 import io.headwater.local.LocalNode;
 import io.headwater.local.PortReservation;
@@ -101,7 +102,10 @@ public final class CheckCommand implements Callable<Integer> {
         for (String name : deployment.getSiteNames()) {
           sites.add(
               new Site(
-                  name, deployment.getClientAddresses(name), deployment.getAdminAddresses(name)));
+                  name,
+                  deployment.getClientAddresses(name),
+                  ClientOptions.DEFAULT,
+                  Site.createAdminClients(deployment.getAdminAddresses(name), null)));
         }
         new RecordingRun(options, sites, deployment, this::printProgress)
             .recordHistory(historyFile);

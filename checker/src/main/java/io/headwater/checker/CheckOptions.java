@@ -3,9 +3,12 @@ package io.headwater.checker;
 import io.headwater.checker.faults.FaultContext;
 import io.headwater.checker.faults.FaultKind;
 import io.headwater.checker.load.Site;
+import io.headwater.client.ClientOptions;
 import io.headwater.client.ClusterClient;
+import io.headwater.client.Credentials;
 import io.headwater.config.Units;
 import io.headwater.local.DeploymentOptions;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -102,7 +106,7 @@ final class CheckOptions {
       names = "--site",
       paramLabel = "NAME=HOST:PORT[,HOST:PORT...]",
       description =
-          "A running site and the client addresses of all its nodes, as it advertises them: first the source, then each sink. The check then injects no faults, and the source must not change.")
+          "A running site and the client addresses of all its nodes, as it advertises them: first the source, then each sink. The check then injects no faults, and only --failover may change the source.")
   List<String> clientAddresses = new ArrayList<>();
 
   @Option(
@@ -110,6 +114,24 @@ final class CheckOptions {
       paramLabel = "NAME=HOST:PORT[,HOST:PORT...]",
       description = "The admin addresses of a --site.")
   List<String> adminAddresses = new ArrayList<>();
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "FILE",
+      description = "The credentials file of a read-write user, for a --site with TLS.")
+  @Nullable Path credentialsFile;
+
+  @Option(
+      names = "--admin-credentials",
+      paramLabel = "FILE",
+      description = "The credentials file of an admin user, for a --site with TLS.")
+  @Nullable Path adminCredentialsFile;
+
+  @Option(
+      names = "--failover",
+      description =
+          "If no node of the source answers for 3 s, promote the first sink. When the former source has rejoined, apply its lost writes and switch back to it.")
+  boolean failover;
 
   @Option(
       names = "--clock-tolerance",
@@ -138,7 +160,8 @@ final class CheckOptions {
       throw new IllegalArgumentException(
           "--nodes is %d; expected at least 3, so that a minority can fail".formatted(nodeCount));
     }
-    if (!listRunningSites().isEmpty()
+    validateRunningSites();
+    if (!clientAddresses.isEmpty()
         && (faultNames != null || smallBounds || basePort != null || !configOverrides.isEmpty())) {
       throw new IllegalArgumentException(
           "--faults, --small-bounds, --base-port and --set apply only without --site");
@@ -159,21 +182,20 @@ final class CheckOptions {
         Objects.requireNonNullElse(clockTolerance, clientAddresses.isEmpty() ? "10ms" : "250ms"));
   }
 
-  List<Site> listRunningSites() {
-    Map<String, List<String>> clients = parseAddresses("--site", clientAddresses);
+  List<Site> listRunningSites() throws IOException {
+    ClientOptions clientOptions =
+        ClientOptions.DEFAULT.withCredentials(loadCredentials(credentialsFile));
+    Credentials adminCredentials = loadCredentials(adminCredentialsFile);
     Map<String, List<String>> admins = parseAddresses("--admin", adminAddresses);
-    if (!clients.keySet().equals(admins.keySet())) {
-      throw new IllegalArgumentException(
-          "--admin names the sites %s; expected those of --site, %s"
-              .formatted(admins.keySet(), clients.keySet()));
-    }
-    return clients.entrySet().stream()
+    return parseAddresses("--site", clientAddresses).entrySet().stream()
         .map(
             site ->
                 new Site(
                     site.getKey(),
                     site.getValue(),
-                    Objects.requireNonNull(admins.get(site.getKey()))))
+                    clientOptions,
+                    Site.createAdminClients(
+                        Objects.requireNonNull(admins.get(site.getKey())), adminCredentials)))
         .toList();
   }
 
@@ -191,6 +213,28 @@ final class CheckOptions {
     }
     configOverrides.forEach(options::setConfig);
     return options;
+  }
+
+  private void validateRunningSites() {
+    Set<String> siteNames = parseAddresses("--site", clientAddresses).keySet();
+    Set<String> adminSiteNames = parseAddresses("--admin", adminAddresses).keySet();
+    if (!siteNames.equals(adminSiteNames)) {
+      throw new IllegalArgumentException(
+          "--admin names the sites %s; expected those of --site, %s"
+              .formatted(adminSiteNames, siteNames));
+    }
+    if ((credentialsFile == null) != (adminCredentialsFile == null)
+        || (credentialsFile != null && siteNames.isEmpty())) {
+      throw new IllegalArgumentException(
+          "--credentials and --admin-credentials require each other and --site");
+    }
+    if (failover && siteNames.size() < 2) {
+      throw new IllegalArgumentException("--failover requires --site for the source and a sink");
+    }
+  }
+
+  private static @Nullable Credentials loadCredentials(@Nullable Path file) throws IOException {
+    return file == null ? null : Credentials.loadCredentials(file);
   }
 
   private static Map<String, List<String>> parseAddresses(String option, List<String> values) {

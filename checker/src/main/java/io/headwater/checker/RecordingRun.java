@@ -1,7 +1,9 @@
 package io.headwater.checker;
 
+import io.headwater.checker.faults.FailoverRunbook;
 import io.headwater.checker.faults.FaultContext;
 import io.headwater.checker.faults.FaultInjector;
+import io.headwater.checker.faults.Operator;
 import io.headwater.checker.history.Event;
 import io.headwater.checker.history.Operation;
 import io.headwater.checker.history.Recorder;
@@ -68,22 +70,29 @@ final class RecordingRun {
   private Site runFaults(Recorder recorder, Workload workload, StatusMonitor monitor)
       throws IOException, InterruptedException {
     Duration duration = Units.parseDuration(options.duration);
+    var operator =
+        new Operator(
+            sites,
+            recorder,
+            monitor,
+            new SplittableRandom(options.seed),
+            timeout,
+            progressListener);
     if (deployment == null) {
-      Thread.sleep(duration);
+      if (options.failover) {
+        new FailoverRunbook(operator, workload).watchSource(duration);
+      } else {
+        Thread.sleep(duration);
+      }
       return sites.getFirst();
     }
     var context =
         new FaultContext(
             deployment,
-            sites,
-            recorder,
+            operator,
             workload,
-            monitor,
-            new SplittableRandom(options.seed),
             Units.parseDuration(options.faultDuration),
-            timeout,
-            options.smallBounds,
-            progressListener);
+            options.smallBounds);
     return new FaultInjector(context).injectFaults(options.listFaults(), duration);
   }
 

@@ -12,11 +12,13 @@ import java.util.Map;
 /** Runs faults one after another, and waits for all sites to recover from each. */
 public final class FaultInjector {
   private final FaultContext context;
+  private final Operator operator;
   private Site source;
 
   public FaultInjector(FaultContext context) {
     this.context = context;
-    source = context.sites().getFirst();
+    operator = context.operator();
+    source = operator.sites().getFirst();
   }
 
   /**
@@ -25,29 +27,30 @@ public final class FaultInjector {
    */
   public Site injectFaults(List<FaultKind> kinds, Duration duration)
       throws IOException, InterruptedException {
-    long endMicros = context.recorder().getTimeMicros() + duration.toNanos() / 1000;
+    long endMicros = operator.recorder().getTimeMicros() + duration.toNanos() / 1000;
     List<FaultKind> round = new ArrayList<>();
     for (int count = 0;
-        count < kinds.size() || context.recorder().getTimeMicros() < endMicros;
+        count < kinds.size() || operator.recorder().getTimeMicros() < endMicros;
         count++) {
       if (round.isEmpty()) {
-        round = context.shuffleList(kinds);
+        round = operator.shuffleList(kinds);
       }
       context.sleepRandomly(0.5);
       FaultKind kind = round.removeLast();
-      context.printProgress("Fault " + (count + 1) + ": " + kind);
-      long startMicros = context.recorder().getTimeMicros();
+      operator.printProgress("Fault " + (count + 1) + ": " + kind);
+      long startMicros = operator.recorder().getTimeMicros();
       injectFault(kind);
-      context.awaitRecovery(source);
-      context
+      operator.awaitRecovery(source);
+      operator
           .recorder()
           .recordEvent(
-              new Event.Fault(kind.toString(), startMicros, context.recorder().getTimeMicros()));
+              new Event.Fault(kind.toString(), startMicros, operator.recorder().getTimeMicros()));
       // A cold key may otherwise be overwritten before anything reads it.
       context
           .workload()
-          .readAllKeys(context.shuffleList(context.sites()).getFirst(), false, context.timeout());
-      JsonNode report = context.runCommand(source, "/v1/verify", Map.of());
+          .readAllKeys(
+              operator.shuffleList(operator.sites()).getFirst(), false, operator.timeout());
+      JsonNode report = operator.runCommand(source, "/v1/verify", Map.of());
       if (report.required("differing_partitions").asInt() > 0) {
         throw new IOException("verify found differences between streaming sites: " + report);
       }
@@ -84,8 +87,8 @@ public final class FaultInjector {
   /** Kills all nodes of the source and of one sink, in either order. */
   private void killSites() throws IOException, InterruptedException {
     for (Site site :
-        context.shuffleList(List.of(source, context.shuffleSinks(source).getFirst()))) {
-      context.printProgress("  site " + site.name());
+        operator.shuffleList(List.of(source, context.shuffleSinks(source).getFirst()))) {
+      operator.printProgress("  site " + site.name());
       context.deployment().killNodes(context.listNodeNames(site));
       context.sleepRandomly(0.3);
       context.deployment().startNodes(context.listNodeNames(site));

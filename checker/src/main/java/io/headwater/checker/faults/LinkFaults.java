@@ -10,33 +10,35 @@ final class LinkFaults {
   private static final int FLAP_COUNT = 8;
 
   private final FaultContext context;
+  private final Operator operator;
   private final LocalDeployment deployment;
   private final Site source;
   private final String site;
 
   LinkFaults(FaultContext context, Site source) {
     this.context = context;
+    operator = context.operator();
     this.source = source;
     deployment = context.deployment();
     site =
-        (context.random().nextBoolean() ? source : context.shuffleSinks(source).getFirst()).name();
-    context.printProgress("  link of " + site);
+        (operator.random().nextBoolean() ? source : context.shuffleSinks(source).getFirst()).name();
+    operator.printProgress("  link of " + site);
   }
 
   void cutLink(boolean reset) throws IOException, InterruptedException {
     deployment.cutLink(site, reset);
-    long startMicros = context.recorder().getTimeMicros();
+    long startMicros = operator.recorder().getTimeMicros();
     context.sleepRandomly(2);
-    context
+    operator
         .recorder()
         .recordEvent(
-            new Event.Cut(site, source.name(), startMicros, context.recorder().getTimeMicros()));
+            new Event.Cut(site, source.name(), startMicros, operator.recorder().getTimeMicros()));
     deployment.healLink(site);
   }
 
   void flapLink() throws IOException, InterruptedException {
     for (int flap = 0; flap < FLAP_COUNT; flap++) {
-      deployment.cutLink(site, context.random().nextBoolean());
+      deployment.cutLink(site, operator.random().nextBoolean());
       context.sleepRandomly(flap == 0 ? 1 : 0.2);
       deployment.healLink(site);
       context.sleepRandomly(0.2);
@@ -45,7 +47,7 @@ final class LinkFaults {
 
   /** Kills nodes during a cut, and again during the slow catch-up after it. */
   void killDuringCatchUp() throws IOException, InterruptedException {
-    deployment.cutLink(site, context.random().nextBoolean());
+    deployment.cutLink(site, operator.random().nextBoolean());
     new NodeFaults(context).killNodes();
     context.sleepRandomly(1);
     deployment.setLink(FaultContext.SLOW_LINK_MBPS, null);

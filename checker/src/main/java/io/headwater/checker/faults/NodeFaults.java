@@ -16,22 +16,24 @@ final class NodeFaults {
   }
 
   private final FaultContext context;
+  private final Operator operator;
   private final LocalDeployment deployment;
   private final List<LocalNode> nodes = new ArrayList<>();
   private final List<String> names;
 
   NodeFaults(FaultContext context) throws IOException {
     this.context = context;
+    operator = context.operator();
     deployment = context.deployment();
-    for (Site site : context.sites()) {
+    for (Site site : operator.sites()) {
       // Above five nodes the replication factor stays 5, so two nodes are the largest safe
       // minority.
       int maxCount = site.clientAddresses().size() >= 5 ? 2 : 1;
-      int count = context.random().nextInt(4) == 0 ? 1 : maxCount;
-      nodes.addAll(context.shuffleList(deployment.getNodes(site.name())).subList(0, count));
+      int count = operator.random().nextInt(4) == 0 ? 1 : maxCount;
+      nodes.addAll(operator.shuffleList(deployment.getNodes(site.name())).subList(0, count));
     }
     names = nodes.stream().map(LocalNode::name).toList();
-    context.printProgress("  nodes " + names);
+    operator.printProgress("  nodes " + names);
   }
 
   void killNodes() throws IOException, InterruptedException {
@@ -62,17 +64,17 @@ final class NodeFaults {
 
   void rollBackDisks(Site source) throws IOException, InterruptedException {
     damageDisks(DiskDamage::saveCopy);
-    context.awaitRecovery(source);
+    operator.awaitRecovery(source);
     context.sleepRandomly(0.5);
     damageDisks(DiskDamage::restoreCopy);
   }
 
   void truncateLogs() throws IOException, InterruptedException {
-    damageDisks(node -> DiskDamage.truncateLog(node, context.random()));
+    damageDisks(node -> DiskDamage.truncateLog(node, operator.random()));
   }
 
   void corruptLogs() throws IOException, InterruptedException {
-    damageDisks(node -> DiskDamage.corruptLog(node, context.random()));
+    damageDisks(node -> DiskDamage.corruptLog(node, operator.random()));
   }
 
   /**
@@ -80,14 +82,14 @@ final class NodeFaults {
    */
   void corruptDataFiles(Site source) throws IOException, InterruptedException {
     applyToNodes(node -> DiskDamage.stopNode(deployment, node));
-    applyToNodes(node -> DiskDamage.corruptDataFile(node, context.random()));
+    applyToNodes(node -> DiskDamage.corruptDataFile(node, operator.random()));
     deployment.startNodes(names);
-    context.awaitRecovery(source);
-    for (Site site : context.sites()) {
-      context.printProgress("  tree rebuild at " + site.name() + ": " + rebuildTrees(site));
+    operator.awaitRecovery(source);
+    for (Site site : operator.sites()) {
+      operator.printProgress("  tree rebuild at " + site.name() + ": " + rebuildTrees(site));
     }
-    context.awaitRecovery(source);
-    for (Site site : context.sites()) {
+    operator.awaitRecovery(source);
+    for (Site site : operator.sites()) {
       JsonNode report = rebuildTrees(site);
       if (report.required("damaged_replica_count").asInt() > 0) {
         throw new IOException(
@@ -97,7 +99,7 @@ final class NodeFaults {
   }
 
   private JsonNode rebuildTrees(Site site) throws IOException, InterruptedException {
-    return context.runCommand(site, "/v1/tree/rebuild", Map.of("wait", true));
+    return operator.runCommand(site, "/v1/tree/rebuild", Map.of("wait", true));
   }
 
   /** The nodes return at once, while their peers may still believe them to be current. */
@@ -108,7 +110,7 @@ final class NodeFaults {
   }
 
   private void startAfterDelay() throws IOException, InterruptedException {
-    context.sleepRandomly(context.random().nextBoolean() ? 1 : 0);
+    context.sleepRandomly(operator.random().nextBoolean() ? 1 : 0);
     deployment.startNodes(names);
   }
 

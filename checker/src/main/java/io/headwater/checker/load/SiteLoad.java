@@ -64,7 +64,7 @@ final class SiteLoad implements AutoCloseable {
     this.keys = keys;
     this.random = random;
     nodes = site.clientAddresses().stream().map(ClusterClient::parseAddress).toList();
-    ClientOptions options = ClientOptions.DEFAULT.withTimeouts(REPLY_TIMEOUT, Duration.ZERO);
+    ClientOptions options = site.clientOptions().withTimeouts(REPLY_TIMEOUT, Duration.ZERO);
     leaderClient = new ClusterClient(nodes, options, eventLoop);
     replicaClient = new ClusterClient(nodes, options.withReplicaReads(true), eventLoop);
     transactionClient = new ClusterClient(nodes, options, eventLoop);

@@ -13,7 +13,9 @@ import java.util.List;
 /** Records the status that every node reports, and waits for sites to recover. */
 public final class StatusMonitor implements AutoCloseable {
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A status request reaches every node of a site, so this keeps the work per node constant. */
+  private static final int MAX_SITE_SAMPLES_PER_INTERVAL = 5;
 
   private final Recorder recorder;
   private final List<Thread> threads = new ArrayList<>();
@@ -23,8 +25,12 @@ public final class StatusMonitor implements AutoCloseable {
   public StatusMonitor(List<Site> sites, Recorder recorder) {
     this.recorder = recorder;
     for (Site site : sites) {
-      for (String address : site.adminAddresses()) {
-        threads.add(Thread.ofVirtual().start(() -> sampleNode(address)));
+      int groupCount = Math.ceilDiv(site.adminClients().size(), MAX_SITE_SAMPLES_PER_INTERVAL);
+      Duration interval = SAMPLE_INTERVAL.multipliedBy(groupCount);
+      for (AdminClient client : site.adminClients()) {
+        Duration initialDelay = SAMPLE_INTERVAL.multipliedBy(threads.size() % groupCount);
+        threads.add(
+            Thread.ofVirtual().start(() -> sampleNode(site, client, initialDelay, interval)));
       }
     }
   }
@@ -52,7 +58,7 @@ public final class StatusMonitor implements AutoCloseable {
           "the recovery of " + site.name(),
           timeout,
           () -> {
-            JsonNode status = recordStatus(site.adminAddresses().getFirst());
+            JsonNode status = recordStatus(site.adminClients().getFirst());
             if (!status.path("source").asText().equals(source)
                 || !isRecovered(status, startMicros)) {
               throw new IOException(status.toString());
@@ -62,10 +68,10 @@ public final class StatusMonitor implements AutoCloseable {
     }
   }
 
-  /** Returns the status that the node at the admin address {@code address} reports now. */
-  public JsonNode recordStatus(String address) throws IOException {
+  /** Returns the status that the node of {@code client} reports now. */
+  public JsonNode recordStatus(AdminClient client) throws IOException {
     long startMicros = recorder.getTimeMicros();
-    JsonNode status = new AdminClient(address, STATUS_TIMEOUT).getStatus();
+    JsonNode status = client.getStatus();
     long endMicros = recorder.getTimeMicros();
     String site = status.required("site").asText();
     int epoch = status.required("epoch").asInt();
@@ -132,20 +138,21 @@ public final class StatusMonitor implements AutoCloseable {
         progress.path("pending_writes").asLong());
   }
 
-  private void sampleNode(String address) {
+  private void sampleNode(Site site, AdminClient client, Duration initialDelay, Duration interval) {
     try {
+      Thread.sleep(initialDelay);
       while (!closed) {
         try {
-          recordStatus(address);
+          recordStatus(client);
         } catch (IOException _) {
           // A node that is down reports nothing, which understates nothing.
         } catch (RuntimeException e) {
           recorder.recordEvent(
               new Event.Failure(
-                  recorder.getTimeMicros(), "the status of " + address + " is malformed: " + e));
+                  recorder.getTimeMicros(), "a status of " + site.name() + " is malformed: " + e));
           return;
         }
-        Thread.sleep(SAMPLE_INTERVAL);
+        Thread.sleep(interval);
       }
     } catch (InterruptedException _) {
       // close() ends the thread.

@@ -3,7 +3,6 @@ package io.headwater.checker.load;
 import io.headwater.checker.history.Event;
 import io.headwater.checker.history.Operation;
 import io.headwater.checker.history.Recorder;
-import io.headwater.client.ClientOptions;
 import io.headwater.client.ClusterClient;
 import io.headwater.client.Reply;
 import io.netty.channel.IoEventLoop;
@@ -116,7 +115,7 @@ public final class Workload implements AutoCloseable {
       throws IOException, InterruptedException {
     List<InetSocketAddress> nodes = Objects.requireNonNull(loads.get(site)).getNodes();
     var storedKeys = new TreeSet<String>();
-    try (var client = new ClusterClient(nodes, ClientOptions.DEFAULT, eventLoop)) {
+    try (var client = new ClusterClient(nodes, site.clientOptions(), eventLoop)) {
       for (InetSocketAddress node : nodes) {
         storedKeys.addAll(
             Polling.retryUntilSuccess("SCAN at " + node, timeout, () -> scanNode(client, node)));

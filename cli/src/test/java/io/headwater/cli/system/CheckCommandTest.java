@@ -62,6 +62,8 @@ class CheckCommandTest {
     runCheck("--nodes=2").assertError(2, "--nodes is 2");
     runCheck("--rate=0").assertError(2, "--rate is 0");
     runCheck("--site=site-a").assertError(2, "NAME=HOST:PORT");
+    runCheck("--failover").assertError(2, "--failover requires --site");
+    runCheck("--credentials=writer.toml").assertError(2, "--admin-credentials");
     runCheck("--history=" + Files.writeString(directory.resolve("text"), "text"))
         .assertError(1, "is unreadable");
   }

@@ -1,0 +1,138 @@
+package io.headwater.checker.faults;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.headwater.checker.history.Event;
+import io.headwater.checker.history.Operation;
+import io.headwater.checker.history.Recorder;
+import io.headwater.checker.load.Polling;
+import io.headwater.checker.load.Site;
+import io.headwater.checker.load.StatusMonitor;
+import io.headwater.checker.load.Values;
+import io.headwater.client.AdminClient;
+import io.headwater.client.Reply.Outcome;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/**
+ * Runs admin commands, and records those that change the source.
+ *
+ * @param timeout limits each recovery and command
+ */
+public record Operator(
+    List<Site> sites,
+    Recorder recorder,
+    StatusMonitor monitor,
+    SplittableRandom random,
+    Duration timeout,
+    Consumer<String> progressListener) {
+  /** Runs a command at a random node of {@code site}, and repeats it while it fails. */
+  JsonNode runCommand(Site site, String path, Map<String, Object> options)
+      throws IOException, InterruptedException {
+    AdminClient client = shuffleList(site.adminClients()).getFirst();
+    return Polling.retryUntilSuccess(
+        path + " at " + site.name(), timeout, () -> client.postJson(path, options, timeout));
+  }
+
+  void awaitRecovery(Site source) throws IOException, InterruptedException {
+    monitor.awaitRecovery(sites, source.name(), timeout);
+  }
+
+  void printProgress(String message) {
+    progressListener.accept(message);
+  }
+
+  <T> List<T> shuffleList(List<T> elements) {
+    List<T> shuffled = new ArrayList<>(elements);
+    Collections.shuffle(shuffled, random);
+    return shuffled;
+  }
+
+  void runSwitchover(Site from, Site to) throws IOException, InterruptedException {
+    long startMicros = recorder.getTimeMicros();
+    JsonNode report = runCommand(from, "/v1/switchover", Map.of("to", to.name(), "yes", true));
+    recorder.recordEvent(
+        new Event.SourceChange(
+            to.name(),
+            report.required("epoch").asInt(),
+            startMicros,
+            recorder.getTimeMicros(),
+            null,
+            List.of(),
+            startMicros,
+            true));
+    awaitRecovery(to);
+  }
+
+  void promoteSite(Site target, long sourceLossMicros, boolean steadyState)
+      throws IOException, InterruptedException {
+    long startMicros = recorder.getTimeMicros();
+    JsonNode report = runCommand(target, "/v1/promote", Map.of("yes", true));
+    recorder.recordEvent(
+        new Event.SourceChange(
+            target.name(),
+            report.required("epoch").asInt(),
+            startMicros,
+            recorder.getTimeMicros(),
+            StatusMonitor.parseLossWindow(report.required("loss_window")),
+            report
+                .required("partitions")
+                .valueStream()
+                .map(partition -> StatusMonitor.parseTimeMicros(partition.required("start")))
+                .toList(),
+            sourceLossMicros,
+            steadyState));
+  }
+
+  /**
+   * Records that the former {@code source} streams from {@code target}, and applies its lost
+   * writes.
+   */
+  void finishRejoin(Site source, Site target) throws IOException, InterruptedException {
+    recorder.recordEvent(new Event.Rejoin(source.name(), recorder.getTimeMicros()));
+    List<JsonNode> writes = new ArrayList<>();
+    JsonNode page = runCommand(source, "/v1/lost-writes/list", Map.of());
+    page.required("writes").forEach(writes::add);
+    while (page.has("next_cursor")) {
+      page =
+          runCommand(
+              source,
+              "/v1/lost-writes/list",
+              Map.of("cursor", page.required("next_cursor").asText()));
+      page.required("writes").forEach(writes::add);
+    }
+    long startMicros = recorder.getTimeMicros();
+    JsonNode report = runCommand(source, "/v1/lost-writes/apply", Map.of("yes", true));
+    long endMicros = recorder.getTimeMicros();
+    printProgress("  lost writes: " + report);
+    for (JsonNode write : writes) {
+      // The second key of a pair is recorded under the first key's name.
+      String key = write.required("key").asText().replaceAll("[{}]", "");
+      List<byte[]> elements =
+          write
+              .required("elements_base64")
+              .valueStream()
+              .map(element -> Base64.getDecoder().decode(element.asText()))
+              .toList();
+      recorder.recordEvent(
+          new Operation(
+              target.name(),
+              "",
+              key,
+              Operation.Action.RESTORE,
+              Values.decodeState(key, elements),
+              "",
+              Outcome.UNKNOWN,
+              "",
+              "",
+              startMicros,
+              endMicros));
+    }
+  }
+}
