@@ -2,6 +2,7 @@ package io.headwater.bench;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.headwater.bench.load.LoadGenerator;
+import io.headwater.bench.load.ProcessBarrier;
 import io.headwater.bench.load.RunClock;
 import io.headwater.bench.load.SiteAddresses;
 import io.headwater.bench.recording.BenchmarkPlan;
@@ -25,6 +26,12 @@ final class BenchmarkRun {
 
   /** Without status, the wait for the sinks is the promised lag plus a margin. */
   private static final Duration FIXED_SYNC_WAIT = Duration.ofSeconds(15);
+
+  /** The time in which every process learns that the last one has reached the start barrier. */
+  private static final Duration START_DELAY = Duration.ofSeconds(10);
+
+  private static final String PRELOAD_BARRIER = "preload";
+  private static final String START_BARRIER = "start";
 
   private static final long BASE_HEAP_BYTES = 3L << 30;
   private static final long HEAP_BYTES_PER_KEY = 400;
@@ -62,7 +69,8 @@ final class BenchmarkRun {
             : 0;
     try (var generator = new LoadGenerator(plan, processIndex, sites.getAddresses())) {
       double preloadSeconds = preloaded ? 0 : preloadSites(generator);
-      RunClock clock = createClock(startTime);
+      RunClock clock =
+          createClock(startTime == null && hasOtherProcesses() ? awaitStartTime() : startTime);
       sites.setLinkCapped(true);
       generator.startLoad(clock);
       var printer = new ProgressPrinter(plan, generator, clock, progressInterval, output);
@@ -74,6 +82,10 @@ final class BenchmarkRun {
                 .runScenario(preloadSeconds);
       }
       generator.stopLoad();
+      if (hasOtherProcesses()) {
+        createBarrier(PRELOAD_BARRIER).deleteKey();
+        createBarrier(START_BARRIER).deleteKey();
+      }
       RunRecording.Comparison comparison = compareSites(generator, existingKeyCount);
       return new RunRecording(
           RunRecording.FORMAT_VERSION,
@@ -110,12 +122,34 @@ final class BenchmarkRun {
     output.accept(String.format(Locale.ROOT, "Preloading %,d keys", keyCount));
     sites.setLinkCapped(false);
     generator.preloadKeys(count -> printKeyCount(count, clock));
+    if (hasOtherProcesses()) {
+      output.accept("Waiting for the preloads of the other processes");
+      createBarrier(PRELOAD_BARRIER).awaitProcesses(processIndex, PRELOAD_SYNC_TIMEOUT);
+    }
     if (!waitForSinks(PRELOAD_SYNC_TIMEOUT)) {
       throw new IOException(
           "the sinks lack preloaded keys after " + PRELOAD_SYNC_TIMEOUT.toMinutes() + " minutes");
     }
     output.accept("All sites hold the keys after %.0f s".formatted(clock.getSeconds()));
     return clock.getMillis() / 1000.0;
+  }
+
+  /** Process 0 reaches the barrier once the sinks hold all preloads. */
+  private Instant awaitStartTime() throws IOException, InterruptedException {
+    return createBarrier(START_BARRIER)
+        .awaitProcesses(processIndex, PRELOAD_SYNC_TIMEOUT)
+        .plus(START_DELAY);
+  }
+
+  private ProcessBarrier createBarrier(String name) {
+    return new ProcessBarrier(
+        sites.getAddresses().getFirst(),
+        "bench:" + plan.workload().seed() + ":" + name,
+        plan.load().processCount());
+  }
+
+  private boolean hasOtherProcesses() {
+    return plan.load().processCount() > 1;
   }
 
   private RunClock createClock(@Nullable Instant startTime) throws IOException {
@@ -158,7 +192,7 @@ final class BenchmarkRun {
 
   private boolean waitForSinks(Duration timeout) throws InterruptedException {
     // Other processes stop up to one latency window later, and their keys are counted too.
-    if (!admin.hasAddresses() || plan.load().processCount() > 1) {
+    if (!admin.hasAddresses() || hasOtherProcesses()) {
       Thread.sleep(FIXED_SYNC_WAIT);
     }
     return !admin.hasAddresses()

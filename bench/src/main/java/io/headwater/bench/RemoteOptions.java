@@ -86,7 +86,7 @@ final class RemoteOptions {
   @Option(
       names = "--start-at",
       paramLabel = "TIME",
-      description = "When the warm-up starts, in RFC 3339. Default: after the preload.")
+      description = "When the warm-up starts, in RFC 3339. Default: after all preloads.")
   @Nullable Instant startTime;
 
   @Option(
@@ -101,8 +101,8 @@ final class RemoteOptions {
       throw new IllegalArgumentException(
           "--process-index is %d; expected 0 to %d".formatted(processIndex, processCount - 1));
     }
-    if (processCount > 1 && (sites.isEmpty() || startTime == null)) {
-      throw new IllegalArgumentException("--processes above 1 requires --site and --start-at");
+    if (processCount > 1 && sites.isEmpty()) {
+      throw new IllegalArgumentException("--processes above 1 requires --site");
     }
     if (preload != Preload.FIRST && sites.isEmpty()) {
       throw new IllegalArgumentException("--preload only and --preload skip require --site");
