@@ -6,12 +6,24 @@ import java.util.List;
 /**
  * Opens connections to the gateways of one site. Attempts overlap, because one that started during
  * a silent cut may stay stalled long after the cut ends. Runs on the I/O scheduler.
+ *
+ * <p>After a cut all nodes dial at once. If their TLS handshakes saturate the link, all of them
+ * time out. So the period of the attempts grows with the site, and doubles while handshakes start
+ * but do not finish (journal/scale.md).
  */
 final class GatewayDialer {
   /** How often a node that uses a fallback gateway tries its preferred one. */
   private static final int PREFERRED_RETRY_TICKS = 16;
 
-  private static final int FALLBACK_RETRY_TICKS = 2;
+  /** All nodes of a site together dial about this many preferred gateways per tick. */
+  private static final int SITE_ATTEMPTS_PER_TICK = 5;
+
+  private static final int MAX_PERIOD_TICKS = 64;
+  private static final long PERIODS_PER_FALLBACK_ATTEMPT = 2;
+
+  /** The backoff ends after this long without a slow handshake. */
+  private static final int BACKOFF_EXPIRY_TICKS = 2 * MAX_PERIOD_TICKS;
+
   private static final int MAX_IMMEDIATE_RETRIES_PER_TICK = 4;
 
   private final NodeContext node;
@@ -22,6 +34,8 @@ final class GatewayDialer {
   private int fallbackAttemptCount;
   private int immediateRetryCount;
   private long tickCount;
+  private int backoffFactor = 1;
+  private long backoffExpiryTick;
 
   GatewayDialer(NodeContext node, SiteContext site, OutboundConnection.Owner owner) {
     this.node = node;
@@ -39,10 +53,17 @@ final class GatewayDialer {
     tickCount++;
     immediateRetryCount = 0;
     List.copyOf(attempts).forEach(OutboundConnection::handleTick);
-    if (!connected || (!hasPreferredGateway && tickCount % PREFERRED_RETRY_TICKS == 0)) {
+    if (hasPreferredGateway || tickCount >= backoffExpiryTick) {
+      backoffFactor = 1;
+    }
+    int periodTicks = computePeriodTicks();
+    // The offset makes nodes that started together take turns.
+    long shiftedTick = tickCount + node.nodeId() % periodTicks;
+    if (!hasPreferredGateway
+        && shiftedTick % (connected ? Math.max(PREFERRED_RETRY_TICKS, periodTicks) : periodTicks) == 0) {
       dialPreferredGateway();
     }
-    if (!connected && tickCount % FALLBACK_RETRY_TICKS == 0) {
+    if (!connected && shiftedTick % (PERIODS_PER_FALLBACK_ATTEMPT * periodTicks) == 0) {
       dialFallbackGateway();
     }
   }
@@ -63,6 +84,10 @@ final class GatewayDialer {
 
   void removeAttempt(OutboundConnection connection) {
     attempts.remove(connection);
+    if (connection.wasHandshakeTooSlow()) {
+      backoffFactor = Math.min(2 * backoffFactor, MAX_PERIOD_TICKS);
+      backoffExpiryTick = tickCount + BACKOFF_EXPIRY_TICKS;
+    }
   }
 
   /** Ends the attempts that cannot reach a better gateway than {@code accepted} has. */
@@ -75,6 +100,12 @@ final class GatewayDialer {
         attempts.remove(attempt);
       }
     }
+  }
+
+  /** Takes the size of the other site as an estimate of this site's size. */
+  private int computePeriodTicks() {
+    long baseTicks = Math.ceilDiv(site.getAddresses().size(), SITE_ATTEMPTS_PER_TICK);
+    return Math.clamp(baseTicks * backoffFactor, 1, MAX_PERIOD_TICKS);
   }
 
   private void dialFallbackGateway() {

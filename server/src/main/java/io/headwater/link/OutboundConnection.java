@@ -131,6 +131,11 @@ final class OutboundConnection implements Network.Listener {
     return !accepted && silentTickCount >= HANDSHAKE_TIMEOUT_TICKS;
   }
 
+  /** Returns whether the handshake timed out although the gateway was reachable. */
+  boolean wasHandshakeTooSlow() {
+    return hasHandshakeTimedOut() && connection.hasReceivedTlsData();
+  }
+
   void sendFrame(byte[] frame) {
     unsentFrames.add(frame);
     unsentBytes += frame.length;

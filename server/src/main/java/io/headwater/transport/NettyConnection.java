@@ -27,6 +27,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Netw
   private @Nullable String certifiedSite;
   private boolean closed;
   private boolean flushScheduled;
+  private boolean receivedData;
 
   /** The bytes of the first unwritten message that are written; -1 before its length is. */
   private int writeOffset = -1;
@@ -65,6 +66,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Netw
   @Override
   public @Nullable String getCertifiedSite() {
     return certifiedSite;
+  }
+
+  @Override
+  public boolean hasReceivedTlsData() {
+    return receivedData && certifiedSite != null;
   }
 
   @Override
@@ -108,6 +114,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Netw
   @Override
   public void channelActive(ChannelHandlerContext context) {
     scheduleFlush();
+  }
+
+  /** The TLS handler passes this event on even if the read yielded no plaintext. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    receivedData = true;
   }
 
   @Override

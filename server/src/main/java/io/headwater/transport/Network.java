@@ -31,6 +31,11 @@ public interface Network {
      */
     @Nullable String getCertifiedSite();
 
+    /** Returns whether the other end has sent any part of a TLS handshake. */
+    default boolean hasReceivedTlsData() {
+      return false;
+    }
+
     /** Returns why the other end cannot be a node of {@code site}, or an empty string if it can. */
     default String describeSiteMismatch(String site) {
       String certifiedSite = getCertifiedSite();

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Simulated sites "a", "b", ... of link hubs. Each site has one cap for what it sends. */
@@ -34,6 +35,7 @@ final class SimulatedSites {
   DeliveryListener deliveryListener = (_, _, _) -> {};
   long maxBytesPerSecond;
   boolean relay;
+  UnaryOperator<Network> linkNetworkDecorator = UnaryOperator.identity();
 
   /** Maps a node's choice of leader to another, to simulate stale routing information. */
   final Map<String, IntUnaryOperator> leaderOverrides = new LinkedHashMap<>();
@@ -100,7 +102,7 @@ final class SimulatedSites {
     var hub =
         new LinkHub(
             new LinkConfig(site, PARTITION_COUNT, remoteSites, maxBytesPerSecond, relay),
-            processNetwork,
+            linkNetworkDecorator.apply(processNetwork),
             mesh,
             process.getClock(),
             _ -> process.createScheduler(),
