@@ -3,6 +3,7 @@ package io.headwater.simulation.sites;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** The run of one seed: random faults under load, then a phase without faults. */
@@ -11,8 +12,14 @@ final class SimulationRun {
   private final List<FaultInjector.Fault> faults;
 
   SimulationRun(long seed, boolean traced) {
+    this(seed, traced, UnaryOperator.identity());
+  }
+
+  /** {@code adjustment} changes the parameters that {@code seed} selects. */
+  SimulationRun(long seed, boolean traced, UnaryOperator<RunParameters> adjustment) {
     var random = new SplittableRandom(~seed);
-    deployment = new Deployment(seed, RunParameters.drawParameters(random), traced);
+    deployment =
+        new Deployment(seed, adjustment.apply(RunParameters.drawParameters(random)), traced);
     faults = FaultInjector.drawFaults(random);
   }
 
