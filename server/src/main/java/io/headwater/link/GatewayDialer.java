@@ -60,7 +60,8 @@ final class GatewayDialer {
     // The offset makes nodes that started together take turns.
     long shiftedTick = tickCount + node.nodeId() % periodTicks;
     if (!hasPreferredGateway
-        && shiftedTick % (connected ? Math.max(PREFERRED_RETRY_TICKS, periodTicks) : periodTicks) == 0) {
+        && shiftedTick % (connected ? Math.max(PREFERRED_RETRY_TICKS, periodTicks) : periodTicks)
+            == 0) {
       dialPreferredGateway();
     }
     if (!connected && shiftedTick % (PERIODS_PER_FALLBACK_ATTEMPT * periodTicks) == 0) {
