@@ -25,6 +25,11 @@ import org.jspecify.annotations.Nullable;
  * the new epoch always does.
  */
 final class Adoption {
+  /**
+   * Bounds the deletes of one entry, since a part of an offer can span any number of local keys.
+   */
+  private static final int MAX_UNLISTED_BYTES = 512 << 10;
+
   private final LeaderContext context;
   private final SinkTracker sink;
   private final SendWindow window;
@@ -90,10 +95,10 @@ final class Adoption {
         adoptChange(statement);
       }
     }
-    if (offer.keyHashes() != null) {
-      adoptUnlistedKeys(new LongOpenHashSet(offer.keyHashes()), offer.nextHash());
-    }
-    firstHash = offer.nextHash();
+    firstHash =
+        offer.keyHashes() == null
+            ? offer.nextHash()
+            : adoptUnlistedKeys(new LongOpenHashSet(offer.keyHashes()), offer.nextHash());
     // What was adopted before a refusal stays, and so does the doubt about its purged deletes.
     if (undecidableKey == null ? firstHash == 0 : absenceAdopted) {
       context.state().inheritedHorizon =
@@ -168,9 +173,12 @@ final class Adoption {
   /**
    * Treats each local key of the offered part that the sink lacks as absent at the sink's complete
    * position.
+   *
+   * @return the hash at which the next pull starts, or 0 after the last key
    */
-  private void adoptUnlistedKeys(LongSet sinkKeyHashes, long endHash) {
+  private long adoptUnlistedKeys(LongSet sinkKeyHashes, long endHash) {
     List<Key> unlistedKeys = new ArrayList<>();
+    long[] byteCount = {0};
     context
         .getStore()
         .scanMetadata(
@@ -184,13 +192,15 @@ final class Adoption {
                   && !metadata.origin().isAfter(hello.position())
                   && !sinkKeyHashes.contains(key.getHash())) {
                 unlistedKeys.add(key);
+                byteCount[0] += key.getBytes().length + Fullsync.METADATA_BYTES_PER_KEY;
               }
-              return true;
+              return byteCount[0] < MAX_UNLISTED_BYTES;
             });
     unlistedKeys.forEach(
         key ->
             adoptAbsence(
                 key, hello.coverage().getCompletePosition(key.getLeaf(), hello.position())));
+    return byteCount[0] < MAX_UNLISTED_BYTES ? endHash : unlistedKeys.getLast().getHash();
   }
 
   private void writeAdoptedChange(Key key, Version origin, byte @Nullable [] record) {

@@ -84,6 +84,38 @@ class RoleChangeTest {
   }
 
   @Test
+  void newSourceAdoptsPurgedDeletesThatExceedOneLogEntry() {
+    var deployment =
+        new CoreDeployment(1, List.of("a", "b", "c"), 1, 1, "tombstone_max_bytes = \"1MiB\"");
+    deployment.waitUntilReady();
+    deployment.waitUntilStreaming("a-1");
+    List<String> names =
+        IntStream.range(0, 700).mapToObj(index -> index + "x".repeat(65_000)).toList();
+    names.forEach(name -> deployment.writeKey("a-1", name));
+    deployment.writeKey("a-1", "kept");
+    deployment.waitUntilStreaming("a-1");
+    deployment.waitForStatus("b-1", status -> status.keyCount() == names.size() + 1);
+    deployment.cutSite("b");
+    for (String name : names) {
+      Key key = new Key(name.getBytes(UTF_8));
+      assertThat(
+              deployment.awaitResult(
+                  deployment.submitOperation(
+                      "a-1", name, true, keyspace -> keyspace.deleteRecord(key))))
+          .isNull();
+    }
+    deployment.waitForStatus(
+        "c-1", status -> status.keyCount() == 1 && status.tombstoneBytes() <= 1 << 20);
+    deployment.crashNode("a-1");
+    deployment.network.healAll();
+
+    promoteSite(deployment, "b-1", false, 0);
+
+    deployment.waitForStatus("b-1", status -> status.keyCount() == 1);
+    assertThat(deployment.hasKey("b-1", "kept")).isTrue();
+  }
+
+  @Test
   void promotionRefusesSourceAndUnseededSink() {
     var deployment = new CoreDeployment(2, List.of("a", "b"), 3, 6);
     deployment.cutSite("a");
