@@ -122,12 +122,16 @@ final class PackedCollection {
   /** Returns the index of {@code member} in a sorted set, or -1, by a linear search. */
   int findScoredMember(byte[] member) {
     byte[] encoded = new ByteWriter().writeSizedBytes(member).toByteArray();
+    // Members tend to share a prefix, so their last two bytes reject most entries.
+    int last = encoded.length - 1;
+    int secondLast = Math.max(0, last - 1);
     int[] entryOffsets = getOffsets();
     for (int index = 0; index < count; index++) {
       int start = entryOffsets[index];
       int end = start + encoded.length;
       if (end <= record.length
-          && record[end - 1] == encoded[encoded.length - 1]
+          && record[start + last] == encoded[last]
+          && record[start + secondLast] == encoded[secondLast]
           && Arrays.equals(record, start, end, encoded, 0, encoded.length)) {
         return index;
       }

@@ -32,6 +32,7 @@ final class NodeScan {
   private final BitSet ownedPartitions;
   private final List<Key> keys = new ArrayList<>();
   private long keyCount;
+  private int countedPartitionCount;
 
   /** Reads a {@code result} from a partition instead of writing a reply. */
   private static final class PartitionTask<T> implements Task {
@@ -73,8 +74,7 @@ final class NodeScan {
         Access.READ,
         KeyPositions.NONE,
         (session, _, request) ->
-            session.connection.runAlone(
-                request, () -> new NodeScan(session, request).countKeys(0)));
+            session.connection.runAlone(request, () -> new NodeScan(session, request).countKeys()));
     table.addAsyncCommand(
         "scan",
         -2,
@@ -87,20 +87,24 @@ final class NodeScan {
         });
   }
 
-  private void countKeys(int firstPartition) {
-    int partition = ownedPartitions.nextSetBit(firstPartition);
-    if (partition < 0) {
+  /** Reads all partitions at once, so that they share one round trip to the peers. */
+  private void countKeys() {
+    finishCountIfComplete();
+    ownedPartitions.stream()
+        .forEach(partition -> readPartition(partition, Keyspace::getKeyCount, this::addCount));
+  }
+
+  private void addCount(long partitionKeyCount) {
+    keyCount += partitionKeyCount;
+    countedPartitionCount++;
+    finishCountIfComplete();
+  }
+
+  private void finishCountIfComplete() {
+    if (countedPartitionCount == ownedPartitions.cardinality()) {
       request.reply.writeInteger(keyCount);
       connection.finishRequest(request);
-      return;
     }
-    readPartition(
-        partition,
-        Keyspace::getKeyCount,
-        count -> {
-          keyCount += count;
-          countKeys(partition + 1);
-        });
   }
 
   private void scanKeys(KeyScan scan, int firstPartition) {
@@ -135,9 +139,13 @@ final class NodeScan {
   private <T> void readPartition(
       int partition, Function<Keyspace, T> reader, Consumer<T> continuation) {
     PartitionTask<T> task = new PartitionTask<>(reader);
+    Request partitionRequest = new Request(request.reply.isResp3(), request.receivedNanos);
     Runnable completionHandler =
         () -> {
-          if (request.reply.isError()) {
+          if (request.finished) {
+            return; // Another partition has failed.
+          }
+          if (partitionRequest.reply.isError()) {
             request.reply.setError(
                 "TRYAGAIN Partition " + partition + " is unavailable or has moved to another node");
             connection.finishRequest(request);
@@ -148,6 +156,6 @@ final class NodeScan {
     // A follower may answer, in case the leadership has moved since the command started.
     connection.submitTask(
         Slots.getFirstSlot(partition, partitionCount),
-        new RoutedTask(request, task, true, completionHandler));
+        new RoutedTask(partitionRequest, task, true, completionHandler));
   }
 }
