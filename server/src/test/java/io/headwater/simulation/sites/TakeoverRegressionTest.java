@@ -296,9 +296,12 @@ final class TakeoverRegressionTest {
     assertThat(Duration.between(window.start(), window.end()))
         .isBetween(Duration.ofSeconds(10), Duration.ofSeconds(20));
     assertThat(sites.getStatus(site).promotion().lossWindow().sourceFenced()).isFalse();
+    sites.deployment.network.healAll();
+    sites.waitUntilStreaming();
+    // checkConvergence applies the lost writes in a quarter of its runs, which empties the list.
+    assertThat(sites.listLostWrites(sites.siteB)).containsExactly(lostWrite);
     sites.checkConvergence();
     assertThat(sites.getStatus(site).promotion().lossWindow().sourceFenced()).isTrue();
-    assertThat(sites.listLostWrites(sites.siteB)).containsExactly(lostWrite);
   }
 
   /** Leaves site A rejoining site B, and returns its unrepaired write of key 0. */
