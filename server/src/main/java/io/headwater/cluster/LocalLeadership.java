@@ -34,6 +34,15 @@ final class LocalLeadership {
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_TRANSFERS_PER_TICK = 16;
 
+  /**
+   * During a rebalance and for {@link #PACING_PERIOD} after it, optional transfers are spaced by
+   * this time divided by the partition count. Few reads then wait at once, and a new JVM compiles
+   * the client path under a small share of the load (journal/membership.md).
+   */
+  private static final Duration PACED_ROUND_DURATION = Duration.ofSeconds(30);
+
+  private static final Duration PACING_PERIOD = Duration.ofSeconds(10);
+
   private record Backoff(Duration delay, long endNanos) {}
 
   private final ControlContext context;
@@ -43,6 +52,8 @@ final class LocalLeadership {
   private final SortedMap<Integer, Long> termsByGroup = new TreeMap<>();
   private final Map<Integer, Long> transferTimesNanos = new HashMap<>();
   private final Map<Integer, Backoff> backoffs = new HashMap<>();
+  private long pacingEndNanos;
+  private long nextPacedTransferNanos;
   private @Nullable Announcement lastAnnouncement;
   private long nextAnnouncementNanos;
   private boolean stopping;
@@ -53,6 +64,8 @@ final class LocalLeadership {
     this.metadata = metadata;
     this.directory = directory;
     this.node = node;
+    pacingEndNanos = context.clock().getNanoTime();
+    nextPacedTransferNanos = pacingEndNanos;
   }
 
   void handleLeadershipChange(int groupId, long term) {
@@ -91,6 +104,9 @@ final class LocalLeadership {
   /** Starts the leadership transfers that are due. */
   void balanceLeaders() {
     forgetDeletedReplicas();
+    if (metadata.getDocument().layout().countRemainingMoves() > 0) {
+      pacingEndNanos = context.computeDeadline(PACING_PERIOD);
+    }
     int transferCount = 0;
     for (int groupId : termsByGroup.keySet()) {
       HostedReplica replica = node.getReplicas().get(groupId);
@@ -98,7 +114,9 @@ final class LocalLeadership {
       Optional<Integer> successor = chooseSuccessor(groupId, group);
       if (successor.isEmpty()) {
         transferTimesNanos.remove(groupId);
-      } else if ((stopping || transferCount < MAX_TRANSFERS_PER_TICK) && isTransferDue(groupId)) {
+      } else if ((stopping || transferCount < MAX_TRANSFERS_PER_TICK)
+          && isTransferDue(groupId)
+          && tryReserveTransfer()) {
         transferCount++;
         extendBackoff(groupId);
         if (replica == null) {
@@ -176,6 +194,19 @@ final class LocalLeadership {
     return (mustHandOver() || replaced) && !candidates.isEmpty()
         ? Optional.of(candidates.get(groupId % candidates.size()))
         : Optional.empty();
+  }
+
+  private boolean tryReserveTransfer() {
+    if (mustHandOver() || context.hasPassed(pacingEndNanos)) {
+      return true;
+    }
+    if (!context.hasPassed(nextPacedTransferNanos)) {
+      return false;
+    }
+    nextPacedTransferNanos =
+        context.computeDeadline(
+            PACED_ROUND_DURATION.dividedBy(context.config().cluster().partitionCount()));
+    return true;
   }
 
   private boolean isTransferDue(int groupId) {

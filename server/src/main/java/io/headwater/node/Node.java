@@ -143,6 +143,7 @@ public final class Node implements AutoCloseable {
     ThreadPriorities.startAdjusting(
         "client|consensus|log-sync|read-|partition|VM Thread|ZDriver|ZWorker",
         "rocksdb|C2 Compiler");
+    ClassPreloader.initializeClasses();
     var stopping = new AtomicBoolean();
     Node node =
         start(

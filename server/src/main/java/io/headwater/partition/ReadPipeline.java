@@ -95,7 +95,7 @@ final class ReadPipeline {
     }
     if (awaitingApply.size() < operations.size()) {
       RaftGroup group = replica.getRaftGroup();
-      group.requestReadIndex(
+      group.requestLeaderReadIndex(
           index -> {
             if (index != RaftGroup.READ_FAILED && group.getStatus().term() == leader.getTerm()) {
               executed.forEach(Operation::onSuccess);

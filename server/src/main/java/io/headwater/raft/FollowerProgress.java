@@ -22,6 +22,10 @@ final class FollowerProgress {
   private final Leader leader;
   private final GroupLog log;
   private final ArrayDeque<SentAppend> sentAppends = new ArrayDeque<>();
+
+  /** A learner gets the entries before this index at the snapshot rate, and later ones at once. */
+  private final long initialNextIndex;
+
   private long sentBytes;
   private long nextIndex;
   private long matchIndex;
@@ -31,6 +35,7 @@ final class FollowerProgress {
   private boolean responded;
   private boolean probing;
   private boolean reading;
+  private boolean throttled;
   private boolean stateValid = true;
 
   /** The follower's recovery identifier, or 0. */
@@ -48,6 +53,7 @@ final class FollowerProgress {
     this.log = replica.log;
     this.nodeId = nodeId;
     this.nextIndex = nextIndex;
+    this.initialNextIndex = nextIndex;
   }
 
   /** Records that the follower, recovering as {@code id}, voted in a unanimous election. */
@@ -101,6 +107,7 @@ final class FollowerProgress {
     long maxBytes = Math.min(windowBytes, MAX_APPEND_BYTES);
     while (!probing
         && !reading
+        && !throttled
         && sentBytes < windowBytes
         && nextIndex > log.getBaseIndex()
         && nextIndex <= log.getLastIndex()) {
@@ -143,7 +150,22 @@ final class FollowerProgress {
       sentAppends.add(sent);
       sentBytes += sent.byteCount();
       nextIndex = sent.lastIndex() + 1;
+      if (nextIndex < initialNextIndex && !replica.getMembership().voters().contains(nodeId)) {
+        throttleEntries(sent.byteCount());
+      }
     }
+  }
+
+  private void throttleEntries(long byteCount) {
+    throttled = true;
+    replica.context.scheduler.schedule(
+        replica.context.chargeSnapshotBytes(byteCount),
+        () -> {
+          throttled = false;
+          if (replica.hasRole(leader)) {
+            replica.markChanged();
+          }
+        });
   }
 
   void sendCommitIndex() {

@@ -51,6 +51,18 @@ final class GroupHandle implements RaftGroup {
   }
 
   @Override
+  public void requestLeaderReadIndex(LongConsumer callback) {
+    requests.submit(
+        () -> {
+          if (replica != null && replica.getRole() instanceof Leader) {
+            replica.reads.addRead(callback);
+          } else {
+            callback.accept(READ_FAILED);
+          }
+        });
+  }
+
+  @Override
   public void transferLeadership(int nodeId) {
     submitToLeader(leader -> leader.startHandover(nodeId));
   }

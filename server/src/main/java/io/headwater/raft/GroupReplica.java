@@ -192,6 +192,8 @@ final class GroupReplica {
     if (oldRole instanceof Leader leader) {
       leader.close();
       voter.resetElectionTimer();
+      // A replica that is being removed could never confirm them as a follower.
+      reads.failAllReads();
     } else if (oldRole instanceof Follower follower) {
       follower.abortInstall();
     }

@@ -19,6 +19,15 @@ import java.util.random.RandomGenerator;
 final class HostContext {
   static final int MAX_SNAPSHOT_TRANSFERS = 4;
 
+  /**
+   * After {@link #IDLE_NANOS} without a transfer, its rate starts here and doubles up to the limit,
+   * so that both ends compile its code without delaying reads (journal/membership.md).
+   */
+  private static final double INITIAL_BYTES_PER_SECOND = 4 << 20;
+
+  private static final double DOUBLING_NANOS = 3e9;
+  private static final long IDLE_NANOS = 10_000_000_000L;
+
   final RaftConfig config;
   final int localNodeId;
   final RandomGenerator random;
@@ -39,6 +48,7 @@ final class HostContext {
   private long groupWindowBytes;
   private final Clock clock;
   private long snapshotIdleNanos;
+  private long slowStartNanos;
 
   /** The limit on all outgoing snapshots together. */
   volatile double snapshotBytesPerSecond = Double.POSITIVE_INFINITY;
@@ -49,7 +59,7 @@ final class HostContext {
     this.localNodeId = network.getLocalNodeId();
     this.random = random;
     this.clock = environment.clock();
-    this.snapshotIdleNanos = clock.getNanoTime();
+    this.snapshotIdleNanos = clock.getNanoTime() - IDLE_NANOS;
     this.scheduler = environment.consensusScheduler();
     this.ioExecutor = environment.ioExecutor();
     this.log = new WriteAheadLog(config.log(), environment, createId());
@@ -72,12 +82,21 @@ final class HostContext {
     return groupWindowBytes;
   }
 
-  /** Charges a snapshot chunk to the rate limit, and returns the delay before the next one. */
-  Duration chargeSnapshotBytes(int byteCount) {
+  /**
+   * Charges a snapshot chunk, or old entries for a learner, to the rate limit, and returns the
+   * delay before the next one.
+   */
+  Duration chargeSnapshotBytes(long byteCount) {
     long nowNanos = clock.getNanoTime();
+    if (nowNanos - snapshotIdleNanos >= IDLE_NANOS) {
+      slowStartNanos = nowNanos;
+    }
+    double doublingCount = (nowNanos - slowStartNanos) / DOUBLING_NANOS;
+    double bytesPerSecond =
+        Math.min(
+            snapshotBytesPerSecond, INITIAL_BYTES_PER_SECOND * StrictMath.pow(2, doublingCount));
     long delayNanos =
-        Math.max(0, snapshotIdleNanos - nowNanos)
-            + (long) (byteCount * 1e9 / snapshotBytesPerSecond);
+        Math.max(0, snapshotIdleNanos - nowNanos) + (long) (byteCount * 1e9 / bytesPerSecond);
     snapshotIdleNanos = nowNanos + delayNanos;
     return Duration.ofNanos(delayNanos);
   }

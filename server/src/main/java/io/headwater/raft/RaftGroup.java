@@ -49,6 +49,9 @@ public interface RaftGroup {
    */
   void requestReadIndex(LongConsumer callback);
 
+  /** Like {@link #requestReadIndex}, but fails as soon as this replica does not lead. */
+  void requestLeaderReadIndex(LongConsumer callback);
+
   /** Hands leadership to {@code nodeId}. This replica stops leading even if the transfer fails. */
   void transferLeadership(int nodeId);
 

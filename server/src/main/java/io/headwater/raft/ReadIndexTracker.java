@@ -35,6 +35,10 @@ final class ReadIndexTracker {
   private long tickCount;
   private long lastReadTick;
   private boolean probeDue;
+
+  /** The commit index at which a new leader answered before its first commit, if one did. */
+  private long earlyReplyCommitIndex = Long.MAX_VALUE;
+
   private ReadReply leaderReply = NO_REPLY;
 
   ReadIndexTracker(GroupReplica replica) {
@@ -78,6 +82,9 @@ final class ReadIndexTracker {
       if (reply.round() >= leaderReply.round()) {
         leaderReply = reply;
       }
+    } else if (replica.getRole() instanceof Follower follower
+        && follower.leaderNodeId == senderNodeId) {
+      earlyReplyCommitIndex = replica.getCommitIndex();
     }
   }
 
@@ -94,8 +101,9 @@ final class ReadIndexTracker {
       newCallbacks = new ArrayList<>();
       probeDue = true;
     }
-    if (probeDue) {
+    if (probeDue || replica.getCommitIndex() > earlyReplyCommitIndex) {
       probeDue = false;
+      earlyReplyCommitIndex = Long.MAX_VALUE;
       sendProbes();
     }
     long readIndex;

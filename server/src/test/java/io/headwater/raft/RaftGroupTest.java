@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /** Elections, reads, snapshots and membership, in virtual time. */
@@ -117,6 +118,45 @@ class RaftGroupTest {
     assertEquals(RaftGroup.READ_FAILED, site.read(site.getNode(1), 0));
     site.simulator.runUntil(() -> leaderRead.get() == RaftGroup.READ_FAILED, TIMEOUT);
     assertEquals(0, site.getNode(0).machines.getFirst().getLeaderTerm());
+  }
+
+  @Test
+  void noReadWaitsForATickDuringAHandover() {
+    for (int delayMicros = 0; delayMicros < 10_000; delayMicros += 100) {
+      var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 1);
+      site.commitEntries(0, 1);
+      RaftGroup formerLeader = site.getNode(0).groups.getFirst();
+      var leaderRead = new AtomicLong();
+
+      formerLeader.transferLeadership(1);
+      site.simulator.runFor(Duration.ofNanos(1000L * delayMicros));
+      formerLeader.requestLeaderReadIndex(leaderRead::set);
+      AtomicLong followerRead = site.startRead(site.getNode(2), 0);
+
+      assertTrue(
+          site.simulator.tryRunUntil(
+              () -> leaderRead.get() != 0 && followerRead.get() > 0, Ticks.PERIOD),
+          "delayMicros=" + delayMicros);
+    }
+  }
+
+  @Test
+  void learnerGetsOldEntriesAtTheSnapshotRate() {
+    var site = new SimulatedSite(1, RaftConfig.DEFAULT, 4, 3, 1);
+    site.nodes.forEach(SimulatedNode::start);
+    site.commitEntries(0, 1);
+    for (int count = 0; count < 80; count++) {
+      site.propose(site.getNode(0), 0, 100_000);
+    }
+    site.commitEntries(0, 1);
+    RaftGroup leader = site.getNode(0).groups.getFirst();
+    site.getNode(0).host.setSnapshotRate(1_000_000);
+
+    leader.changeMembership(new Membership(List.of(0, 1, 2, 3), List.of()));
+
+    BooleanSupplier promoted = () -> leader.getStatus().membership().voters().contains(3);
+    assertFalse(site.simulator.tryRunUntil(promoted, Duration.ofSeconds(6)), "8 MB at 1 MB/s");
+    assertTrue(site.simulator.tryRunUntil(promoted, Duration.ofSeconds(4)));
   }
 
   @Test
