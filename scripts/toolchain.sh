@@ -66,6 +66,14 @@ require_maven() {
   exit 1
 }
 
+# set_release_class_path(root: path) -> sets RELEASE_CLASS_PATH
+# A class data archive needs the same order of jars on every file system, which `lib/*` lacks.
+set_release_class_path() {
+  local LC_ALL=C IFS=:
+  local jars=("$1"/lib/*.jar)
+  RELEASE_CLASS_PATH=${jars[*]}
+}
+
 # is_build_current(root: path) -> status
 # Sets BUILD_DIRECTORY to the latest build, and succeeds if no source is newer than it. Directories
 # are compared too, which detects deleted files.

@@ -3,7 +3,11 @@ package io.headwater.cli;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import io.headwater.client.AdminClient;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.security.NoSuchAlgorithmException;
 import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 
 /**
  * Exercises the libraries that short commands load, so that scripts/build can store their classes
@@ -14,9 +18,13 @@ final class StartupTraining {
 
   private StartupTraining() {}
 
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) throws IOException, NoSuchAlgorithmException {
     Main.createCommandLine().execute("local", "up", "--help");
     var _ = new AdminClient("127.0.0.1:7001");
+    SSLEngine engine = SSLContext.getDefault().createSSLEngine();
+    engine.setUseClientMode(true);
+    engine.wrap(
+        ByteBuffer.allocate(0), ByteBuffer.allocate(engine.getSession().getPacketBufferSize()));
     var mapper = new TomlMapper();
     mapper.readValue(mapper.writeValueAsString(new Sample("name", List.of(1.0))), Sample.class);
   }
