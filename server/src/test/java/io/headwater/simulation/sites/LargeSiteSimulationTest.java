@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Random faults under load in three sites of 40 nodes. A seed takes minutes and several GB. */
+/** Random faults under load in three sites of 40 nodes. A seed takes minutes and 7 GB or more. */
 @Tag("measurement")
 final class LargeSiteSimulationTest {
   private static final int SEED_COUNT = 12;
@@ -17,7 +17,7 @@ final class LargeSiteSimulationTest {
   @Test
   @Timeout(value = 2, unit = TimeUnit.HOURS)
   void keepsAllPromises() {
-    LongStream.range(0, SEED_COUNT).parallel().forEach(LargeSiteSimulationTest::runSeed);
+    LongStream.range(0, SEED_COUNT).forEach(LargeSiteSimulationTest::runSeed);
   }
 
   private static void runSeed(long seed) {
