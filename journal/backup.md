@@ -36,9 +36,9 @@ otherwise a former source's backup would bring lost writes back. The gap also pr
 re-created site from the backup's older values.
 
 **Chunks hold keys, not storage rows.** The exporter of Raft snapshots includes the queue and the
-store's header, and may change with any release. Chunks travel in parts of 256 KiB through the control
-channel, so any node's admin address works. The cost is Base64 and one relay: one command moves all
-data, which bounds its rate. Reading from each leader directly is the next step for sites of terabytes.
+store's header, and may change with any release. Chunks travel in binary between the command and the
+node that has them. If that node is unreachable, any other relays them through the control channel, in
+Base64 parts of 256 KiB.
 
 **Import uses ordinary commands.** `PSYNC` would give a snapshot and follow later writes, but needs an
 RDB parser for every encoding and a permission that hosted services withhold. A scan works everywhere,
@@ -56,11 +56,35 @@ Single runs with 100,000 incompressible values of 2,000 bytes in 24 partitions a
 | `backup` | 1 | 9.0 s | 23 MB/s |
 | `restore`, verification included | 1 | 9.0 s | 23 MB/s |
 
-Whether the load or the relay slowed the three-node backup was not determined. At 23 MB/s, 6 TB of
-incompressible data would take three days, so the transfer must be measured on idle machines, and
-probably spread over the nodes, before seeding beats the link in time as well as in bytes.
+### Why it was slow
+
+Most of the 4 MB/s was the machine's load: the same code later gave 11 to 13 MB/s of files, with TLS. The
+rest had four causes, which were fixed together and not measured apart:
+
+- Every request opened a connection, so each 256 KiB cost a TLS handshake.
+- Each part was Base64 in JSON, encoded twice, and passed through the control channel and its 2 ms delay.
+- The command ran with `-XX:TieredStopAtLevel=1`, which has no AES-GCM or SHA-256 intrinsics.
+- Four partitions ran at a time.
+
+Three nodes with TLS, 100,000 values of 2 KB (108 MB of files), old and new alternately, start to exit:
+
+| | Before | After |
+|---|---|---|
+| `backup` | 10.0, 8.5, 8.5 s | 5.1, 4.1, 3.8 s |
+| `status` | 1.7, 1.9, 2.1 s | 0.9, 0.9, 1.0 s |
+
+At this size the command still uses 9 s of CPU, and its profile is led by SHA-256 and GCM code that is
+not yet compiled to intrinsics. The steady rate of a long backup was not measured. One process moves
+all data, so a site of terabytes needs several.
+
+`status` gained from a class data archive in the release, reading only the selected subcommand, a TLS
+context without Netty, and not waiting 300 ms at exit for the HTTP client's thread. `lost-writes list`
+made one connection for each partition, empty or not; the node now skips the empty ones.
 
 ## What failed
+
+`import` had never worked with TLS: it sent the admin user to the client port. Every test of it ran
+without TLS, and only following the manual on generated sites found it.
 
 The test of a restored source failed on a loaded machine: 50 deleted keys came back. The sink had been
 so far behind that it never received those keys, and their tombstones were purged before its fullsync.

@@ -79,8 +79,41 @@ One run of three local sites with 24 partitions, `check --site` at 200 operation
 few thousand keys. The source grew from 3 to 6 nodes in 24 s, process starts included, and shrank to 4
 in 8 s. The check found no violation in 69,010 operations, and fullsync sent no key.
 
-Read p99 at the source was 86 ms during the change and 82 ms after it, on 16 cores with a load average
-near 150. So the run says nothing about the 10 ms target, nor about snapshots of large partitions.
+Its read p99 was 86 ms, on a machine with a load average near 150.
+
+## Read latency during a resize
+
+Single runs of `scripts/measure-resize`, each with the changes above it too. The unchanged sink shows
+the noise of the shared machine.
+
+| Change | Worst 10 s read p99 | At the sink | Slowest read |
+|---|---|---|---|
+| None | 48.6 ms | 10.4 ms | 142 ms |
+| Rate limit for learners filled from the log; slow start; classes initialized at startup; transfers to new nodes paced | 12.2 ms | 6.6 ms | 115 ms |
+| All transfers paced during a rebalance | 228 ms | 4.4 ms | 479 ms |
+| A former leader fails its pending reads at once | 11.9, 5.6 ms | 10.3, 4.4 ms | 107, 68 ms |
+
+The first estimate was that a handover cannot matter, since it delays one of 24 partitions for some tens
+of milliseconds. But replies leave a connection in order, so one delayed read delays all reads of that node.
+
+The 228 ms led to a defect that every run had, found by reading the code. A read that was pending when
+its leader stepped down continued as a follower read. Its probe reached the successor before that one's
+first commit, and was repeated two ticks later. If the replica had left the group by then, the read waited
+until the replica was deleted. It then failed anyway, because the term had changed.
+
+Write p99 still reaches 110 ms in the window in which the shrinking starts. The cause was not isolated.
+
+## A second site
+
+If all initial nodes are emptied and list only each other, they would create the site again and serve it
+empty. An explicit creation command would prevent that, but adds a step to every deployment. Instead they
+wait 2.5 s, and create nothing once a node with an unlisted identifier has connected.
+
+## A full disk
+
+A node below `storage.min_free_bytes` keeps storing replicated writes. Refusing them would remove it from
+its majorities earlier than necessary, and deletes are replicated writes too. With no space left its log
+blocks, and it confirms nothing. `NodeFailureTest` fills a follower's disk completely.
 
 ## What went wrong
 
@@ -89,9 +122,8 @@ so they were intercepted and every switchover stalled. The existing switchover t
 
 ## Not done
 
-- If all initial nodes are wiped at once, restart without `node.id` and list only each other, they
-  create a second site under the same name. The real one ignores its documents.
+- Emptied initial nodes still create a second site if no added node runs, or if all of them had been
+  removed. The real one ignores its documents.
 - The three-site simulation has no membership fault. `MembershipTest` injects crashes, wipes, pauses
   and partitions into one site, and checks acknowledged writes only.
-- The snapshot rate is fixed. It does not follow read latency as background scans do, and it does not
-  limit a new replica that is filled from the log.
+- The snapshot rate does not follow read latency as background scans do.
