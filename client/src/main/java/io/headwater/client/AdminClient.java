@@ -2,7 +2,9 @@ package io.headwater.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -36,7 +38,16 @@ public final class AdminClient {
   }
 
   private static final Duration DEFAULT_GET_TIMEOUT = Duration.ofSeconds(10);
-  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  /** A lost write of 16 MiB in Base64 exceeds Jackson's default. */
+  private static final int MAX_STRING_LENGTH = 32 << 20;
+
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper(
+          JsonFactory.builder()
+              .streamReadConstraints(
+                  StreamReadConstraints.builder().maxStringLength(MAX_STRING_LENGTH).build())
+              .build());
 
   /** Initialized on first use, because building the client loads the system's certificates. */
   private static final class Plaintext {

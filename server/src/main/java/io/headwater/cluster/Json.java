@@ -2,6 +2,8 @@ package io.headwater.cluster;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.EnumNamingStrategies;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -23,8 +25,15 @@ import java.util.TimeZone;
  * fields, and RFC 3339 times in UTC. Unknown fields are ignored, so that releases can add some.
  */
 public final class Json {
+  /** A lost write of 16 MiB in Base64 exceeds Jackson's default. */
+  private static final int MAX_STRING_LENGTH = 32 << 20;
+
   public static final ObjectMapper MAPPER =
-      JsonMapper.builder()
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxStringLength(MAX_STRING_LENGTH).build())
+                  .build())
           .addModule(new JavaTimeModule())
           .annotationIntrospector(new ComponentsOnlyIntrospector())
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

@@ -24,6 +24,30 @@ class TakeoverTest {
   @RegisterExtension final TestDeployment deployment = new TestDeployment();
 
   @Test
+  void lostWriteOfTheLargestSizeIsListed() throws IOException {
+    deployment.start(2, 1, "--set=node.memory=2GiB", "--set=cluster.partition_count=1");
+    deployment.runLocal("link", "cut", "--reset");
+    assertThat(
+            deployment
+                .getClient(SOURCE)
+                .sendCommand("SET", "large", "x".repeat(16 << 20))
+                .join()
+                .error())
+        .isEmpty();
+    deployment.runAdmin(TARGET, "promote", "--yes").assertSuccess();
+
+    deployment.runLocal("link", "heal");
+
+    CommandResult result =
+        awaitCondition()
+            .until(
+                () -> deployment.runAdmin(SOURCE, "lost-writes", "list", "--json"),
+                listed -> listed.exitCode() != 0 || listed.output().contains("large"));
+    assertThat(result.errors()).isEmpty();
+    assertThat(result.output().length()).isGreaterThan((16 << 20) * 4 / 3);
+  }
+
+  @Test
   void promotedSinkHasEveryWriteBeforeTheWindowAndAcceptsWrites(TestReporter reporter)
       throws IOException {
     deployment.start(3, 1);
