@@ -1,7 +1,6 @@
 package io.headwater.replication;
 
 import io.headwater.binary.MalformedDataException;
-import io.headwater.hashtree.SetSketch;
 import io.headwater.link.SiteLink;
 import io.headwater.partition.RetainedSnapshot;
 import io.headwater.record.Key;
@@ -12,16 +11,11 @@ import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.storage.PartitionStore;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -43,15 +37,7 @@ final class Fullsync {
 
   static final int METADATA_BYTES_PER_KEY = 64;
   private static final int TREE_FANOUT = 16;
-  private static final int MIN_SKETCH_CELLS = 16;
-  private static final int MAX_SKETCH_CELLS = 1 << 20;
-  private static final int MAX_SKETCHES_IN_FLIGHT = 8;
   private static final int MAX_CHECKS_IN_FLIGHT = 64;
-
-  /** A range that differs after {@code attemptCount} repairs by sketch. */
-  private record DifferingRange(LeafRange range, int attemptCount, int cellCount, int skipCount) {}
-
-  private record SentSketch(DifferingRange target, Long2ObjectMap<Key> keysByHash) {}
 
   private final LeaderContext context;
   private final SendWindow window;
@@ -60,15 +46,13 @@ final class Fullsync {
   private final FullsyncRequests requests;
   private final RepairSender repairs;
   private final Map<Long, Consumer<BitSet>> checkHandlers = new HashMap<>();
-  private final Map<Long, SentSketch> sentSketches = new HashMap<>();
-  private final Deque<DifferingRange> differingRanges = new ArrayDeque<>();
+  private final SketchExchange sketches;
 
   /** The leaves with a gap that some step is working on. */
   private final BitSet activeLeaves = new BitSet();
 
   private long lastRequestId;
   private int nextLeaf;
-  private double differencesPerLeaf;
   private boolean scanning;
   private boolean rootCheckNeeded = true;
   private boolean rootCheckInFlight;
@@ -82,6 +66,14 @@ final class Fullsync {
     this.gaps = stream.getGaps();
     this.requests = requests;
     this.repairs = new RepairSender(context, window, stream, requests, this::advanceFullsync);
+    this.sketches =
+        new SketchExchange(
+            context,
+            window,
+            stream,
+            requests,
+            repairs,
+            (range, attemptCount, skipCount) -> prepareCheck(range, 1, attemptCount, skipCount));
     this.nextLeaf = gaps.getCoverage().findOldestLeaf();
   }
 
@@ -121,47 +113,11 @@ final class Fullsync {
   }
 
   void receiveSketchReply(SinkMessage.SketchReply reply, List<Key> sinkKeys) {
-    SentSketch sketch = takeRequest(sentSketches, reply.requestId());
-    DifferingRange target = sketch.target;
-    if (reply.missingHashes() == null) {
-      differingRanges.addFirst(
-          new DifferingRange(
-              target.range,
-              target.attemptCount,
-              Math.min(MAX_SKETCH_CELLS, 3 * target.cellCount),
-              target.skipCount));
-    } else {
-      differencesPerLeaf =
-          (differencesPerLeaf
-                  + (double) (sinkKeys.size() + reply.missingHashes().size())
-                      / target.range.getLeafCount())
-              / 2;
-      TreeSet<Key> keys = new TreeSet<>(sinkKeys);
-      reply.missingHashes().stream()
-          .map(hash -> sketch.keysByHash.get((long) hash))
-          .filter(Objects::nonNull)
-          .forEach(keys::add);
-      // A delta that failed once, for example by a signature collision, would fail again.
-      RepairSender.Method method =
-          target.attemptCount == 0 ? RepairSender.Method.DELTA_ALWAYS : RepairSender.Method.WHOLE;
-      List<RepairSender.Candidate> candidates =
-          keys.stream()
-              .map(
-                  key ->
-                      new RepairSender.Candidate(
-                          key, Version.ZERO, estimateRecordBytes(target.range), false))
-              .toList();
-      repairs.addKeys(
-          target.range,
-          candidates,
-          method,
-          target.skipCount,
-          range -> prepareCheck(range, 1, target.attemptCount + 1, target.skipCount));
-    }
+    sketches.receiveSketchReply(reply, sinkKeys);
     advanceFullsync();
   }
 
-  private static <T> T takeRequest(Map<Long, T> pending, long requestId) {
+  static <T> T takeRequest(Map<Long, T> pending, long requestId) {
     T request = pending.remove(requestId);
     if (request == null) {
       throw new MalformedDataException("no request has requestId=" + requestId);
@@ -273,22 +229,23 @@ final class Fullsync {
           prepareCheck(
               range, Math.min(TREE_FANOUT, range.getLeafCount()), attemptCount, skipCount));
     } else {
-      differingRanges.add(new DifferingRange(range, attemptCount, 0, skipCount));
+      sketches.addRange(range, attemptCount, skipCount);
     }
   }
 
   private boolean hasRangeToScan() {
-    return differingRanges.isEmpty()
-        ? !findSelectableLeaves().isEmpty()
-        : sentSketches.size() < MAX_SKETCHES_IN_FLIGHT
-            && window.hasCapacity(SiteLink.Traffic.REPAIR);
+    return sketches.hasRanges() ? sketches.hasCapacity() : !findSelectableLeaves().isEmpty();
   }
 
   private void scanNextRange() {
     if (!hasRangeToScan()) {
       scanning = false;
-    } else if (!differingRanges.isEmpty()) {
-      sendSketch(differingRanges.remove());
+    } else if (sketches.hasRanges()) {
+      sketches.sendSketch(
+          () -> {
+            scanning = false;
+            advanceFullsync();
+          });
     } else {
       BitSet selectableLeaves = findSelectableLeaves();
       int leaf = selectableLeaves.nextSetBit(nextLeaf);
@@ -362,46 +319,5 @@ final class Fullsync {
                           repaired -> prepareCheck(repaired, 1, 0, skipCount));
                       advanceFullsync();
                     }));
-  }
-
-  private void sendSketch(DifferingRange range) {
-    int cellCount =
-        range.cellCount > 0
-            ? range.cellCount
-            : MIN_SKETCH_CELLS + (int) (2 * differencesPerLeaf * range.range.getLeafCount());
-    DifferingRange target =
-        new DifferingRange(
-            range.range,
-            range.attemptCount,
-            Math.min(cellCount, MAX_SKETCH_CELLS),
-            range.skipCount);
-    PartitionStore.TreeSummary summary = context.getStore().summarizeLeaves(target.range);
-    StreamSender.Insertion insertion = stream.reserveInsertion();
-    window
-        .getScope()
-        .readInBackground(
-            summary.keyCount() * METADATA_BYTES_PER_KEY,
-            view -> RepairReader.indexRecords(view, target.range, summary.hash()),
-            keysByHash ->
-                insertion.setAction(
-                    () -> {
-                      scanning = false;
-                      sentSketches.put(++lastRequestId, new SentSketch(target, keysByHash));
-                      byte[] cells =
-                          SetSketch.encodeSketch(
-                              keysByHash.keySet().toLongArray(), target.cellCount);
-                      requests.countPacket(
-                          window.sendPacket(
-                              new SourceMessage.Sketch(lastRequestId, target.range, cells),
-                              List.of(),
-                              SiteLink.Traffic.REPAIR),
-                          0);
-                      advanceFullsync();
-                    }));
-  }
-
-  private int estimateRecordBytes(LeafRange range) {
-    PartitionStore.TreeSummary summary = context.getStore().summarizeLeaves(range);
-    return (int) (summary.recordBytes() / Math.max(1, summary.keyCount()));
   }
 }

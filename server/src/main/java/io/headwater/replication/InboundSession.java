@@ -24,10 +24,10 @@ final class InboundSession {
   private static final Logger LOGGER = LoggerFactory.getLogger(InboundSession.class);
 
   /** Reads wait while an entry is applied, so entries are small. */
-  private static final long MAX_ENTRY_BYTES = 192 << 10;
+  private static final long MAX_ENTRY_BYTES = 96 << 10;
 
   /** With one entry at a time, the commit latency would limit a replay (journal/link-use.md). */
-  private static final int MAX_UNAPPLIED_ENTRIES = 3;
+  private static final int MAX_UNAPPLIED_ENTRIES = 6;
 
   private record Received(Packet packet, SourceMessage message) {
     boolean hasChanges() {
