@@ -187,10 +187,14 @@ final class DelayWindow {
    * Stops sending for as long as the queue needs to empty. All connections of the site do this at
    * the same time, so the link is idle only for the margin, and each then measures its true base
    * delay. That corrects a connection that started behind a standing queue.
+   *
+   * @param nodeQueueDelayNanos the highest estimate among the node's busy connections, because such
+   *     a connection underestimates the queue and would resume before it is empty
    */
-  void pauseForDrain(long nowNanos) {
-    long pauseNanos = Math.min(queueDelayNanos + DRAIN_MARGIN_NANOS, MAX_DRAIN_NANOS);
-    if (queueDelayNanos > DRAIN_MARGIN_NANOS) {
+  void pauseForDrain(long nodeQueueDelayNanos, long nowNanos) {
+    long delayNanos = Math.max(queueDelayNanos, nodeQueueDelayNanos);
+    long pauseNanos = Math.min(delayNanos + DRAIN_MARGIN_NANOS, MAX_DRAIN_NANOS);
+    if (delayNanos > DRAIN_MARGIN_NANOS) {
       pauseEndNanos = nowNanos + pauseNanos;
       nextSendNanos = Math.max(nextSendNanos, pauseEndNanos);
       drainEndNanos = nowNanos + pauseNanos + (long) (2 * roundTripNanos);

@@ -154,7 +154,13 @@ public final class LinkHub {
   private void pauseForDrain() {
     if (ticksSinceDrain >= MIN_DRAIN_SPACING_TICKS) {
       ticksSinceDrain = 0;
-      links.values().forEach(OutboundLink::pauseForDrain);
+      long queueDelayNanos =
+          links.values().stream()
+              .filter(OutboundLink::isCongested)
+              .mapToLong(OutboundLink::getQueueDelayNanos)
+              .max()
+              .orElse(0);
+      links.values().forEach(link -> link.pauseForDrain(queueDelayNanos));
     }
   }
 

@@ -143,8 +143,8 @@ final class OutboundConnection implements Network.Listener {
   }
 
   /** Lets the link's queue drain, and meanwhile samples the delay with heartbeats. */
-  void pauseForDrain() {
-    window.pauseForDrain(node.clock().getNanoTime());
+  void pauseForDrain(long nodeQueueDelayNanos) {
+    window.pauseForDrain(nodeQueueDelayNanos, node.clock().getNanoTime());
     probeWhilePaused();
   }
 

@@ -214,9 +214,13 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
         && pump.getConnection().getWindow().isCongested();
   }
 
-  void pauseForDrain() {
+  long getQueueDelayNanos() {
+    return pump == null ? 0 : pump.getConnection().getWindow().getQueueDelayNanos();
+  }
+
+  void pauseForDrain(long nodeQueueDelayNanos) {
     if (pump != null) {
-      pump.getConnection().pauseForDrain();
+      pump.getConnection().pauseForDrain(nodeQueueDelayNanos);
     }
   }
 

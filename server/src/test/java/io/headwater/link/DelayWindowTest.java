@@ -20,7 +20,7 @@ final class DelayWindowTest {
     assertTrue(window.isCongested());
 
     for (int drain = 0; drain < 3 && window.isCongested(); drain++) {
-      window.pauseForDrain(nowNanos);
+      window.pauseForDrain(window.getQueueDelayNanos(), nowNanos);
       for (long endNanos = nowNanos + DRAIN_PERIOD_NANOS; nowNanos < endNanos; ) {
         exchangeChunk(0);
       }
