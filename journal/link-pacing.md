@@ -86,7 +86,7 @@ always on. The budget remains as `replication.link_max_mbps`, for leaving capaci
 
 ## Faster convergence to equal shares
 
-The tables above predate this rule. A change of two bytes per frame made two fairness tests fail,
+The tables above predate this rule, and link-use.md has later ones. A change of two bytes per frame made two fairness tests fail,
 and other seeds showed that they had passed by chance: a connection that started late gained only
 about 15% of its deficit per second. The window now adds three times the part of its deviation from
 the target that has lasted for 2 s. Ranges are over 12 seeds before and 6 after; utilization stayed

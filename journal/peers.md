@@ -45,3 +45,14 @@ can affect times and rates; it hardly affects bytes.
 - MongoDB's smallest oplog, 990 MB, does not overflow in this cut. Emptying the replicas stands in for
   the manual resync that an overflow requires.
 - A full resync costs in proportion to the data, and 100,000 keys flatter it.
+
+## Repeated beside the baseline
+
+The same commands for `cb49701` and `4954e25`, up to seven runs at once at a load average of 35 to 50.
+
+| | `cb49701` | `4954e25` |
+|---|---|---|
+| Steady lag p99, 3.137 Mbit/s | 0.165 s | 0.171 s |
+| 60 s cut: time, link use, bytes per missed write | 8.8 s, 90%, 21.9 | 11.3 s, 86%, 26.4 |
+| The same with an overflow | 10.9 s, 89%, 26.7 | Interrupted in the final comparison |
+| Lowest rate that failed | 8,000/s | 7,500/s |
