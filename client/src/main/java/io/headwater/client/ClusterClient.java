@@ -34,8 +34,9 @@ import org.jspecify.annotations.Nullable;
  * complete exceptionally. Commands that one thread sends to one node arrive in order, so {@link
  * #sendToNode} can carry a transaction.
  *
- * <p>All methods but {@link #selectLeader} are thread-safe. Callbacks run on the client's event
- * loop, possibly before the sending method returns, and must not block.
+ * <p>All methods but {@link #selectLeader} and {@link #listKnownReplicas} are thread-safe.
+ * Callbacks run on the client's event loop, possibly before the sending method returns, and must
+ * not block.
  */
 public final class ClusterClient implements AutoCloseable {
   /** The delay of a retry or a reconnection, and the period of timeout checks and refreshes. */
@@ -152,9 +153,14 @@ public final class ClusterClient implements AutoCloseable {
         () -> List.copyOf(slotMap.getNodes(computeSlot(key))), eventLoop);
   }
 
+  /** Returns the nodes now known to hold {@code key}, leader first. Call it on the event loop. */
+  public List<InetSocketAddress> listKnownReplicas(byte[] key) {
+    return slotMap.getNodes(computeSlot(key));
+  }
+
   /** Returns the node that a write of {@code key} would go to now. Call it on the event loop. */
   public InetSocketAddress selectLeader(byte[] key) {
-    List<InetSocketAddress> nodes = slotMap.getNodes(computeSlot(key));
+    List<InetSocketAddress> nodes = listKnownReplicas(key);
     return nodes.isEmpty() ? seeds.get(seedCounter) : nodes.getFirst();
   }
 

@@ -35,8 +35,14 @@ final class SiteLoad implements AutoCloseable {
   private static final double SOURCE_WRITE_SHARE = 0.5;
   private static final double SINK_WRITE_SHARE = 0.03;
 
-  /** The share of leader requests that go to a random node, which may be a deposed leader. */
+  /** The share of requests that go to a random node, which may be a deposed leader. */
   private static final double MISROUTED_SHARE = 0.15;
+
+  /**
+   * Up to this site size, replica reads also go to nodes that the slot map omits, such as
+   * recovering ones. In a larger site, most of those nodes have no replica.
+   */
+  private static final int MAX_FULLY_REPLICATED_NODES = 5;
 
   private record Target(String key, InetSocketAddress node) {}
 
@@ -86,10 +92,7 @@ final class SiteLoad implements AutoCloseable {
     boolean transaction = RequestSender.isTransaction(key, action);
     // Writes use both connections to a node, so that they are not all ordered by one pipeline.
     boolean replicaConnection = random.nextBoolean();
-    InetSocketAddress node =
-        (replicaConnection && !write) || random.nextDouble() < MISROUTED_SHARE
-            ? nodes.get(random.nextInt(nodes.size()))
-            : selectLeader(key);
+    InetSocketAddress node = selectNode(key, replicaConnection && !write);
     var target = new Target(key, node);
     if (requestCounts.getOrDefault(target, 0) >= MAX_REQUESTS_PER_KEY_AND_NODE
         || (transaction && !nodesInTransaction.add(node))) {
@@ -131,6 +134,20 @@ final class SiteLoad implements AutoCloseable {
     leaderClient.close();
     replicaClient.close();
     transactionClient.close();
+  }
+
+  private InetSocketAddress selectNode(String key, boolean replicaRead) {
+    if (random.nextDouble() < MISROUTED_SHARE) {
+      return nodes.get(random.nextInt(nodes.size()));
+    }
+    if (!replicaRead) {
+      return selectLeader(key);
+    }
+    List<InetSocketAddress> replicas =
+        leaderClient.listKnownReplicas(key.getBytes(StandardCharsets.UTF_8));
+    List<InetSocketAddress> candidates =
+        nodes.size() <= MAX_FULLY_REPLICATED_NODES || replicas.isEmpty() ? nodes : replicas;
+    return candidates.get(random.nextInt(candidates.size()));
   }
 
   private Action selectWriteAction(KeyKind kind, String lastState) {
