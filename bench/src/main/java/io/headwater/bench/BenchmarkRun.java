@@ -1,4 +1,5 @@
 package io.headwater.bench;
+import io.headwater.runtime.ThreadPriorities.Level;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.headwater.bench.load.LoadGenerator;
@@ -61,7 +62,7 @@ final class BenchmarkRun {
   RunRecording executeRun(@Nullable Instant startTime, boolean preloaded)
       throws IOException, InterruptedException {
     limitHeapGrowth();
-    ThreadPriorities.startAdjusting("load-", "C2 Compiler");
+    ThreadPriorities.startAdjusting(Map.of(Level.REQUEST, "load-", Level.NATIVE_BACKGROUND, "C2 Compiler"));
     // Other processes may have begun their preload, so with several the sites must start empty.
     long existingKeyCount =
         plan.load().processCount() == 1 && !preloaded

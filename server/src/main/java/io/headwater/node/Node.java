@@ -139,10 +139,7 @@ public final class Node implements AutoCloseable {
   public static void runUntilStopped(Path configFile, UnaryOperator<Network> decorator) {
     NodeConfig config = NodeConfig.load(configFile);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
-    // No Java thread gets a lower priority: one that waits for a core delays every safepoint.
-    ThreadPriorities.startAdjusting(
-        "client|consensus|log-sync|read-|partition|VM Thread|ZDriver|ZWorker",
-        "rocksdb|C2 Compiler");
+    NodeThreads.startAdjustingPriorities();
     ClassPreloader.initializeClasses();
     var stopping = new AtomicBoolean();
     Node node =

@@ -1,4 +1,7 @@
 package io.headwater.node;
+import io.headwater.runtime.ThreadPriorities.Level;
+import io.headwater.runtime.ThreadPriorities;
+import java.util.Map;
 
 import io.headwater.config.NodeConfig;
 import io.headwater.resp.ClientMetrics;
@@ -56,6 +59,15 @@ final class NodeThreads implements AutoCloseable {
                 Limits.TARGET_READ_LATENCY),
             () -> TimeUnit.MICROSECONDS.toNanos(metrics.getReadLatencies().getRecentP99Micros()),
             fatalErrorHandler);
+  }
+
+  /** Call this only in a process that runs nothing but one node. */
+  static void startAdjustingPriorities() {
+    ThreadPriorities.startAdjusting(Map.of(
+      Level.REQUEST, "client|consensus|log-sync|read-|VM Thread|ZDriver",
+      Level.BATCH, "partition|ZWorker",
+      Level.BACKGROUND, "link-encode|link-decode|background",
+      Level.NATIVE_BACKGROUND, "rocksdb|C2 Compiler"));
   }
 
   Network getNetwork() {

@@ -1,4 +1,5 @@
 package io.headwater.node;
+import io.headwater.runtime.CoreAffinity;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
@@ -29,6 +30,8 @@ final class ProcessRestart {
   /** Runs this process's command line again. Returns only if that is impossible. */
   static void restartProcess() {
     try (Arena arena = Arena.ofConfined()) {
+ // The new process inherits the cores of this thread.
+ CoreAffinity.excludeCores(CoreAffinity.CURRENT_THREAD, 0);
       MethodHandle closeRange =
           findFunction(
               "close_range", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));

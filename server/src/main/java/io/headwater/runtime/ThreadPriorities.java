@@ -1,4 +1,5 @@
 package io.headwater.runtime;
+import java.util.Optional;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -23,11 +24,35 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells the Linux scheduler which threads of this process are sensitive to latency, so that they do
- * not wait for a core behind compaction, compression or the JIT compiler (journal/latency.md).
+ * not wait for a core behind compaction, compression or the JIT compiler (journal/node-cpu.md).
  * Threads are found by name, because RocksDB and the JVM start their own. It needs no privilege,
  * and does nothing on other systems.
  */
 public final class ThreadPriorities {
+  /**
+   * How a thread is scheduled. Linux often queues a waking thread on a busy core although another
+   * is idle, so the first cores are kept free of threads that run for long.
+   */
+  public enum Level {
+    /** Runs briefly, and clients wait for it. */
+    REQUEST(FOREGROUND_SLICE_NANOS, 0, 0),
+    /** Clients wait for it, but it also runs long batches. */
+    BATCH(FOREGROUND_SLICE_NANOS, 0, 0.32),
+    /** Keeps its weight: a Java thread that waits for a core delays every safepoint. */
+    BACKGROUND(0, 0, 0.5),
+    NATIVE_BACKGROUND(0, BACKGROUND_NICE_INCREMENT, 0.5);
+
+    private final long sliceNanos;
+    private final int niceIncrement;
+    private final double excludedCoreFraction;
+
+    Level(long sliceNanos, int niceIncrement, double excludedCoreFraction) {
+      this.sliceNanos = sliceNanos;
+      this.niceIncrement = niceIncrement;
+      this.excludedCoreFraction = excludedCoreFraction;
+    }
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriorities.class);
   private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
   private static final Duration SCAN_INTERVAL = Duration.ofSeconds(3);
@@ -55,16 +80,14 @@ public final class ThreadPriorities {
   /** The index of the nice value in a {@code stat} file, counted from the field after the name. */
   private static final int STAT_NICE_INDEX = 16;
 
-  private final Pattern foregroundNames;
-  private final Pattern backgroundNames;
+  private final Map<Level, String> namePatterns;
   private final long systemCallNumber;
   private final MethodHandle systemCall;
   private Set<String> adjustedThreadIds = new HashSet<>();
 
   @SuppressWarnings("restricted")
-  private ThreadPriorities(String foregroundNames, String backgroundNames, long systemCallNumber) {
-    this.foregroundNames = Pattern.compile(foregroundNames);
-    this.backgroundNames = Pattern.compile(backgroundNames);
+  private ThreadPriorities(Map<Level, String> namePatterns, long systemCallNumber) {
+ this.namePatterns = namePatterns;
     this.systemCallNumber = systemCallNumber;
     Linker linker = Linker.nativeLinker();
     systemCall =
@@ -75,16 +98,16 @@ public final class ThreadPriorities {
   }
 
   /**
-   * Adjusts present and future threads until the process ends. Both arguments are regular
+   * Adjusts present and future threads until the process ends. The values are disjoint regular
    * expressions for the start of a thread's name, of which the kernel keeps 15 characters.
    */
-  public static void startAdjusting(String foregroundNames, String backgroundNames) {
+  public static void startAdjusting(Map<Level, String> namePatterns) {
     Long number = SYSTEM_CALL_NUMBERS.get(System.getProperty("os.arch"));
     if (number != null && Files.isDirectory(TASK_DIRECTORY)) {
       Thread.ofPlatform()
           .name("priorities")
           .daemon()
-          .start(() -> new ThreadPriorities(foregroundNames, backgroundNames, number).runScans());
+          .start(() -> new ThreadPriorities(namePatterns, number).runScans());
     }
   }
 
@@ -121,16 +144,18 @@ public final class ThreadPriorities {
     } catch (IOException threadEnded) {
       return false;
     }
-    boolean foreground = foregroundNames.matcher(name).lookingAt();
-    if (!foreground && !backgroundNames.matcher(name).lookingAt()) {
+    Optional<Level> match = namePatterns.entrySet().stream().filter(entry -> Pattern.compile(entry.getValue()).matcher(name).lookingAt()).map(Map.Entry::getKey).findAny();
+    if (match.isEmpty()) {
       return false;
     }
-    int nice = Math.min(MAX_NICE, processNice + (foreground ? 0 : BACKGROUND_NICE_INCREMENT));
+    Level level = match.get();
+    CoreAffinity.excludeCores(Integer.parseInt(threadId), level.excludedCoreFraction);
+    int nice = Math.min(MAX_NICE, processNice + level.niceIncrement);
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
       attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
       attributes.set(JAVA_INT, NICE_OFFSET, nice);
-      attributes.set(JAVA_LONG, SLICE_OFFSET, foreground ? FOREGROUND_SLICE_NANOS : 0);
+      attributes.set(JAVA_LONG, SLICE_OFFSET, level.sliceNanos);
       long result =
           (long) systemCall.invokeExact(systemCallNumber, Long.parseLong(threadId), attributes, 0L);
       if (result != 0) {

@@ -1,0 +1,58 @@
+package io.headwater.runtime;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** Confines a thread to some of the cores of this process. Linux only. */
+public final class CoreAffinity {
+  /** The thread id that means the calling thread. */
+  public static final int CURRENT_THREAD = 0;
+
+  /** With fewer cores, reserving one would take too much from the other threads. */
+  private static final int MIN_CORE_COUNT = 4;
+
+  private static final int MASK_WORD_COUNT = 128;
+
+  private CoreAffinity() {}
+
+  /** Lets a thread run on the main thread's cores, except the first {@code excludedFraction}. */
+  public static void excludeCores(int threadId, double excludedFraction) throws Throwable {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORD_COUNT);
+      if (callFunction("sched_getaffinity", (int) ProcessHandle.current().pid(), mask) == 0) {
+        BitSet cores = selectCores(BitSet.valueOf(mask.toArray(JAVA_LONG)), excludedFraction);
+        mask.copyFrom(MemorySegment.ofArray(Arrays.copyOf(cores.toLongArray(), MASK_WORD_COUNT)));
+        // This fails only if the thread has ended or a sandbox forbids the call.
+        var _ = callFunction("sched_setaffinity", threadId, mask);
+      }
+    }
+  }
+
+  static BitSet selectCores(BitSet processCores, double excludedFraction) {
+    int coreCount = processCores.cardinality();
+    var selected = new BitSet();
+    processCores.stream()
+        .skip(coreCount < MIN_CORE_COUNT ? 0 : (long) (coreCount * excludedFraction))
+        .forEach(selected::set);
+    return selected;
+  }
+
+  @SuppressWarnings("restricted")
+  private static int callFunction(String name, int threadId, MemorySegment mask) throws Throwable {
+    Linker linker = Linker.nativeLinker();
+    return (int)
+        linker
+            .downcallHandle(
+                linker.defaultLookup().findOrThrow(name),
+                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS))
+            .invokeExact(threadId, mask.byteSize(), mask);
+  }
+}
