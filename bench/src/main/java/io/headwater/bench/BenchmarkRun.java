@@ -1,5 +1,4 @@
 package io.headwater.bench;
-import io.headwater.runtime.ThreadPriorities.Level;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.headwater.bench.load.LoadGenerator;
@@ -9,6 +8,7 @@ import io.headwater.bench.load.SiteAddresses;
 import io.headwater.bench.recording.BenchmarkPlan;
 import io.headwater.bench.recording.RunRecording;
 import io.headwater.runtime.ThreadPriorities;
+import io.headwater.runtime.ThreadPriorities.Level;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -62,7 +62,8 @@ final class BenchmarkRun {
   RunRecording executeRun(@Nullable Instant startTime, boolean preloaded)
       throws IOException, InterruptedException {
     limitHeapGrowth();
-    ThreadPriorities.startAdjusting(Map.of(Level.REQUEST, "load-", Level.NATIVE_BACKGROUND, "C2 Compiler"));
+    ThreadPriorities.startAdjusting(
+        Map.of(Level.REQUEST, "load-", Level.NATIVE_BACKGROUND, "C2 Compiler"));
     // Other processes may have begun their preload, so with several the sites must start empty.
     long existingKeyCount =
         plan.load().processCount() == 1 && !preloaded

@@ -7,7 +7,6 @@ import io.headwater.raft.RaftConfig;
 import io.headwater.resp.ClientMetrics;
 import io.headwater.resp.RespServer;
 import io.headwater.runtime.SystemClock;
-import io.headwater.runtime.ThreadPriorities;
 import io.headwater.security.NodeSecurity;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.EngineNodeStore;

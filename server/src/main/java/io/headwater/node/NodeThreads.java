@@ -1,13 +1,12 @@
 package io.headwater.node;
-import io.headwater.runtime.ThreadPriorities.Level;
-import io.headwater.runtime.ThreadPriorities;
-import java.util.Map;
 
 import io.headwater.config.NodeConfig;
 import io.headwater.resp.ClientMetrics;
 import io.headwater.runtime.BackgroundExecutor;
 import io.headwater.runtime.NativeHeapTrimmer;
 import io.headwater.runtime.Scheduler;
+import io.headwater.runtime.ThreadPriorities;
+import io.headwater.runtime.ThreadPriorities.Level;
 import io.headwater.runtime.ThreadScheduler;
 import io.headwater.runtime.ThrottledBackgroundExecutor;
 import io.headwater.runtime.ThrottledBackgroundExecutor.Limits;
@@ -15,6 +14,7 @@ import io.headwater.security.NodeSecurity;
 import io.headwater.transport.NettyNetwork;
 import io.headwater.transport.Network;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -63,11 +63,12 @@ final class NodeThreads implements AutoCloseable {
 
   /** Call this only in a process that runs nothing but one node. */
   static void startAdjustingPriorities() {
-    ThreadPriorities.startAdjusting(Map.of(
-      Level.REQUEST, "client|consensus|log-sync|read-|VM Thread|ZDriver",
-      Level.BATCH, "partition|ZWorker",
-      Level.BACKGROUND, "link-encode|link-decode|background",
-      Level.NATIVE_BACKGROUND, "rocksdb|C2 Compiler"));
+    ThreadPriorities.startAdjusting(
+        Map.of(
+            Level.REQUEST, "client|consensus|log-sync|read-|VM Thread|ZDriver",
+            Level.BATCH, "partition|ZWorker",
+            Level.BACKGROUND, "link-encode|link-decode|background",
+            Level.NATIVE_BACKGROUND, "rocksdb|C2 Compiler"));
   }
 
   Network getNetwork() {

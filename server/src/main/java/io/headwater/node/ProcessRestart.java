@@ -1,10 +1,10 @@
 package io.headwater.node;
-import io.headwater.runtime.CoreAffinity;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import io.headwater.runtime.CoreAffinity;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -30,8 +30,8 @@ final class ProcessRestart {
   /** Runs this process's command line again. Returns only if that is impossible. */
   static void restartProcess() {
     try (Arena arena = Arena.ofConfined()) {
- // The new process inherits the cores of this thread.
- CoreAffinity.excludeCores(CoreAffinity.CURRENT_THREAD, 0);
+      // The new process inherits the cores of this thread.
+      CoreAffinity.excludeCores(CoreAffinity.CURRENT_THREAD, 0);
       MethodHandle closeRange =
           findFunction(
               "close_range", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));

@@ -1,5 +1,4 @@
 package io.headwater.runtime;
-import java.util.Optional;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -87,7 +87,7 @@ public final class ThreadPriorities {
 
   @SuppressWarnings("restricted")
   private ThreadPriorities(Map<Level, String> namePatterns, long systemCallNumber) {
- this.namePatterns = namePatterns;
+    this.namePatterns = namePatterns;
     this.systemCallNumber = systemCallNumber;
     Linker linker = Linker.nativeLinker();
     systemCall =
@@ -144,7 +144,11 @@ public final class ThreadPriorities {
     } catch (IOException threadEnded) {
       return false;
     }
-    Optional<Level> match = namePatterns.entrySet().stream().filter(entry -> Pattern.compile(entry.getValue()).matcher(name).lookingAt()).map(Map.Entry::getKey).findAny();
+    Optional<Level> match =
+        namePatterns.entrySet().stream()
+            .filter(entry -> Pattern.compile(entry.getValue()).matcher(name).lookingAt())
+            .map(Map.Entry::getKey)
+            .findAny();
     if (match.isEmpty()) {
       return false;
     }

@@ -19,6 +19,7 @@ class CoreAffinityTest {
   }
 
   private static int[] selectCores(long mask, double excludedFraction) {
-    return CoreAffinity.selectCores(BitSet.valueOf(new long[] {mask}), excludedFraction).stream().toArray();
+    return CoreAffinity.selectCores(BitSet.valueOf(new long[] {mask}), excludedFraction).stream()
+        .toArray();
   }
 }
