@@ -1,5 +1,7 @@
 # Latency with nine nodes on one machine
 
+These runs precede [node-cpu.md](node-cpu.md), which found the cause of the write stalls.
+
 ## Result
 
 **The quick profile is not valid on one 32-core machine.** It misses both latency limits, mostly at

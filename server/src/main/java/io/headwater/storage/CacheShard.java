@@ -1,4 +1,5 @@
 package io.headwater.storage;
+import java.util.concurrent.CompletableFuture;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -50,6 +51,7 @@ final class CacheShard {
   private static final int MAX_SECOND_CHANCES = 16;
 
   private static final int ABSENT = -1;
+ private static final int HUGE_PAGE_BYTES = 2 << 20;
 
   private final MemorySegment ring;
   private final int capacity;
@@ -57,11 +59,13 @@ final class CacheShard {
   private int head;
   private int tail;
   private int limit;
+ private long prefaultOffset;
 
   CacheShard(MemorySegment ring) {
     this.ring = ring;
     capacity = Math.toIntExact(ring.byteSize());
     offsets.defaultReturnValue(ABSENT);
+ prefaultPages();
   }
 
   synchronized @Nullable Entry getEntry(int owner, Key key) {
@@ -168,7 +172,19 @@ final class CacheShard {
       tail += tailSize;
     }
     head += size;
+    prefaultPages();
     return head - size;
+  }
+
+  /** The first write to a huge page can take milliseconds, so another thread makes it in advance. */
+  private void prefaultPages() {
+    while (capacity >= 2 * HUGE_PAGE_BYTES
+        && prefaultOffset < Math.min(capacity, head + 2L * HUGE_PAGE_BYTES)) {
+      long offset = prefaultOffset;
+      prefaultOffset += HUGE_PAGE_BYTES;
+      // Adding zero atomically changes nothing. It throws only if the cache has been closed.
+      var _ = CompletableFuture.runAsync(() -> JAVA_INT.varHandle().getAndAdd(ring, offset, 0));
+    }
   }
 
   private byte[] copyRow(int offset) {
