@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +42,7 @@ abstract class AdminCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the result as one JSON object.")
   boolean json;
 
-  private @Nullable AdminClient operationClient;
+  private final Map<String, AdminClient> clientsByAddress = new HashMap<>();
 
   final AdminClient createClient() throws IOException {
     try {
@@ -62,11 +64,13 @@ abstract class AdminCommand implements Callable<Integer> {
 
   /** Runs the operation at {@code path}. An option that the node rejects is a usage error. */
   final JsonNode runOperation(String path, ObjectNode options) throws IOException {
-    if (operationClient == null) {
-      operationClient = createClient();
+    AdminClient client = clientsByAddress.get(adminAddress);
+    if (client == null) {
+      client = createClient();
+      clientsByAddress.put(adminAddress, client);
     }
     try {
-      return operationClient.postJson(path, options);
+      return client.postJson(path, options);
     } catch (AdminClient.RejectedException e) {
       if (e.getStatusCode() == HttpURLConnection.HTTP_BAD_REQUEST) {
         throw new ParameterException(spec.commandLine(), e.getMessage(), e);

@@ -1,5 +1,4 @@
 package io.headwater.storage;
-import java.util.concurrent.CompletableFuture;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -9,6 +8,7 @@ import io.headwater.record.Key;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +51,7 @@ final class CacheShard {
   private static final int MAX_SECOND_CHANCES = 16;
 
   private static final int ABSENT = -1;
- private static final int HUGE_PAGE_BYTES = 2 << 20;
+  private static final int HUGE_PAGE_BYTES = 2 << 20;
 
   private final MemorySegment ring;
   private final int capacity;
@@ -59,13 +59,13 @@ final class CacheShard {
   private int head;
   private int tail;
   private int limit;
- private long prefaultOffset;
+  private long prefaultOffset;
 
   CacheShard(MemorySegment ring) {
     this.ring = ring;
     capacity = Math.toIntExact(ring.byteSize());
     offsets.defaultReturnValue(ABSENT);
- prefaultPages();
+    prefaultPages();
   }
 
   synchronized @Nullable Entry getEntry(int owner, Key key) {
@@ -176,7 +176,9 @@ final class CacheShard {
     return head - size;
   }
 
-  /** The first write to a huge page can take milliseconds, so another thread makes it in advance. */
+  /**
+   * The first write to a huge page can take milliseconds, so another thread makes it in advance.
+   */
   private void prefaultPages() {
     while (capacity >= 2 * HUGE_PAGE_BYTES
         && prefaultOffset < Math.min(capacity, head + 2L * HUGE_PAGE_BYTES)) {
