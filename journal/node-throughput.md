@@ -1,40 +1,58 @@
-# Node throughput
+# Node throughput, and data larger than memory
 
-Single runs on one idle virtual machine with 32 AMD EPYC cores. All data fits in memory.
+[docs/node-performance.md](../docs/node-performance.md) has the commands. *Old* is `723a511`: the server of `0a8641b` with the
+new benchmark options. *New* is `f59369c`; [node-cpu.md](node-cpu.md) has the changes between them. *Wait* is the seconds that
+the 32 virtual cores waited for the host.
 
-## Twice the per-node peak
+## Old against new, in the order of the runs
 
-One site of three nodes with `node.cores = 8` (not pinned), 8 GiB each, three replicas and no sink,
-at 72412ae. Each node takes 15,000 client writes/s and 75,000 reads/s.
+Cells are the read p99 of the worst window and the write p99 of the run, in ms.
 
-```sh
-bin/headwater local up --sites 1 --set node.cores=8 --set node.memory=8GiB
-bin/headwater bench --mode steady --site a=127.0.0.1:7000 --site b=127.0.0.1:7000 --keys 150000 \
-  --players 15000 --steady 20s --write-rate 45000 --read-rate 225000 --threads 8
-```
+| Commit | Wait | Twice the peak, 3 × 8 cores | Peak, 5 × 5 cores | CPU µs per write | Reads/s per core |
+|---|---|---|---|---|---|
+| Old | 161 | 44.5, 389 | 43.5, 2,163 | 92 | 182,000 |
+| New | 127 | 7.5, 16 | 10.9, 26 | 74 | 225,000 |
+| Old | 188 | 10.6, 70 | 7.2, 498 | 94 | 188,000 |
+| New | 26 | 6.7, 176 | 7.8, 18 | 92 | 245,000 |
+| Old | 197 | 12.4, 73 | 10.1, 191 | 87 | 216,000 |
+| New | 106 | 8.6, 21 | 9.2, 23 | 91 | 215,000 |
 
-| On schedule | Read p50, p99 | Write p50, p99 | CPU per node |
-|---|---|---|---|
-| 100% for 30 s | 2.2 ms, 4.2 ms | 7.3 ms, 22.8 ms (windows: 17, 20, 46) | 5.2 to 5.4 cores |
+The host was busier in the old runs, which flatters the gain. But the worst new run had the quietest host: one window had
+a write p99 of 272 ms while reads stayed at 5 ms. It was not diagnosed. The CPU figures overlap, so they show no gain.
 
-## Beside other stores
+Earlier single runs: twice the peak without pinning at `72412ae` gave 4.2 and 22.8 ms. Without pipelining, `7cab6d1` took
+149 µs per write (Kvrocks 464, etcd 494, Valkey 108) and served 35,800 reads/s per core (25,400, 1,500 and 51,800).
 
-Closed-loop clients run the game workload on 100,000 keys, for 3 to 5 s per figure. Each store has one
-primary and two copies on the same machine, and a write is synced on a majority. Headwater (7cab6d1)
-has one partition and `node.cores = 4`, and gets a warm-up for its JIT compiler. Write CPU is the sum of
-three processes; read CPU is the primary's. The driver is not in this repository.
+## Data ten times the memory
 
-| | CPU µs per write: 64 connections × 16 | 64 × 1 | Reads/s per core: 16 × 32 | 64 × 1 |
+**Roofline.** With direct 4 KiB reads, `fio` gets 12,000 reads/s from one thread, 36,500 from 8 and 42,900 from 32, where p99
+is 3.4 ms. An uncached record takes two reads, metadata and base record. So this disk allows about 20,000 misses per second.
+
+**The first run missed by a factor of 100**, even before the rebuild began: read p99 up to 967 ms. It started right after the
+preload and with a smaller memory setting, so compaction used two cores and wrote 100 MB/s throughout, and the disk served
+30,000 reads/s. The script now waits for those compactions. A bulk load at peak would still have this effect.
+
+Two guesses followed from that run, and both were wrong. Single runs, read p99 in ms:
+
+| Variant | Wait | Before the heal | Fullsync and rebuild | Rebuild alone |
 |---|---|---|---|---|
-| Headwater | 80 | 149 | 205,000 | 35,800 |
-| Kvrocks 2.14.0 | 418 | 464 | 71,100 | 25,400 |
-| etcd 3.4.16 | 409 | 494 | Not measured | 1,500 |
-| Valkey 9.1.0, in memory, with a synced log | 25 | 108 | 284,000 | 51,800 |
+| **16 read threads, as before** | 5 | 4.8 to 6.6 | 7.2 | 5.8 to 6.3 |
+| 64 read threads | 2 | 5.9 to 8.0 | 11.5 | 8.4 to 9.0 |
+| 64, no throttle | 3 | 6.6 to 8.3 | 12.5 | 8.3 to 9.4 |
+| 64, a throttle that starts at 32 MiB/s and grows by 5% instead of 20% | 56 | 7.6 to 16.9 | 12.4 | 9.7 to 10.9 |
 
-Pipelined, Headwater takes a fifth of the CPU per write of the best disk-backed store, and serves 2.9
-times its reads per core. Valkey is better at both. Without pipelining the read ratio is only 1.4.
+More threads raised the node's run-queue wait from 3.7 to 6 s per second. Neither change was kept.
 
-## Not measured
+A rebuild is bound by its one thread, at 107 MB/s. That, more than the throttle, is what isolates reads from it.
+The read pool takes 3.5 cores at this miss rate, nearly half of it in the kernel; asynchronous reads were not tried.
 
-Five replicas, data larger than memory, one hot key, a leader's SIGKILL at peak, restart time, reads
-during a tree rebuild, and the time of each command family.
+## Wrong answers under overload were the generator's
+
+An overload run counted 20 wrong answers. The generator closes a connection after 30 s without a reply and retries on a new
+one, while the node still executes what the old one had delivered. A key then returns to an older version. That is
+linearizable, since the old write's outcome was unknown, but the check does not model it. Four more runs separated the cases:
+
+| Reply timeout | Attempts that timed out | Wrong answers | Final comparison |
+|---|---|---|---|
+| 30 s | 1.2 and 1.1 million | 65 and 25,135 | Exact |
+| 900 s | 0 and 0 | 0 and 0 | Exact |

@@ -1,0 +1,48 @@
+# A node that crashes or restarts at peak
+
+Three nodes on 8 pinned cores each take 22,500 writes/s and 112,500 reads/s; [docs/node-performance.md](../docs/node-performance.md)
+has the commands. *Old* is `723a511`, with the server of `0a8641b`, and *new* is `f59369c`. Both used the new generator's retries.
+*Wait* is the seconds that the 32 virtual cores waited for the host.
+
+| Commit | SIGKILL at | Wait | Slowest write | Unknown outcomes | Ready after | Other nodes' worst read, write p99 |
+|---|---|---|---|---|---|---|
+| Old | 21 s | 388 | 1,237 ms | 14,569 | 14.5 s | 104, 104 ms |
+| New | | 13 | 230 ms | 5,092 | 6.5 s | 14, 18 ms |
+| Old | 31 s | 2 | 1,155 ms | 16,489 | 11.4 s | 68, 30 ms |
+| New | | 42 | 262 ms | 5,921 | 8.8 s | 32, 37 ms |
+| Old | 41 s | 161 | 1,327 ms | 17,370 | 8.6 s | 56, 108 ms |
+| New | | 37 | 232 ms | 5,550 | 9.0 s | 12, 18 ms |
+
+## Failover
+
+Followers now campaign when their leader's connection closes, 100 ms apart in an order that varies with the group. The
+pre-vote still protects a live leader, and reads use no lease, so this affects no guarantee. A shorter election timeout
+was rejected, because busy machines delay heartbeats.
+
+By itself it gained little: 1,196 ms became 1,057. The wrong guess was that SIGKILL closes sockets at once. Clients kept
+sending for 0.6 s, probably because the kernel first frees the process's 4 GB. After the nodes moved to huge pages
+([node-cpu.md](node-cpu.md)) that time fell to about 0.1 s, and the failover to 0.24 s.
+
+Other partitions still lose their p99 for one window. A p99 over 10 s tolerates 100 ms of disturbance, and the waiting requests
+arrive at once, on shared pipelined connections. The generator also rebuilt a 3 KB value for every retry; it now keeps the command.
+
+## Graceful stop
+
+The old node handed its partitions over and closed its connections at once, before clients had been redirected. A rolling
+restart left 2,573 attempts with an unknown outcome, and its slowest write took 3.7 s on a busy host.
+
+The node now closes its port, answers until no request for a key has arrived for 200 ms (at most 3 s), and closes each
+connection after its last reply. It also leaves the replica lists, so that `READONLY` clients move. Two runs had no
+unknown outcome. Their slowest writes took 236 and 1,368 ms; the difference is not explained.
+
+## Restart
+
+A restart took about 1 s to end the old process, 3.8 s to start the JVM and read the log, and then the replay, at about
+130,000 writes/s on 6 cores. A write takes 200 bytes of log, and the memtables of an 8 GiB node held a million writes. So the
+time depended on when the last flush had been: 8.3 s just after one, and 12.9 s in another run.
+
+Replay time follows the number of writes, so the store now flushes every 300,000 key changes. A lower byte limit on the log
+was rejected on paper: it would flush a bulk load of large values far more often than needed. The price is three times as many
+flushes under small writes; its effect on compaction was not measured by itself.
+
+Not done: reading the log while the store opens would save up to 1.2 s.
