@@ -109,8 +109,9 @@ former default queue bound. Every run that finished had no wrong answer and an e
 
 Three runs never started, because their preload ended after `--start-at`, and one was abandoned when a machine was lost.
 
-## Open: write stalls in the full runs
+## Write stalls in the full runs
 
+[Later runs](#write-stalls-are-waits-for-a-core) traced such stalls to waits for a core.
 With 2 million keys, the write p99 of a 10 s window is typically 250 to 500 ms, against 20 to 50 ms in the quick profile, and
 whole windows stall for seconds, in the cut too. Three of the runs were examined. Windows with a p99 above 1 s had about the same RocksDB
 background CPU as the others (0.3 to 0.45 cores), the same partition thread CPU (1.7 of 4 threads) and at least 2.4 idle cores. In two of them, steal time was
@@ -128,6 +129,52 @@ No checker found a violation among 3.6 million successful operations.
 As a control, the same run with `fsync` and `fdatasync` replaced by empty functions lost power at the source once. Its nodes lost even
 `identity.json` and refused to start, and the check failed with `Recovery` and `Convergence`. So the fault does
 discard unsynced data; the control does not exercise the `Durability` checker.
+
+## Runs with TLS, five replicas and up to 40 nodes
+
+`docs/performance.md` has the four full runs. A timer on the emulator's machine cut and healed the link. To merge the
+40-node run without its lost generator, copies of the other 23 recordings were renumbered, and bytes per write were multiplied by 23/24.
+The other runs, with cuts of 60 s:
+
+| Nodes per site; cores | Build | Writes/s, reads/s | Result |
+|---|---|---|---|
+| 5; 4, 4 | `0a8641b` | 9,375, 46,875 | 73% of writes on schedule; not caught up after 60 s |
+| 40; 2, 2 | `0a8641b` | 12,000, 6,000 | A queue of 8 MiB overflowed; caught up in 36 s with 68 bytes per missed write |
+| 5; 6, 4 | With batched follower applies and a lock-free block cache | 12,500, 62,500 | 100% on schedule; steady lag p99 4.4 s; 47 s to catch up according to `status` |
+| 5; 8, 8; no cut | Shortly before `ddd65eb` | 37,500, 187,500 | 82% on schedule; about 35,500 writes/s accepted |
+
+### Write stalls are waits for a core
+
+On a stalled node with 4 cores, `schedstat` showed each partition thread running for 0.27 s per second and waiting
+in a run queue for 0.73 s, while one core was idle. Syncs took at most 14 ms, and steal time was 0.15 cores. A thread ran for
+0.2 ms at a time and waited 0.5 ms for each turn, so each hand-off between threads is expensive on these machines.
+
+| Change | Effect |
+|---|---|
+| Raft batch interval of 2 or 4 ms instead of 1 | The source machine's busy cores fell from 2.60 to 2.40 and 2.36, and the wait from 1.5 to 1.35 s/s. Not worth the latency. |
+| The default time slice instead of 0.3 ms | No consistent change |
+| One core for each partition thread | The wait fell from about 2 to 0.9 and 1.35 s/s on the two worst nodes, and little on the others. Not adopted. |
+| Concurrent memtable writes, at 37,500 writes/s | Still not sustained |
+| Four partition threads instead of eight, at that rate | Still not sustained |
+
+At 37,500 writes/s, over half of the partition threads' stack samples on the two slowest nodes were in RocksDB's write call.
+`unordered_write` would remove the wait for the write group, but a snapshot could then see part of a batch; it was not tried.
+
+At 25,000 writes/s, `default` stalled only from the heal on, when compression and fullsync scans take 1 core more and the
+partition threads' wait rises from 1.3 to 2.9 s/s. `overflow` also stalled before the cut, while one source machine lost 1 core to steal time.
+In the last 90 s of the 40-node catch-up, one machine of the late sink had 0.4 idle cores and the highest wait, 2.5 s/s. That it
+led the late partitions was not confirmed.
+
+### Faults at 40 nodes
+
+A first run on machines with 2 cores (`0a8641b` with the TLS options of `check`, 6,000 writes/s beside it) cut the power of 19
+source nodes and replaced a sink node while the link was down. The whole source lost power during the final reads. There was no
+violation among 617,000 successful operations.
+
+In the second run, which `docs/performance.md` reports, `check --failover` stopped with an exception after `lost-writes apply`: it parses
+every lost write as one of its own keys, and most were the benchmark's. The generator that was examined counted wrong answers from the former
+source's return until the lost writes were applied. It assumes that the source never changes, so it counts a rolled-back write as one;
+its examples were not kept. It also measured lag for 25 s longer than `status` after the sink node was destroyed, which matches its reply timeout of 30 s.
 
 ## Simulation seeds 0 to 99,999
 
