@@ -8,7 +8,7 @@ import io.headwater.record.Key;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +54,7 @@ final class CacheShard {
   private static final int HUGE_PAGE_BYTES = 2 << 20;
 
   private final MemorySegment ring;
+  private final Executor prefaultExecutor;
   private final int capacity;
   private final Long2IntOpenHashMap offsets = new Long2IntOpenHashMap();
   private int head;
@@ -61,7 +62,8 @@ final class CacheShard {
   private int limit;
   private long prefaultOffset;
 
-  CacheShard(MemorySegment ring) {
+  CacheShard(MemorySegment ring, Executor prefaultExecutor) {
+    this.prefaultExecutor = prefaultExecutor;
     this.ring = ring;
     capacity = Math.toIntExact(ring.byteSize());
     offsets.defaultReturnValue(ABSENT);
@@ -185,7 +187,7 @@ final class CacheShard {
       long offset = prefaultOffset;
       prefaultOffset += HUGE_PAGE_BYTES;
       // Adding zero atomically changes nothing. It throws only if the cache has been closed.
-      var _ = CompletableFuture.runAsync(() -> JAVA_INT.varHandle().getAndAdd(ring, offset, 0));
+      prefaultExecutor.execute(() -> JAVA_INT.varHandle().getAndAdd(ring, offset, 0));
     }
   }
 

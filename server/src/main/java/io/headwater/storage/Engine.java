@@ -38,4 +38,9 @@ public interface Engine extends EngineView, AutoCloseable {
   default double getFlushPhase() {
     return 0;
   }
+
+  /** Runs {@code task}, on another thread if the engine has any. Nobody waits for its result. */
+  default void runInBackground(Runnable task) {
+    task.run();
+  }
 }

@@ -41,7 +41,7 @@ public final class EngineNodeStore implements NodeStore {
       engine.close();
       throw exception;
     }
-    cache = new RecordCache(cacheBytes);
+    cache = new RecordCache(cacheBytes, engine::runInBackground);
     replayLimiter = new ReplayLimiter(engine, engine.getFlushPhase());
   }
 

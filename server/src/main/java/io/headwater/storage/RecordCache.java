@@ -8,6 +8,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,7 @@ final class RecordCache implements AutoCloseable {
 
   /** A {@code capacityBytes} of 0 caches nothing. */
   @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.
-  RecordCache(long capacityBytes) {
+  RecordCache(long capacityBytes, Executor prefaultExecutor) {
     int shardCount =
         capacityBytes < (1 << 20)
             ? 1
@@ -42,7 +43,8 @@ final class RecordCache implements AutoCloseable {
     largeRecords = new LruCache<>(capacityBytes / LARGE_RECORD_DIVISOR, record -> record.length);
     shards = new CacheShard[shardCount];
     for (int index = 0; index < shardCount; index++) {
-      shards[index] = new CacheShard(memory.asSlice(index * shardBytes, shardBytes));
+      shards[index] =
+          new CacheShard(memory.asSlice(index * shardBytes, shardBytes), prefaultExecutor);
     }
   }
 

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -154,6 +155,11 @@ public final class RocksEngine implements Engine {
   @Override
   public double getFlushPhase() {
     return ThreadLocalRandom.current().nextDouble();
+  }
+
+  @Override
+  public void runInBackground(Runnable task) {
+    var _ = CompletableFuture.runAsync(task);
   }
 
   RocksDB getDatabase() {

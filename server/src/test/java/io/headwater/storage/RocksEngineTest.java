@@ -164,7 +164,7 @@ class RocksEngineTest {
   void concurrentReadersSeeNeitherDamageNorStaleRecords() throws Exception {
     int keyCount = 8;
     // The cache is so small that readers keep refilling it while the writer commits.
-    try (RecordCache cache = new RecordCache(12 << 10);
+    try (RecordCache cache = new RecordCache(12 << 10, engine::runInBackground);
         ExecutorService readers = Executors.newFixedThreadPool(2)) {
       PartitionStore shared =
           new EnginePartitionStore(engine, 1, cache, 4, new ReplayLimiter(engine, 0));
