@@ -71,6 +71,23 @@ Toggled inside one steady run at 26,000 writes/s:
 
 The product uses a milder form of the second row, to spare writes: partition threads get 68% of the cores, and background threads half.
 
+## Result
+
+Short runs, with the other work confined to one core. None is valid.
+
+| Code; cut | Source node's cores in the cut | Read p99 in the cut; worst after the heal, ms | Write p99, ms | Catch-up ÷ cut; link use |
+|---|---|---|---|---|
+| Before the negative cache, LZ4 and affinity; 50 s | 2.11 | 3; 12 | 18 | 0.18; 73% |
+| Before affinity; 120 s, `overflow` | 2.84 | 4 to 8; 49 | 78 | 0.17; 92% |
+| With affinity; 70 s | 2.61 | 4; 22 | 70 | 0.18; 83% |
+| The same, lowest background rate 6 MiB/s | 1.95 | 3; 14 | 27 | 0.15; 87% |
+
+Wrong guess: the last row showed that a lower background rate protects reads. The host was merely faster. With 8 MiB/s as the
+default (`89a2bca`), the full run of `docs/performance.md` took 489 s to catch up, and read p99 stayed above 45 ms, so `c46c5c5`
+restored 16 MiB/s. **That run also brought the write stalls back**, from the heal until its end, a minute after the catch-up. Its
+source's partition threads ran 1.0 s and waited 1.4 s per second. Cache misses then took about 50% of a core per node, and
+compaction and flushes 25%. The changes above raise the load at which the stall begins; they do not remove it.
+
 ## Tried and dropped
 
 - **Longer batch intervals** (2.5 ms for Raft, 3 ms for syncs, a 0.8 ms pause in the client loop) saved 12% of the CPU. But read p99
