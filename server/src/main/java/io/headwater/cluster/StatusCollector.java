@@ -78,11 +78,14 @@ final class StatusCollector {
     long requestNanos = context.clock().getNanoTime();
     List<Integer> liveNodeIds =
         metadata.getDocument().getNodeIds().stream().filter(directory::isReachable).toList();
+    CompletableFuture<LagReports.Report> lagReport = queryLagReport();
+    // The status is built after the last answer, because any later wait would understate the lag.
     return queryPartitions(Procedures.GET_STATUS, STATUS_TIMEOUT)
+        .thenCombine(lagReport, (partitions, _) -> partitions)
         .thenCombine(
             calls.callNodes(Procedures.GET_NODE_REPORT, "", liveNodeIds, STATUS_TIMEOUT),
             (partitions, nodes) -> buildStatus(partitions, nodes, requestNanos))
-        .thenCombine(queryLagReport(), SiteStatus::withLagReport);
+        .thenCombine(lagReport, SiteStatus::withLagReport);
   }
 
   /** Returns reports only from nodes that a majority confirmed as leaders after this call. */
