@@ -105,3 +105,9 @@ Someone who wrote neither the checker nor the change reviewed the relaxation for
 only to the window's end, only to a write whose site had a fault between submission and reply, and it
 still requires the commit to precede that end. A paused process can send a reply at any later time, so
 no protocol can meet the stricter form. Accepted.
+
+## A delayed status understated the lag
+
+Seeds 6461, 10012, 12041 and 21367 of the first 30,000 failed `LagNeverUnderstated` by 3 to 98 ms. A sink built its
+status and then waited for the source's lag report from a slow node. `ad4fe99` builds the status after the last
+answer, and all 30,000 seeds pass.
