@@ -5,11 +5,11 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import io.headwater.runtime.CoreAffinity;
+import io.headwater.runtime.LibcFunction;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.slf4j.Logger;
@@ -24,6 +24,11 @@ final class ProcessRestart {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProcessRestart.class);
   private static final int FIRST_CLOSED_DESCRIPTOR = 3;
   private static final int CLOSE_RANGE_CLOEXEC = 4;
+  private static final LibcFunction CLOSE_RANGE =
+      new LibcFunction(
+          "close_range", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+  private static final LibcFunction EXECV =
+      new LibcFunction("execv", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
 
   private ProcessRestart() {}
 
@@ -32,22 +37,17 @@ final class ProcessRestart {
     try (Arena arena = Arena.ofConfined()) {
       // The new process inherits the cores of this thread.
       CoreAffinity.excludeCores(CoreAffinity.CURRENT_THREAD, 0);
-      MethodHandle closeRange =
-          findFunction(
-              "close_range", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
-      MethodHandle execute =
-          findFunction("execv", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
       MemorySegment executable =
           arena.allocateFrom(Path.of("/proc/self/exe").toRealPath().toString());
       MemorySegment arguments =
           createArgumentVector(arena, Files.readAllBytes(Path.of("/proc/self/cmdline")));
       // The JVM opens files and sockets without O_CLOEXEC; they would keep the ports and locks.
-      int result = (int) closeRange.invokeExact(FIRST_CLOSED_DESCRIPTOR, -1, CLOSE_RANGE_CLOEXEC);
+      int result = (int) CLOSE_RANGE.callFunction(FIRST_CLOSED_DESCRIPTOR, -1, CLOSE_RANGE_CLOEXEC);
       if (result == 0) {
-        result = (int) execute.invokeExact(executable, arguments);
+        result = (int) EXECV.callFunction(executable, arguments);
       }
       LOGGER.warn("cannot restart this process: close_range or execv returned {}", result);
-    } catch (Throwable failure) {
+    } catch (IOException | RuntimeException failure) {
       LOGGER.warn("cannot restart this process: {}", failure.toString());
     }
   }
@@ -64,11 +64,5 @@ final class ProcessRestart {
       }
     }
     return vector;
-  }
-
-  @SuppressWarnings("restricted")
-  private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
   }
 }

@@ -6,7 +6,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -21,17 +20,25 @@ public final class CoreAffinity {
 
   private static final int MASK_WORD_COUNT = 128;
 
+  private static final FunctionDescriptor AFFINITY_SIGNATURE =
+      FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
+  private static final LibcFunction GET_AFFINITY =
+      new LibcFunction("sched_getaffinity", AFFINITY_SIGNATURE);
+  private static final LibcFunction SET_AFFINITY =
+      new LibcFunction("sched_setaffinity", AFFINITY_SIGNATURE);
+
   private CoreAffinity() {}
 
   /** Lets a thread run on the main thread's cores, except the first {@code excludedFraction}. */
-  public static void excludeCores(int threadId, double excludedFraction) throws Throwable {
+  public static void excludeCores(int threadId, double excludedFraction) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORD_COUNT);
-      if (callFunction("sched_getaffinity", (int) ProcessHandle.current().pid(), mask) == 0) {
+      int processId = (int) ProcessHandle.current().pid();
+      if ((int) GET_AFFINITY.callFunction(processId, mask.byteSize(), mask) == 0) {
         BitSet cores = selectCores(BitSet.valueOf(mask.toArray(JAVA_LONG)), excludedFraction);
         mask.copyFrom(MemorySegment.ofArray(Arrays.copyOf(cores.toLongArray(), MASK_WORD_COUNT)));
         // This fails only if the thread has ended or a sandbox forbids the call.
-        var _ = callFunction("sched_setaffinity", threadId, mask);
+        var _ = SET_AFFINITY.callFunction(threadId, mask.byteSize(), mask);
       }
     }
   }
@@ -43,16 +50,5 @@ public final class CoreAffinity {
         .skip(coreCount < MIN_CORE_COUNT ? 0 : (long) (coreCount * excludedFraction))
         .forEach(selected::set);
     return selected;
-  }
-
-  @SuppressWarnings("restricted")
-  private static int callFunction(String name, int threadId, MemorySegment mask) throws Throwable {
-    Linker linker = Linker.nativeLinker();
-    return (int)
-        linker
-            .downcallHandle(
-                linker.defaultLookup().findOrThrow(name),
-                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS))
-            .invokeExact(threadId, mask.byteSize(), mask);
   }
 }

@@ -9,11 +9,11 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
@@ -80,21 +80,19 @@ public final class ThreadPriorities {
   /** The index of the nice value in a {@code stat} file, counted from the field after the name. */
   private static final int STAT_NICE_INDEX = 16;
 
-  private final Map<Level, String> namePatterns;
+  private static final LibcFunction SYSCALL =
+      new LibcFunction(
+          "syscall",
+          FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
+          Linker.Option.firstVariadicArg(1));
+
+  private final Map<Level, Pattern> namePatterns = new EnumMap<>(Level.class);
   private final long systemCallNumber;
-  private final MethodHandle systemCall;
   private Set<String> adjustedThreadIds = new HashSet<>();
 
-  @SuppressWarnings("restricted")
   private ThreadPriorities(Map<Level, String> namePatterns, long systemCallNumber) {
-    this.namePatterns = namePatterns;
+    namePatterns.forEach((level, regex) -> this.namePatterns.put(level, Pattern.compile(regex)));
     this.systemCallNumber = systemCallNumber;
-    Linker linker = Linker.nativeLinker();
-    systemCall =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow("syscall"),
-            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
-            Linker.Option.firstVariadicArg(1));
   }
 
   /**
@@ -117,12 +115,12 @@ public final class ThreadPriorities {
         scanThreads();
         Thread.sleep(SCAN_INTERVAL);
       }
-    } catch (Throwable failure) {
+    } catch (IOException | InterruptedException | RuntimeException failure) {
       LOGGER.warn("thread priorities are no longer adjusted", failure);
     }
   }
 
-  private void scanThreads() throws Throwable {
+  private void scanThreads() throws IOException {
     int processNice = parseNice(Files.readString(Path.of("/proc/self/stat")));
     Set<String> threadIds = new HashSet<>();
     try (DirectoryStream<Path> tasks = Files.newDirectoryStream(TASK_DIRECTORY)) {
@@ -137,7 +135,7 @@ public final class ThreadPriorities {
   }
 
   /** Returns false if the thread matches no pattern; it may not have set its name yet. */
-  private boolean adjustThread(Path task, String threadId, int processNice) throws Throwable {
+  private boolean adjustThread(Path task, String threadId, int processNice) {
     String name;
     try {
       name = Files.readString(task.resolve("comm"));
@@ -146,7 +144,7 @@ public final class ThreadPriorities {
     }
     Optional<Level> match =
         namePatterns.entrySet().stream()
-            .filter(entry -> Pattern.compile(entry.getValue()).matcher(name).lookingAt())
+            .filter(entry -> entry.getValue().matcher(name).lookingAt())
             .map(Map.Entry::getKey)
             .findAny();
     if (match.isEmpty()) {
@@ -161,7 +159,7 @@ public final class ThreadPriorities {
       attributes.set(JAVA_INT, NICE_OFFSET, nice);
       attributes.set(JAVA_LONG, SLICE_OFFSET, level.sliceNanos);
       long result =
-          (long) systemCall.invokeExact(systemCallNumber, Long.parseLong(threadId), attributes, 0L);
+          (long) SYSCALL.callFunction(systemCallNumber, Long.parseLong(threadId), attributes, 0L);
       if (result != 0) {
         LOGGER.debug("sched_setattr failed for thread {}", name.strip());
       }

@@ -2,12 +2,11 @@ package io.headwater.storage;
 
 import io.headwater.record.LruCache;
 import io.headwater.record.RecordHash;
+import io.headwater.runtime.LibcFunction;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +22,11 @@ final class RecordCache implements AutoCloseable {
 
   /** Large records take this part of the capacity on the heap: under a tenth of the heap. */
   private static final int LARGE_RECORD_DIVISOR = 8;
+
+  private static final LibcFunction MALLOC =
+      new LibcFunction("malloc", FunctionDescriptor.of(ValueLayout.ADDRESS, ValueLayout.JAVA_LONG));
+  private static final LibcFunction FREE =
+      new LibcFunction("free", FunctionDescriptor.ofVoid(ValueLayout.ADDRESS));
 
   private final @Nullable Arena arena;
   private final CacheShard[] shards;
@@ -75,32 +79,11 @@ final class RecordCache implements AutoCloseable {
   /** Unlike {@link Arena#allocate}, {@code malloc} leaves pages unmapped until their first use. */
   @SuppressWarnings("restricted")
   private static MemorySegment allocateMemory(long byteCount, Arena arena) {
-    MemorySegment memory =
-        (MemorySegment)
-            callFunction(
-                "malloc",
-                FunctionDescriptor.of(ValueLayout.ADDRESS, ValueLayout.JAVA_LONG),
-                byteCount);
-    if (memory == null || memory.address() == 0) {
+    MemorySegment memory = (MemorySegment) MALLOC.callFunction(byteCount);
+    if (memory.address() == 0) {
       throw new IllegalStateException(
           "cannot allocate a record cache of %d bytes; lower node.memory".formatted(byteCount));
     }
-    return memory.reinterpret(
-        byteCount,
-        arena,
-        address -> callFunction("free", FunctionDescriptor.ofVoid(ValueLayout.ADDRESS), address));
-  }
-
-  @SuppressWarnings("restricted")
-  private static @Nullable Object callFunction(
-      String name, FunctionDescriptor descriptor, Object argument) {
-    Linker linker = Linker.nativeLinker();
-    MethodHandle function =
-        linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
-    try {
-      return function.invoke(argument);
-    } catch (Throwable throwable) {
-      throw new IllegalStateException("native function " + name + " failed", throwable);
-    }
+    return memory.reinterpret(byteCount, arena, FREE::callFunction);
   }
 }
