@@ -24,6 +24,7 @@ final class DeltaEncoder {
   private static final int MIN_JUMP_GAIN_BYTES = 32;
 
   private static final int MIN_JUMP_BYTES = 40;
+  private static final int MIN_CONTINUATION_BYTES = 128;
   private static final int INDEXED_BYTES = 16;
   private static final int MIN_INDEX_STRIDE = 8;
   private static final int MAX_SEARCH_STEP = 31;
@@ -177,7 +178,9 @@ final class DeltaEncoder {
     if (local != null) {
       last = Math.min(last, local.targetOffset() + MIN_INDEX_STRIDE);
       minEnd = local.getTargetEnd() + MIN_JUMP_GAIN_BYTES;
-      if (local.length() >= GOOD_MATCH_BYTES || minEnd > target.length) {
+      if (local.length() >= GOOD_MATCH_BYTES
+          || minEnd > target.length
+          || isContinuedAfterEdits(local)) {
         return null;
       }
     }
@@ -190,7 +193,9 @@ final class DeltaEncoder {
       int baseEnd = builder.getBaseEnd();
       int[] nearbyIndex =
           buildIndex(
-              Math.max(0, baseEnd - NEARBY_BYTES), Math.min(base.length, baseEnd + NEARBY_BYTES));
+              Math.max(0, baseEnd - NEARBY_BYTES),
+              Math.min(base.length, baseEnd + NEARBY_BYTES),
+              MIN_INDEX_STRIDE);
       int nearbyLast = Math.min(last, builder.getTargetEnd() + NEARBY_BYTES);
       Match match = searchIndex(nearbyIndex, nearbyLast, minEnd);
       if (match != null || nearbyLast == last) {
@@ -198,9 +203,54 @@ final class DeltaEncoder {
       }
     }
     if (index == null) {
-      index = buildIndex(0, base.length);
+      if (local == null && isRemainderUnrelated()) {
+        return null;
+      }
+      index = buildIndex(0, base.length, MIN_INDEX_STRIDE);
     }
     return searchIndex(index, last, minEnd);
+  }
+
+  /**
+   * Returns whether a long match, aligned like {@code local}, starts too soon for a jump to gain.
+   */
+  private boolean isContinuedAfterEdits(Match local) {
+    int targetOffset = local.getTargetEnd() + MIN_JUMP_GAIN_BYTES;
+    int baseOffset = local.baseOffset() + local.length() + MIN_JUMP_GAIN_BYTES;
+    if (targetOffset + MIN_CONTINUATION_BYTES > target.length
+        || baseOffset + MAX_IN_PLACE_SHIFT + MIN_CONTINUATION_BYTES > base.length) {
+      return false;
+    }
+    for (int shift = -MAX_IN_PLACE_SHIFT; shift <= MAX_IN_PLACE_SHIFT; shift++) {
+      if (Bytes.countEqualBytes(
+              base, baseOffset + shift, target, targetOffset, MIN_CONTINUATION_BYTES)
+          == MIN_CONTINUATION_BYTES) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether the rest of the target is large and a sample of it has no match in the base.
+   * The sample expects at least one hit for each 64th of that rest that matches, so a wrong result
+   * lengthens the delta by a few percent.
+   */
+  private boolean isRemainderUnrelated() {
+    int remaining = target.length - builder.getTargetEnd();
+    if (Math.min(remaining, base.length) < Records.MIN_LARGE_BYTES) {
+      return false;
+    }
+    int stride = Integer.highestOneBit((int) Math.sqrt(remaining / 128.0));
+    int[] table = buildIndex(0, base.length, stride);
+    for (int offset = builder.getTargetEnd();
+        offset <= target.length - INDEXED_BYTES;
+        offset += 2 * stride - 1) {
+      if (findIndexedMatch(table, offset) != null) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**
@@ -209,15 +259,21 @@ final class DeltaEncoder {
   private @Nullable Match searchIndex(int[] table, int last, int minEnd) {
     int first = builder.getTargetEnd();
     for (int offset = first; offset <= last; offset += getSearchStep(offset - first)) {
-      int candidate = table[computeIndexHash(target, offset) & (table.length - 1)];
-      if (Bytes.getLong(base, candidate) == Bytes.getLong(target, offset)) {
-        Match match = extendMatch(candidate, offset);
-        if (match.length() >= MIN_JUMP_BYTES && match.getTargetEnd() >= minEnd) {
-          return match;
-        }
+      Match match = findIndexedMatch(table, offset);
+      if (match != null && match.getTargetEnd() >= minEnd) {
+        return match;
       }
     }
     return null;
+  }
+
+  private @Nullable Match findIndexedMatch(int[] table, int targetOffset) {
+    int candidate = table[computeIndexHash(target, targetOffset) & (table.length - 1)];
+    if (Bytes.getLong(base, candidate) != Bytes.getLong(target, targetOffset)) {
+      return null;
+    }
+    Match match = extendMatch(candidate, targetOffset);
+    return match.length() >= MIN_JUMP_BYTES ? match : null;
   }
 
   /**
@@ -228,9 +284,8 @@ final class DeltaEncoder {
     return Math.min(distance / WINDOW_BYTES, MAX_SEARCH_STEP) | 1;
   }
 
-  private int[] buildIndex(int start, int end) {
-    int stride =
-        Math.max(MIN_INDEX_STRIDE, Integer.highestOneBit((end - start) / MAX_INDEX_ENTRIES));
+  private int[] buildIndex(int start, int end, int minStride) {
+    int stride = Math.max(minStride, Integer.highestOneBit((end - start) / MAX_INDEX_ENTRIES));
     int[] table = new int[4 * Integer.highestOneBit((end - start) / stride)];
     for (int offset = end - INDEXED_BYTES; offset >= start; offset -= stride) {
       table[computeIndexHash(base, offset) & (table.length - 1)] = offset;

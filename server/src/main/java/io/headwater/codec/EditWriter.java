@@ -46,6 +46,9 @@ final class EditWriter {
   }
 
   byte[] toByteArray() {
-    return output.toByteArray();
+    // After a large last literal the buffer has the exact size, and a later write would replace it.
+    return output.getLength() == output.getBuffer().length
+        ? output.getBuffer()
+        : output.toByteArray();
   }
 }

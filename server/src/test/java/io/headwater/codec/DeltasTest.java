@@ -71,6 +71,28 @@ class DeltasTest {
     assertThat(Arrays.equals(Deltas.applyDelta(base, delta), target)).isTrue();
   }
 
+  /** The second half of the target contains blocks from random offsets of the base. */
+  @ParameterizedTest
+  @CsvSource({"1, 20000", "200, 2000"})
+  void findsBlocksOfLargeBaseAfterUnrelatedBytes(int blockCount, int blockBytes) {
+    byte[] base = new byte[1 << 20];
+    byte[] target = new byte[1 << 20];
+    random.nextBytes(base);
+    random.nextBytes(target);
+    assertThat(Arrays.equals(Deltas.applyDelta(base, Deltas.encodeDelta(base, target)), target))
+        .isTrue();
+    for (int index = 0; index < blockCount; index++) {
+      int baseOffset = random.nextInt(base.length - blockBytes);
+      System.arraycopy(
+          base, baseOffset, target, target.length / 2 + index * blockBytes, blockBytes);
+    }
+
+    byte[] delta = Deltas.encodeDelta(base, target);
+
+    assertThat(delta.length).isLessThan(target.length - blockCount * blockBytes * 9 / 10);
+    assertThat(Arrays.equals(Deltas.applyDelta(base, delta), target)).isTrue();
+  }
+
   @Test
   void findsShiftedBlocksBySignature() {
     byte[] base = new byte[3000];
