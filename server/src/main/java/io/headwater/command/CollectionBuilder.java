@@ -1,6 +1,5 @@
 package io.headwater.command;
 
-import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the record of a {@link PackedCollection} from entries given in their final order. Entries
@@ -120,7 +120,8 @@ final class CollectionBuilder {
     byte[] record = encodeRecord(source.expiryMillis);
     ValueType.requireValueSize(record.length - Records.getPayloadOffset(record));
     if (!copies.isEmpty() && OffsetCache.isCacheable(record)) {
-      OffsetCache.putOffsets(key, record, computeOffsets(record));
+      int[] offsets = computeOffsets(record);
+      OffsetCache.putEntry(key, record, offsets, deriveFingerprints(record, offsets));
     }
     return record;
   }
@@ -145,20 +146,46 @@ final class CollectionBuilder {
   private int[] computeOffsets(byte[] record) {
     int[] sourceOffsets = source.getOffsets();
     int[] offsets = new int[count];
-    int entryBytes = copiedBytes + addedEntries.getLength();
-    ByteReader reader = new ByteReader(record, record.length - entryBytes, entryBytes);
+    int offset = record.length - copiedBytes - addedEntries.getLength();
     int nextIndex = 0;
     for (Copy copy : copies) {
-      PackedCollection.parseOffsets(source.type, reader, offsets, nextIndex, copy.targetIndex);
-      int sourceOffset = sourceOffsets[copy.start];
-      int shift = reader.skipBytes(source.getOffset(copy.end) - sourceOffset) - sourceOffset;
+      offset =
+          PackedCollection.parseOffsets(
+              source.type, record, offset, offsets, nextIndex, copy.targetIndex);
+      int shift = offset - sourceOffsets[copy.start];
       nextIndex = copy.targetIndex + copy.end - copy.start;
       System.arraycopy(sourceOffsets, copy.start, offsets, copy.targetIndex, copy.end - copy.start);
-      for (int index = copy.targetIndex; index < nextIndex; index++) {
-        offsets[index] += shift;
+      if (shift != 0) {
+        shiftOffsets(offsets, copy.targetIndex, nextIndex, shift);
       }
+      offset = source.getOffset(copy.end) + shift;
     }
-    PackedCollection.parseOffsets(source.type, reader, offsets, nextIndex, count);
+    PackedCollection.parseOffsets(source.type, record, offset, offsets, nextIndex, count);
     return offsets;
+  }
+
+  private static void shiftOffsets(int[] offsets, int start, int end, int shift) {
+    for (int index = start; index < end; index++) {
+      offsets[index] += shift;
+    }
+  }
+
+  /** Hashes only the added members of {@code record}; null if the source has no fingerprints. */
+  private short @Nullable [] deriveFingerprints(byte[] record, int[] offsets) {
+    short[] sourceFingerprints = source.getFingerprints();
+    if (sourceFingerprints == null) {
+      return null;
+    }
+    short[] fingerprints = new short[count];
+    int nextIndex = 0;
+    for (Copy copy : copies) {
+      PackedCollection.computeFingerprints(
+          record, offsets, fingerprints, nextIndex, copy.targetIndex);
+      System.arraycopy(
+          sourceFingerprints, copy.start, fingerprints, copy.targetIndex, copy.end - copy.start);
+      nextIndex = copy.targetIndex + copy.end - copy.start;
+    }
+    PackedCollection.computeFingerprints(record, offsets, fingerprints, nextIndex, count);
+    return fingerprints;
   }
 }

@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  * and records never change, so nothing has to invalidate it. Thread-safe.
  */
 final class OffsetCache {
-  private record Entry(byte[] record, int[] offsets) {}
+  /** {@code fingerprints} are hashes of a sorted set's members, once a search has needed them. */
+  record Entry(byte[] record, int[] offsets, short @Nullable [] fingerprints) {}
 
   /** Most of these bytes are records that the store's cache holds too. */
   private static final LruCache<Long, Entry> ENTRIES =
       new LruCache<>(
           Runtime.getRuntime().maxMemory() / 16,
-          entry -> entry.record.length + (long) Integer.BYTES * entry.offsets.length);
+          entry ->
+              entry.record.length + (long) (Integer.BYTES + Short.BYTES) * entry.offsets.length);
 
   private OffsetCache() {}
 
@@ -26,14 +28,14 @@ final class OffsetCache {
   }
 
   @SuppressWarnings("ReferenceEquality") // Comparing the contents would read the whole record.
-  static int @Nullable [] findOffsets(Key key, byte[] record) {
+  static @Nullable Entry findEntry(Key key, byte[] record) {
     Entry entry = isCacheable(record) ? ENTRIES.getValue(key.getHash()) : null;
-    return entry != null && entry.record == record ? entry.offsets : null;
+    return entry != null && entry.record == record ? entry : null;
   }
 
-  static void putOffsets(Key key, byte[] record, int[] offsets) {
+  static void putEntry(Key key, byte[] record, int[] offsets, short @Nullable [] fingerprints) {
     if (isCacheable(record)) {
-      ENTRIES.putValue(key.getHash(), new Entry(record, offsets));
+      ENTRIES.putValue(key.getHash(), new Entry(record, offsets, fingerprints));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.headwater.command;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.Key;
@@ -31,6 +32,12 @@ final class PackedCollection {
 
   /** The offset of each entry; null until a command needs more than the first. */
   private int @Nullable [] offsets;
+
+  /**
+   * A hash of each member of a large sorted set; null until a search needs them. A search scans
+   * them instead of the record (journal/large-values.md).
+   */
+  private short @Nullable [] fingerprints;
 
   /**
    * Creates a view of {@code record}, or an empty collection if it is null.
@@ -119,8 +126,35 @@ final class PackedCollection {
     return found < count && compareMember(found, member) == 0 ? found : -found - 1;
   }
 
-  /** Returns the index of {@code member} in a sorted set, or -1, by a linear search. */
+  /** Returns the index of {@code member} in a sorted set, or -1. */
   int findScoredMember(byte[] member) {
+    if (key == null || !OffsetCache.isCacheable(record)) {
+      return scanForMember(member);
+    }
+    int[] entryOffsets = getOffsets();
+    if (fingerprints == null) {
+      fingerprints = new short[count];
+      computeFingerprints(record, entryOffsets, fingerprints, 0, count);
+      OffsetCache.putEntry(key, record, entryOffsets, fingerprints);
+    }
+    short fingerprint = computeFingerprint(member, 0, member.length);
+    int index = -1;
+    do {
+      index = findFingerprint(fingerprints, index + 1, fingerprint);
+    } while (index >= 0 && compareMember(index, member) != 0);
+    return index;
+  }
+
+  private static int findFingerprint(short[] fingerprints, int start, short fingerprint) {
+    for (int index = start; index < fingerprints.length; index++) {
+      if (fingerprints[index] == fingerprint) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  private int scanForMember(byte[] member) {
     byte[] encoded = new ByteWriter().writeSizedBytes(member).toByteArray();
     // Members tend to share a prefix, so their last two bytes reject most entries.
     int last = encoded.length - 1;
@@ -130,8 +164,9 @@ final class PackedCollection {
       int start = entryOffsets[index];
       int end = start + encoded.length;
       if (end <= record.length
-          && record[start + last] == encoded[last]
-          && record[start + secondLast] == encoded[secondLast]
+          && ((record[start + last] ^ encoded[last])
+                  | (record[start + secondLast] ^ encoded[secondLast]))
+              == 0
           && Arrays.equals(record, start, end, encoded, 0, encoded.length)) {
         return index;
       }
@@ -151,31 +186,69 @@ final class PackedCollection {
 
   /** Returns the offset of each entry. The caller must not modify the array. */
   int[] getOffsets() {
-    if (offsets == null && key != null) {
-      offsets = OffsetCache.findOffsets(key, record);
+    if (offsets != null) {
+      return offsets;
     }
-    if (offsets == null) {
+    OffsetCache.Entry cached = key == null ? null : OffsetCache.findEntry(key, record);
+    if (cached != null) {
+      offsets = cached.offsets();
+      fingerprints = cached.fingerprints();
+    } else {
       offsets = new int[count];
-      parseOffsets(type, createReader(firstOffset), offsets, 0, count);
+      parseOffsets(type, record, firstOffset, offsets, 0, count);
       if (key != null) {
-        OffsetCache.putOffsets(key, record, offsets);
+        OffsetCache.putEntry(key, record, offsets, null);
       }
     }
     return offsets;
   }
 
+  /** Returns the fingerprints that {@link #getOffsets} loaded or a search computed, or null. */
+  short @Nullable [] getFingerprints() {
+    return fingerprints;
+  }
+
   /**
-   * Fills {@code offsets} from {@code start} to {@code end} with the next entries of {@code
-   * reader}.
+   * Fills {@code offsets} from {@code start} to {@code end} with the entries that begin at {@code
+   * offset} of {@code record}, and returns the offset after them.
    */
-  static void parseOffsets(ValueType type, ByteReader reader, int[] offsets, int start, int end) {
+  static int parseOffsets(
+      ValueType type, byte[] record, int offset, int[] offsets, int start, int end) {
+    boolean hasValues = type.entryWidth == 2;
     for (int index = start; index < end; index++) {
-      offsets[index] = reader.getOffset();
-      reader.skipBytes(reader.readVarintAsInt());
-      if (type.entryWidth == 2) {
-        reader.skipBytes(reader.readVarintAsInt());
+      offsets[index] = offset;
+      offset = skipString(record, offset);
+      if (hasValues) {
+        offset = skipString(record, offset);
       }
     }
+    return offset;
+  }
+
+  /** Fills {@code fingerprints} from {@code start} to {@code end}, exclusive. */
+  static void computeFingerprints(
+      byte[] record, int[] offsets, short[] fingerprints, int start, int end) {
+    for (int index = start; index < end; index++) {
+      ByteReader reader = new ByteReader(record, offsets[index], record.length - offsets[index]);
+      int length = reader.readVarintAsInt();
+      fingerprints[index] = computeFingerprint(record, reader.skipBytes(length), length);
+    }
+  }
+
+  private static short computeFingerprint(byte[] source, int offset, int length) {
+    return (short) Hashing.xxh3_64().hashBytesToLong(source, offset, length);
+  }
+
+  /** Returns the offset after the length and bytes at {@code offset}. */
+  private static int skipString(byte[] record, int offset) {
+    int length = record[offset];
+    return length >= 0 ? offset + 1 + length : skipLongString(record, offset);
+  }
+
+  private static int skipLongString(byte[] record, int offset) {
+    ByteReader reader = new ByteReader(record, offset, record.length - offset);
+    reader.skipBytes(reader.readVarintAsInt());
+    return reader.getOffset();
   }
 
   private ByteReader createReader(int offset) {

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -73,6 +75,38 @@ class CollectionsTest {
                 remove + " a " + String.join(" ", createEntries("%2$s", 200_000)),
                 "EXISTS a"))
         .containsExactly(":100000", ":100000", ":200000", ":0");
+  }
+
+  /** The set is large enough for cached offsets and fingerprints, and for equal fingerprints. */
+  @Test
+  void findsMembersOfALargeSortedSetAfterEachChange() throws IOException {
+    int memberCount = 20_000;
+    client.callCommand("ZADD a " + String.join(" ", createEntries("%d %s", memberCount)));
+    Map<String, String> expectedScores = new HashMap<>();
+    for (int index = 0; index < memberCount; index++) {
+      expectedScores.put("member" + index, Integer.toString(index % 7));
+    }
+    Random random = new Random(1);
+    for (int iteration = 0; iteration < 500; iteration++) {
+      String changed =
+          "member" + random.nextInt(2 * memberCount) + "x".repeat(iteration % 10 == 0 ? 200 : 0);
+      if (iteration % 3 == 0) {
+        client.callCommand("ZREM a " + changed);
+        expectedScores.remove(changed);
+      } else {
+        expectedScores.put(changed, Integer.toString(random.nextInt(-1, 9)));
+        client.callCommand("ZADD a " + expectedScores.get(changed) + " " + changed);
+      }
+      for (String member : List.of(changed, "member" + random.nextInt(2 * memberCount))) {
+        String score = expectedScores.get(member);
+        if (score == null) {
+          assertThat(client.callCommands("ZSCORE a " + member)).containsExactly("$-1");
+        } else {
+          assertThat(client.callCommand("ZSCORE a " + member).text()).isEqualTo(score);
+        }
+      }
+    }
+    assertThat(client.callCommands("ZCARD a")).containsExactly(":" + expectedScores.size());
   }
 
   @Test
