@@ -40,6 +40,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Whether the connection is in the dispatcher's list for this turn. */
   boolean changed;
 
+  private final AdmissionControl.Share admissionShare;
   private final RequestParser parser;
   private final ReplyOutput output;
   private final Session session;
@@ -55,6 +56,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private long memoryWaitMillis;
   private boolean memoryRetryScheduled;
   private boolean paused;
+  private boolean inputRetained;
   private boolean inputStalled;
   private boolean authenticatedAtLastCheck;
   private boolean inputEnded;
@@ -66,6 +68,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.dispatcher = dispatcher;
     this.server = server;
     memory = new MemoryAccount(server.limits, server.metrics.memoryBytes);
+    admissionShare = dispatcher.admissionControl.createShare();
+    channel.config().setRecvByteBufAllocator(dispatcher.inputAllocator);
     output = new ReplyOutput(this, channel);
     session = new Session(this);
     parser = new RequestParser(server.limits, memory, session.authentication::isAuthenticated);
@@ -87,7 +91,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       received.release();
       return;
     }
-    input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, received);
+    setInput(ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, received));
     parseRequests();
   }
 
@@ -114,9 +118,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     stallCheck.cancel(false);
     server.sessions.remove(session);
     memory.closeAccount();
+    admissionShare.releaseAllBytes();
     pendingRequests.clear();
     input.release();
-    input = Unpooled.EMPTY_BUFFER;
+    setInput(Unpooled.EMPTY_BUFFER);
   }
 
   boolean isOpen() {
@@ -157,11 +162,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Marks the reply of {@code request} as complete. */
   void finishRequest(Request request) {
     request.finished = true;
+    if (!closed) {
+      admissionShare.chargeBytes(-request.admittedBytes);
+      request.admittedBytes = 0;
+    }
     if (request.reply.getLength() > request.chargedReplyBytes) {
       memory.chargeBytes(request.reply.getLength() - request.chargedReplyBytes);
       request.chargedReplyBytes = request.reply.getLength();
     }
-    if (request == pendingRequests.peek()) {
+    if (paused || request == pendingRequests.peek()) {
       dispatcher.markChanged(this);
     }
   }
@@ -218,7 +227,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       paused = !closing && (parsed ? input.isReadable() : parser.isWaitingForMemory());
       if (!input.isReadable()) {
         input.release();
-        input = Unpooled.EMPTY_BUFFER;
+        setInput(Unpooled.EMPTY_BUFFER);
       } else if (!parsed) {
         input.discardSomeReadBytes();
       }
@@ -231,9 +240,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private void setInput(ByteBuf buffer) {
+    boolean retained = buffer.capacity() > 0;
+    dispatcher.inputAllocator.addRetainedBuffers(Boolean.compare(retained, inputRetained));
+    inputRetained = retained;
+    input = buffer;
+  }
+
   private boolean canAcceptRequest() {
     return barrier == null
         && pendingRequests.size() < server.limits.maxPendingRequests()
+        && admissionShare.hasRoom()
         && (isIdle() || memory.hasRoom(Request.REPLY_ALLOWANCE_BYTES));
   }
 
@@ -284,7 +301,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private Request addRequest(long argumentBytes, long nowNanos) {
     Request request = new Request(session.resp3, nowNanos);
     request.argumentBytes = argumentBytes;
-    memory.chargeBytes(argumentBytes + request.chargedReplyBytes);
+    request.admittedBytes = argumentBytes + request.chargedReplyBytes;
+    admissionShare.chargeBytes(request.admittedBytes);
+    memory.chargeBytes(request.admittedBytes);
     pendingRequests.add(request);
     return request;
   }

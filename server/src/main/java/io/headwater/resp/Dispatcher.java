@@ -25,8 +25,12 @@ final class Dispatcher {
   /** How often held commands are routed again. */
   static final int RETRY_INTERVAL_MILLIS = 10;
 
+  final AdmissionControl admissionControl = new AdmissionControl();
+  final InputAllocator inputAllocator = new InputAllocator();
+
   private final EventExecutor eventLoop;
   private final ServerState server;
+  private final StallDetector stallDetector;
   private final Recorder readLatencies;
   private final Recorder writeLatencies;
   private final Runnable turnTask = this::runTurn;
@@ -46,6 +50,7 @@ final class Dispatcher {
   Dispatcher(EventExecutor eventLoop, ServerState server) {
     this.eventLoop = eventLoop;
     this.server = server;
+    stallDetector = new StallDetector(server.limits.holdTimeout());
     readLatencies = server.metrics.getReadLatencies().createRecorder();
     writeLatencies = server.metrics.getWriteLatencies().createRecorder();
   }
@@ -92,10 +97,17 @@ final class Dispatcher {
     eventLoop.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
   }
 
-  void addBatch(int partition, RequestBatch batch, boolean followerAllowed) {
+  boolean isStalled(int partition) {
+    return stallDetector.isStalled(partition, turnNanos);
+  }
+
+  void addBatch(RequestBatch batch, boolean followerAllowed) {
+    if (batch.ordered) {
+      stallDetector.recordSubmission(batch.partition, turnNanos);
+    }
     Int2ObjectOpenHashMap<List<RequestBatch>> readPath = followerAllowed ? followerReads : reads;
     (batch.ordered ? writes : readPath)
-        .computeIfAbsent(partition, _ -> new ArrayList<>())
+        .computeIfAbsent(batch.partition, _ -> new ArrayList<>())
         .add(batch);
   }
 
@@ -158,6 +170,9 @@ final class Dispatcher {
       RequestBatch next = batch.nextCompleted;
       batch.nextCompleted = null;
       batch.finished = true;
+      if (batch.ordered) {
+        stallDetector.recordCompletion(batch.partition, turnNanos);
+      }
       batch.queue.finishBatches();
       batch = next;
     }

@@ -5,11 +5,11 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * The bytes that one connection holds in requests and replies. Thread-safe.
  *
- * <p>Only whole blocks of 64 KiB count toward the total. Small requests therefore work even when
- * other clients have exhausted it, and threads seldom touch the shared counter.
+ * <p>Only whole blocks of 8 KiB count toward the total. Small requests therefore work even when
+ * other clients have exhausted it, and 10,000 connections hold at most 80 MiB beyond it.
  */
 final class MemoryAccount {
-  private static final long BLOCK_MASK = -(64L << 10);
+  private static final long BLOCK_MASK = -(8L << 10);
 
   private final ClientLimits limits;
   private final AtomicLong totalBytes;

@@ -19,6 +19,9 @@ final class Request {
   /** The size of a reply that was dropped for lack of memory; charged before the next run. */
   long requiredReplyBytes;
 
+  /** The size that is charged to {@link AdmissionControl} until the request finishes. */
+  long admittedBytes;
+
   boolean finished;
 
   Request(boolean resp3, long receivedNanos) {

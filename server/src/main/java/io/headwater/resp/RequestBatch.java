@@ -21,6 +21,7 @@ final class RequestBatch implements Operation {
   private static final int MAX_SINGLE_KEY_WRITE_BYTES = 32 << 20;
 
   final SlotQueue queue;
+  final int partition;
   final List<RoutedTask> tasks;
 
   /** Whether the batch goes through {@link KeyValueService#submitWrites}. */
@@ -48,10 +49,12 @@ final class RequestBatch implements Operation {
 
   RequestBatch(
       SlotQueue queue,
+      int partition,
       List<RoutedTask> tasks,
       boolean ordered,
       @Nullable RequestBatch predecessor) {
     this.queue = queue;
+    this.partition = partition;
     this.tasks = tasks;
     this.ordered = ordered;
     this.predecessor = predecessor;

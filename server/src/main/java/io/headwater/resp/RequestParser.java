@@ -25,7 +25,7 @@ final class RequestParser {
   private static final int ARGUMENT_OVERHEAD_BYTES = 24;
 
   /** Smaller amounts are charged together with the finished request. */
-  private static final int MIN_CHARGE_BYTES = 16 << 10;
+  private static final int MIN_CHARGE_BYTES = 8 << 10;
 
   private static final int MAX_HEADER_BYTES = 16;
   private static final long INCOMPLETE = Long.MIN_VALUE;

@@ -92,7 +92,7 @@ final class SlotQueue {
       RoutedTask routed = waitingTasks.getFirst();
       String error = null;
       switch (Routing.chooseRoute(topology, slot, routed.task.isWrite(), routed.followerAllowed)) {
-        case LOCAL -> error = admitTask(routed);
+        case LOCAL -> error = admitTask(routed, Routing.getPartition(topology, slot));
         case READ_ONLY -> error = Routing.READ_ONLY_ERROR;
         case NO_LEADER ->
             error = holdUntilTimeout(routed, Routing.formatFailure(Failure.UNAVAILABLE, slot));
@@ -111,9 +111,12 @@ final class SlotQueue {
   }
 
   /** Returns the error for a local task, or null after admitting or holding it. */
-  private @Nullable String admitTask(RoutedTask routed) {
+  private @Nullable String admitTask(RoutedTask routed, int partition) {
     if (routed.failure != null && hasTimedOut(routed)) {
       return Routing.formatFailure(routed.failure, slot);
+    }
+    if (routed.task.isWrite() && connection.dispatcher.isStalled(partition)) {
+      return holdUntilTimeout(routed, Routing.STALL_ERROR);
     }
     Request request = routed.request;
     boolean essential = connection.isAwaitingReply(request);
@@ -155,14 +158,14 @@ final class SlotQueue {
       ordered |= tasks.get(index).task.isWrite();
       followerAllowed &= tasks.get(index).followerAllowed;
     }
-    RequestBatch batch = new RequestBatch(this, tasks, ordered, lastBatch);
+    RequestBatch batch = new RequestBatch(this, partition, tasks, ordered, lastBatch);
     if (lastBatch == null) {
       firstBatch = batch;
     } else {
       lastBatch.successor = batch;
     }
     lastBatch = batch;
-    connection.dispatcher.addBatch(partition, batch, followerAllowed);
+    connection.dispatcher.addBatch(batch, followerAllowed);
   }
 
   private void finishBatch(RequestBatch batch) {

@@ -191,6 +191,20 @@ class LimitsTest {
   }
 
   @Test
+  void countsMediumRequestsOfManyConnectionsTowardTheTotal() throws IOException {
+    startServer(
+        new ClientLimits(1000, MIB, 100, 50, MIB, 2 * MIB, Duration.ofMillis(200), TIMEOUT));
+    String header = "*2\r\n$4\r\nECHO\r\n$60000\r\n";
+    for (int index = 0; index < 100; index++) {
+      server.connectClient().sendBytes(header);
+    }
+    await().until(() -> server.metrics.getMemoryBytes() > 2 * MIB - 60_000);
+    client.sendBytes(header);
+    assertThat(client.readReply().text()).isEqualTo(Routing.MEMORY_ERROR);
+    assertThat(server.connectClient().callCommands("INCR a")).containsExactly(":1");
+  }
+
+  @Test
   void closesClientsThatStopReadingOrStopInALargeRequest() throws IOException {
     startSmallServer(Duration.ofMillis(300));
     client.callCommand("SETRANGE a " + MIB + " x");
