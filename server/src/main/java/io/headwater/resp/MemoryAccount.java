@@ -32,16 +32,24 @@ final class MemoryAccount {
   /**
    * Charges {@code bytes} if they fit.
    *
-   * @param essential whether the connection cannot make progress without them; only the full total
-   *     limit applies then
+   * @param essential whether the connection cannot make progress without them; they may then fill
+   *     the total limit, unless other connections hold more than five eighths of it
    */
   synchronized boolean tryCharge(long bytes, boolean essential) {
-    boolean fits =
-        hasRoom(bytes) || (essential && totalBytes.get() + bytes <= limits.totalMemoryBytes());
+    boolean fits = hasRoom(bytes) || (essential && hasReserve(bytes));
     if (fits) {
       chargeBytes(bytes);
     }
     return fits;
+  }
+
+  /**
+   * The total limit can be half of a small heap, so only one large request or reply may reach it.
+   */
+  private boolean hasReserve(long bytes) {
+    long total = totalBytes.get();
+    return total + bytes <= limits.totalMemoryBytes()
+        && total - (usedBytes & BLOCK_MASK) <= limits.totalMemoryBytes() / 8 * 5;
   }
 
   /** Charges {@code bytes} regardless of the limits, or releases them if negative. */

@@ -198,7 +198,7 @@ class LimitsTest {
     for (int index = 0; index < 100; index++) {
       server.connectClient().sendBytes(header);
     }
-    await().until(() -> server.metrics.getMemoryBytes() > 2 * MIB - 60_000);
+    await().until(() -> server.metrics.getMemoryBytes() > 2 * MIB / 8 * 5);
     client.sendBytes(header);
     assertThat(client.readReply().text()).isEqualTo(Routing.MEMORY_ERROR);
     assertThat(server.connectClient().callCommands("INCR a")).containsExactly(":1");
