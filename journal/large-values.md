@@ -38,12 +38,48 @@ at once took it from 3.5 to 4.1 ms to 0.9 to 1.0 ms at 8 partitions per node.
   copies and hashes the whole record. It changes the store, the hash tree, adoption, lost writes and backups.
 - **Offsets in a weak map keyed by the record.** ZGC clears weak references only in major collections,
   so every old version of a busy collection would stay until then.
-- **An index from member to score.** It would save about 0.3 ms per `ZSCORE` at 100,000 members, and each write would have to copy it.
+
+## Distance from the floor
+
+A write needs one copy of the record, one hash and one store write on each replica. To see what the
+leader adds, a single-threaded program ran commands on a map, with a node's JVM options, and timed each
+step. It is not in the repository. Cells are microseconds in three alternating runs, `00252f7` against
+`3cc9387`. The machine was saturated by other work, so each is a mean without the slowest tenth. Each
+step has only the change named beside it.
+
+| Case | Step | Change | Before | After |
+|---|---|---|---|---|
+| Game inventory `HSET`, 3.6 KB | Delta | No index if 128 equal bytes follow within 32 bytes of a short match | 2.0 / 2.0 / 2.5 | 0.78 / 0.85 / 0.99 |
+| The same | Command | One-byte lengths are parsed without a `ByteReader` | 2.1 / 2.2 / 2.6 | 2.0 / 2.3 / 2.9 |
+| `HGET`, 1,000 fields | Command | The same | 7.7 / 7.7 / 8.1 | 5.5 / 5.2 / 6.1 |
+| `HSET`, 100,000 fields | Command | Offsets are not shifted by 0; no measurable gain | 1,010 / 901 / 14,574 | 942 / 687 / 1,424 |
+| `ZSCORE`, 100,000 members | Command | A cached 16-bit fingerprint per member | 205 / 248 / 197 | 15 / 19 / 23 |
+| `ZADD`, 100,000 members | Command | The same | 1,010 / 1,568 / 1,828 | 790 / 790 / 1,027 |
+| `SET`, 1 MiB of new random bytes | Delta | A sample shows that nothing matches | 1,790 / 2,290 / 1,202 | 704 / 330 / 657 |
+| The same, 16 MiB | Delta | The same | 76,000 / 119,000 / 76,000 | 17,000 / 16,000 / 12,000 |
+
+No case's mean delta grew, with JSON, text or binary game values; binary inventory deltas shrank by 2%.
+In single runs at 100,000 elements, `HGET` took 3 µs, `SISMEMBER` 2.5 and `LINDEX` 0.7.
+
+**Large collections are near the floor.** For the 3 MB hash, the copy takes 0.5 to 0.7 ms and the hash 0.6 to
+0.8 ms. The leader's command, delta and hash take 1.5 to 2.5 ms, which is 1.3 to 1.7 times their sum.
+The gap to Valkey is therefore the cost of one record per value.
+
+**A large `SET` spends its CPU in storage.** A profile of 1 MiB `SET`s on one node had 20 samples in the
+parser, 30 in the command, 80 in the delta, 19 in the hash, 70 in encoding the log entry and 810 in applying it. Of those,
+450 construct RocksDB's `WriteBatch`: three native copies, each into newly mapped memory.
+
+| Tried | Result |
+|---|---|
+| Taking the common suffix after one insertion or deletion, without an index | The delta of `SADD` and `SREM` at 1,000 members took 0.8 µs instead of 4.3, but had 14.6 bytes instead of 12.3; that of `ZADD` 22.9 instead of 15.8. Link bytes matter more. |
+| 8-bit fingerprints, compared eight at a time | `ZSCORE` took 157 µs, probably because each of about 200 false matches is a cache miss in the record. |
+| Passing the edit's position to the delta encoder | Not built. It would save the comparison of both records, 0.2 to 0.3 ms at 3 MB, on the leader only. |
 
 ## What remains
 
 - Writes of one element to 100,000 are 15 to 30 times slower than Valkey's, and 20 to 110 times in a pipeline.
 - `SET` of 1 MiB takes 36 ms against 2.4 ms. Three replicas each log the value and store it twice, as a
-  record and as a queue row, with about ten copies on the way. A profile showed no single dominant method.
+  record and as a queue row, with about ten copies on the way. Neither figure was measured again
+  after the changes of the previous section, for lack of an idle machine.
 - The first `MSET`s of 100 keys on a new node took 67 to 105 ms, against 3 ms before nodes used huge pages.
   The likely cause is the first use of a page in each cache shard; it was not isolated.
