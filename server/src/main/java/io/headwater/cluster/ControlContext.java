@@ -17,7 +17,12 @@ import java.util.random.RandomGenerator;
  * @param scheduler the control scheduler, on which nothing blocks
  */
 public record ControlContext(
-    NodeConfig config, Clock clock, RandomGenerator random, Scheduler scheduler, PeerMesh network) {
+    NodeConfig config,
+    Clock clock,
+    RandomGenerator random,
+    Scheduler scheduler,
+    PeerMesh network,
+    SiteMarker siteMarker) {
   private static final Duration POLL_PERIOD = Duration.ofMillis(50);
 
   String getSiteName() {

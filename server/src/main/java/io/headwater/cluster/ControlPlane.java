@@ -180,7 +180,15 @@ public final class ControlPlane {
    * also waits for leader balancing, so that the first clients meet no leadership transfers.
    */
   public boolean isReady() {
-    return initiallyBalanced && hasServingLeaders();
+    return initiallyBalanced && hasServingLeaders() && !hasSiteConflict();
+  }
+
+  /**
+   * Returns whether a member of another site with this site's name is trying to connect. That site
+   * may have the acknowledged writes, so this node must not answer clients.
+   */
+  public boolean hasSiteConflict() {
+    return context.network().getSiteGuard().hasConflict();
   }
 
   /** Raises the site's epoch to {@code epoch}, unless it is at least that already. */
@@ -204,6 +212,7 @@ public final class ControlPlane {
 
   private void handleNewDocument() {
     SiteMetadata document = metadata.getDocument();
+    discovery.recordSite(document);
     SiteLayout layout = document.layout();
     for (Member member : layout.members()) {
       context

@@ -15,9 +15,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fetches the document from other nodes without Raft. A node without one learns whether its site
- * exists, and creates it only if all configured nodes answer that they have none and no node that
- * was added later connects. A node that knows no metadata leader learns of the members that joined
- * or left while it was cut off.
+ * exists, and creates it only if all configured nodes answer that they have neither a document nor
+ * a {@link SiteMarker}, and no node that was added later connects. A node that knows no metadata
+ * leader learns of the members that joined or left while it was cut off.
  */
 final class MetadataDiscovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataDiscovery.class);
@@ -52,7 +52,29 @@ final class MetadataDiscovery {
     }
     nextQueryNanos = context.clock().getNanoTime();
     nextLogNanos = context.computeDeadline(LOG_PERIOD);
-    context.network().setQueryResponder(metadata::getEncodedDocument);
+    context.network().setQueryResponder(this::answerQuery);
+  }
+
+  /** Keeps the site of {@code document} from being created again, or mixed with another. */
+  void recordSite(SiteMetadata document) {
+    if (document.revision() == 0) {
+      return;
+    }
+    context.network().getSiteGuard().setSiteId(document.siteId());
+    List<String> listedNames =
+        context.config().cluster().nodes().stream().map(NodeConfig.ClusterNode::name).toList();
+    if (context.config().node().id().isEmpty()
+        && !document.members().stream().map(Member::name).allMatch(listedNames::contains)) {
+      context.siteMarker().createMarker();
+    }
+  }
+
+  /** No node accepts a document of revision 0, but it differs from an empty answer. Thread-safe. */
+  private byte[] answerQuery() {
+    byte[] committed = metadata.getEncodedDocument();
+    return committed.length == 0 && context.siteMarker().isPresent()
+        ? Json.encodeValue(metadata.getConfiguredDocument())
+        : committed;
   }
 
   /** Call this once the node listens on its peer address. */
@@ -75,7 +97,9 @@ final class MetadataDiscovery {
   }
 
   private boolean mayCreateSite() {
-    return context.config().node().id().isEmpty() && !hasUnlistedMember();
+    return context.config().node().id().isEmpty()
+        && !context.siteMarker().isPresent()
+        && !hasUnlistedMember();
   }
 
   private boolean hasUnlistedMember() {
@@ -101,6 +125,12 @@ final class MetadataDiscovery {
     } else if (context.config().node().id().isPresent()) {
       LOGGER.info(
           "waiting for one of the nodes at {} to list this node; see `node add`", addresses);
+    } else if (context.siteMarker().isPresent()) {
+      LOGGER.error(
+          "not creating {}, because it has had nodes that cluster.nodes does not list; to rejoin, set node.id = {} and add a running node to cluster.nodes; to create the site again, empty all its nodes, delete {} and restart this one",
+          context.getSiteName(),
+          context.getLocalNodeId(),
+          context.siteMarker().getLocation());
     } else {
       LOGGER.error(
           "not creating {}, because its node with id={} is running; to rejoin, set node.id = {} and add that node to cluster.nodes; to create the site again, empty all its nodes and restart this one",

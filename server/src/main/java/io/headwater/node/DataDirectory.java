@@ -180,7 +180,7 @@ final class DataDirectory implements AutoCloseable {
     }
   }
 
-  private static void syncPath(Path target) throws IOException {
+  static void syncPath(Path target) throws IOException {
     try (FileChannel channel = FileChannel.open(target, StandardOpenOption.READ)) {
       channel.force(true);
     }

@@ -1,6 +1,7 @@
 package io.headwater.node;
 
 import io.headwater.admin.AdminServer;
+import io.headwater.cluster.SiteMarker;
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
 import io.headwater.raft.RaftConfig;
@@ -62,6 +63,7 @@ public final class Node implements AutoCloseable {
 
   private Node(
       NodeConfig config,
+      SiteMarker siteMarker,
       UnaryOperator<Network> decorator,
       RocksEngine.FailureListener storeListener,
       Deque<Runnable> stopSteps) {
@@ -78,7 +80,8 @@ public final class Node implements AutoCloseable {
     var metrics = new ClientMetrics();
     var threads = new NodeThreads(config, metrics, security, Node::haltProcess);
     stopSteps.push(threads::close);
-    NodeResources resources = createResources(config, directory, opened, threads, decorator);
+    NodeResources resources =
+        createResources(config, directory, siteMarker, opened, threads, decorator);
     NodeCore started = startCore(config, resources);
     core = started;
     stopSteps.push(() -> awaitStep(started.stopConsensus()));
@@ -109,21 +112,24 @@ public final class Node implements AutoCloseable {
 
   /**
    * Starts a node and returns once all its ports are bound. If that fails, it releases everything
-   * and throws an exception that names the cause.
+   * and throws an exception that names the cause. Such a node has no configuration file, so its
+   * {@link SiteMarker} is in its data directory.
    *
    * @param decorator wraps the network of the peer and link connections, to inject faults
    */
   public static Node start(NodeConfig config, UnaryOperator<Network> decorator) {
-    return start(config, decorator, Node::haltProcess);
+    return start(config, config.node().dataDirectory(), decorator, Node::haltProcess);
   }
 
   private static Node start(
       NodeConfig config,
+      Path markerDirectory,
       UnaryOperator<Network> decorator,
       RocksEngine.FailureListener storeListener) {
     Deque<Runnable> stopSteps = new ArrayDeque<>();
     try {
-      return new Node(config, decorator, storeListener, stopSteps);
+      return new Node(
+          config, new FileSiteMarker(markerDirectory, config), decorator, storeListener, stopSteps);
     } catch (RuntimeException e) {
       runSteps(stopSteps);
       throw e;
@@ -132,8 +138,8 @@ public final class Node implements AutoCloseable {
 
   /**
    * Runs a node until SIGTERM, SIGINT or its removal from the site, then stops it and ends the
-   * process with exit code 0. If a corrupt file stops the store, the process restarts itself and
-   * refills a new store from other nodes.
+   * process with exit code 0. If a corrupt file stops the store, the process restarts itself; see
+   * {@link StoreReplacement}.
    */
   public static void runUntilStopped(Path configFile, UnaryOperator<Network> decorator) {
     NodeConfig config = NodeConfig.load(configFile);
@@ -144,10 +150,11 @@ public final class Node implements AutoCloseable {
     Node node =
         start(
             config,
+            FileSiteMarker.findDirectory(configFile),
             decorator,
             failure -> {
               if (failure instanceof DamagedDataException && !stopping.get()) {
-                LOGGER.error("restarting to replace the damaged store");
+                LOGGER.error("restarting because the store is damaged");
                 ProcessRestart.restartProcess();
               }
               haltProcess(failure);
@@ -254,6 +261,7 @@ public final class Node implements AutoCloseable {
   private static NodeResources createResources(
       NodeConfig config,
       DataDirectory directory,
+      SiteMarker siteMarker,
       OpenStore opened,
       NodeThreads threads,
       UnaryOperator<Network> decorator) {
@@ -274,6 +282,7 @@ public final class Node implements AutoCloseable {
             threads.createLogIoPool()),
         opened.store(),
         opened.engine()::isDiskFull,
+        siteMarker,
         decorator.apply(threads.getNetwork()),
         new SecureRandom(),
         threads.createScheduler("control"),

@@ -76,7 +76,12 @@ public final class NodeCore implements KeyValueService {
     controlPlane =
         new ControlPlane(
             new ControlContext(
-                config, clock, resources.random(), resources.controlScheduler(), mesh),
+                config,
+                clock,
+                resources.random(),
+                resources.controlScheduler(),
+                mesh,
+                resources.siteMarker()),
             raftHost,
             resources.store(),
             stored,
@@ -125,20 +130,16 @@ public final class NodeCore implements KeyValueService {
   @Override
   public void submitReads(
       int partition, boolean followerAllowed, List<? extends Operation> operations) {
-    ReplicatedPartition hosted = findPartition(partition);
-    if (hosted == null) {
-      operations.forEach(operation -> operation.onFailure(Failure.NOT_LEADER));
-    } else {
+    ReplicatedPartition hosted = admitOperations(partition, operations);
+    if (hosted != null) {
       hosted.getReplica().submitReads(followerAllowed, operations);
     }
   }
 
   @Override
   public void submitWrites(int partition, List<? extends Operation> operations) {
-    ReplicatedPartition hosted = findPartition(partition);
-    if (hosted == null) {
-      operations.forEach(operation -> operation.onFailure(Failure.NOT_LEADER));
-    } else {
+    ReplicatedPartition hosted = admitOperations(partition, operations);
+    if (hosted != null) {
       hosted.getReplica().submitWrites(operations);
     }
   }
@@ -174,6 +175,18 @@ public final class NodeCore implements KeyValueService {
   /** Stops all Raft groups and closes the log. The schedulers must run until this completes. */
   public CompletableFuture<?> stopConsensus() {
     return raftHost.close();
+  }
+
+  /** Returns the replica that may run {@code operations}, or fails them and returns null. */
+  private @Nullable ReplicatedPartition admitOperations(
+      int partition, List<? extends Operation> operations) {
+    ReplicatedPartition hosted = findPartition(partition);
+    if (hosted != null && !controlPlane.hasSiteConflict()) {
+      return hosted;
+    }
+    Failure failure = hosted == null ? Failure.NOT_LEADER : Failure.UNAVAILABLE;
+    operations.forEach(operation -> operation.onFailure(failure));
+    return null;
   }
 
   private static LinkConfig createLinkConfig(NodeConfig config) {

@@ -1,5 +1,6 @@
 package io.headwater.node;
 
+import io.headwater.cluster.SiteMarker;
 import io.headwater.raft.RaftConfig;
 import io.headwater.runtime.BackgroundExecutor;
 import io.headwater.runtime.Scheduler;
@@ -26,6 +27,7 @@ public record NodeResources(
     LogEnvironment logEnvironment,
     NodeStore store,
     BooleanSupplier storeBlocked,
+    SiteMarker siteMarker,
     Network network,
     RandomGenerator random,
     Scheduler controlScheduler,

@@ -10,12 +10,14 @@ import io.headwater.transport.PeerNetwork.Channel;
  *
  * <pre>
  * handshake:       "HWPR" | version:u8 | siteName:string | sender:varint | receiver:varint | channel:u8
+ *                  | siteId:i64, which earlier builds omit and ignore
  * reply:           refusal:string, empty if accepted
  * then, forward:   the channel's messages, unchanged
  * then, backward:  receivedMessageCount:varint, after each tick in which messages arrived
  * </pre>
  */
-record PeerHandshake(String siteName, int senderNodeId, int receiverNodeId, Channel channel) {
+record PeerHandshake(
+    String siteName, int senderNodeId, int receiverNodeId, Channel channel, long siteId) {
   private static final int MAGIC = 0x48575052;
   private static final int FORMAT_VERSION = 1;
 
@@ -28,6 +30,7 @@ record PeerHandshake(String siteName, int senderNodeId, int receiverNodeId, Chan
         .writeVarint(senderNodeId)
         .writeVarint(receiverNodeId)
         .writeByte(channel.ordinal())
+        .writeLong(siteId)
         .toByteArray();
   }
 
@@ -45,7 +48,8 @@ record PeerHandshake(String siteName, int senderNodeId, int receiverNodeId, Chan
     if (channelIndex >= Channel.values().length) {
       throw new MalformedDataException("peer handshake has unknown channel=" + channelIndex);
     }
+    long siteId = reader.getRemaining() > 0 ? reader.readLong() : SiteGuard.NO_SITE_ID;
     return new PeerHandshake(
-        siteName, senderNodeId, receiverNodeId, Channel.values()[channelIndex]);
+        siteName, senderNodeId, receiverNodeId, Channel.values()[channelIndex], siteId);
   }
 }

@@ -50,6 +50,7 @@ public final class PeerMesh implements PeerNetwork {
   private final Map<Channel, AtomicLong> submittedBytes = new EnumMap<>(Channel.class);
   private final Map<Integer, Peer> peers = new LinkedHashMap<>();
   private final Set<InboundConnection> inboundConnections = new LinkedHashSet<>();
+  private final SiteGuard siteGuard = new SiteGuard();
   private volatile Supplier<byte[]> queryResponder = () -> new byte[0];
   private volatile int highestRefusedNodeId = -1;
 
@@ -90,6 +91,10 @@ public final class PeerMesh implements PeerNetwork {
   /** Returns the highest identifier of a node that connected without being a peer, or -1. */
   public int getHighestRefusedNodeId() {
     return highestRefusedNodeId;
+  }
+
+  public SiteGuard getSiteGuard() {
+    return siteGuard;
   }
 
   /** Sets what {@link #queryNode} gets from this node; called on the consensus scheduler. */
@@ -160,7 +165,6 @@ public final class PeerMesh implements PeerNetwork {
     }
     PeerSender sender = peer.senders.get(channel);
     if (sender == null) {
-      var handshake = new PeerHandshake(siteName, localNodeId, nodeId, channel);
       // An idle connection does not notice that its peer lost power, and would lose the first
       // messages after the reboot.
       Collection<PeerSender> siblings = peer.senders.values();
@@ -169,7 +173,8 @@ public final class PeerMesh implements PeerNetwork {
               network,
               scheduler,
               peer.address,
-              handshake,
+              () ->
+                  new PeerHandshake(siteName, localNodeId, nodeId, channel, siteGuard.getSiteId()),
               MAX_QUEUED_BYTES,
               () -> siblings.forEach(PeerSender::closeIfIdle));
       peer.senders.put(channel, sender);
@@ -193,6 +198,7 @@ public final class PeerMesh implements PeerNetwork {
   }
 
   private void handleTick() {
+    siteGuard.handleTick();
     for (Peer peer : peers.values()) {
       peer.senders.values().forEach(PeerSender::handleTick);
     }
@@ -284,6 +290,7 @@ public final class PeerMesh implements PeerNetwork {
             "this is node %d of site %s; the handshake expected node %d of site %s"
                 .formatted(localNodeId, siteName, offered.receiverNodeId(), offered.siteName()));
       }
+      siteGuard.checkHandshake(offered);
       Peer peer = peers.get(offered.senderNodeId());
       if (peer == null) {
         if (offered.senderNodeId() > highestRefusedNodeId) {

@@ -6,6 +6,7 @@ import io.headwater.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +36,7 @@ final class PeerSender implements Network.Listener {
   private final Network network;
   private final Scheduler scheduler;
   private final String address;
-  private final PeerHandshake handshake;
+  private final Supplier<PeerHandshake> handshake;
   private final long maxQueuedBytes;
   private final Runnable onConnectionLost;
   private final List<byte[]> waitingMessages = new ArrayList<>();
@@ -54,7 +55,7 @@ final class PeerSender implements Network.Listener {
       Network network,
       Scheduler scheduler,
       String address,
-      PeerHandshake handshake,
+      Supplier<PeerHandshake> handshake,
       long maxQueuedBytes,
       Runnable onConnectionLost) {
     this.onConnectionLost = onConnectionLost;
@@ -132,8 +133,8 @@ final class PeerSender implements Network.Listener {
     if (accepted) {
       LOGGER.info(
           "{} connection to node {} at {} closed: {}",
-          handshake.channel(),
-          handshake.receiverNodeId(),
+          handshake.get().channel(),
+          handshake.get().receiverNodeId(),
           address,
           cause);
       onConnectionLost.run();
@@ -156,7 +157,7 @@ final class PeerSender implements Network.Listener {
       largestUnacknowledgedBytes = 0;
       silentTickCount = 0;
       connection = network.connect(address, scheduler, this);
-      connection.send(handshake.encode());
+      connection.send(handshake.get().encode());
     }
   }
 

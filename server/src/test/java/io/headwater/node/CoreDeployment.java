@@ -19,8 +19,10 @@ import io.headwater.simulation.SimulatedDisk;
 import io.headwater.simulation.SimulatedHighWaterMark;
 import io.headwater.simulation.SimulatedNetwork;
 import io.headwater.simulation.SimulatedProcess;
+import io.headwater.simulation.SimulatedSiteMarker;
 import io.headwater.simulation.Simulator;
 import io.headwater.storage.EngineNodeStore;
+import io.headwater.transport.Network;
 import io.headwater.wal.LogConfig;
 import io.headwater.wal.LogEnvironment;
 import java.nio.file.Path;
@@ -56,6 +58,12 @@ final class CoreDeployment {
   final SimulatedNetwork network;
   final TestConfigs configs;
   final Map<String, Host> hosts = new LinkedHashMap<>();
+
+  /** By node. Like the configuration files, they survive {@link #wipeNode}. */
+  final Map<String, SimulatedSiteMarker> siteMarkers = new HashMap<>();
+
+  /** Applied at each start of a node. */
+  UnaryOperator<Network> networkDecorator = UnaryOperator.identity();
 
   private final UnaryOperator<String> configEditor;
   private final Consumer<SimulatedProcess> processConfigurer;
@@ -138,7 +146,8 @@ final class CoreDeployment {
                     process.createExecutor()),
                 host.store,
                 () -> false,
-                network.attach(process),
+                siteMarkers.computeIfAbsent(name, _ -> new SimulatedSiteMarker()),
+                networkDecorator.apply(network.attach(process)),
                 simulator.splitRandom(),
                 process.createScheduler(),
                 List.of(process.createScheduler(), process.createScheduler()),
@@ -241,14 +250,37 @@ final class CoreDeployment {
   CompletableFuture<Failure> submitWrite(String entryNode, String key) {
     byte[] bytes = key.getBytes(UTF_8);
     byte[] record = Records.createRecord(0, Records.NO_EXPIRY, bytes, 0, bytes.length);
+    return submitRecord(entryNode, key, record);
+  }
+
+  /** Like {@link #submitWrite}, for any {@code record}; null deletes the key. */
+  CompletableFuture<Failure> submitRecord(String entryNode, String name, byte[] record) {
+    Key key = new Key(name.getBytes(UTF_8));
     return submitOperation(
-        entryNode, key, true, keyspace -> keyspace.putRecord(new Key(bytes), record));
+        entryNode,
+        name,
+        true,
+        keyspace -> {
+          if (record == null) {
+            keyspace.deleteRecord(key);
+          } else {
+            keyspace.putRecord(key, record);
+          }
+        });
   }
 
   void writeKey(String entryNode, String key) {
-    Failure failure = awaitResult(submitWrite(entryNode, key));
+    awaitSuccess("write of " + key, submitWrite(entryNode, key));
+  }
+
+  void deleteKey(String entryNode, String key) {
+    awaitSuccess("delete of " + key, submitRecord(entryNode, key, null));
+  }
+
+  private void awaitSuccess(String description, CompletableFuture<Failure> operation) {
+    Failure failure = awaitResult(operation);
     if (failure != null) {
-      throw new AssertionError("write of %s failed (%s): %s".formatted(key, simulator, failure));
+      throw new AssertionError("%s failed (%s): %s".formatted(description, simulator, failure));
     }
   }
 
@@ -260,9 +292,7 @@ final class CoreDeployment {
             key,
             false,
             keyspace -> found[0] = keyspace.getRecord(new Key(key.getBytes(UTF_8))) != null);
-    if (awaitResult(read) != null) {
-      throw new AssertionError("read of %s failed (%s): %s".formatted(key, simulator, read.join()));
-    }
+    awaitSuccess("read of " + key, read);
     return found[0];
   }
 

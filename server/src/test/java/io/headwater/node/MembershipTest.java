@@ -21,6 +21,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class MembershipTest {
+  private static final List<String> INITIAL_NODES = List.of("a-1", "a-2", "a-3");
+
   private CoreDeployment deployment;
 
   @Test
@@ -148,20 +150,61 @@ class MembershipTest {
     startSite(10, 3, "");
     addNodes("a-1", "a-4");
     awaitSettled("a-1");
-    List<String> initialNodes = List.of("a-1", "a-2", "a-3");
-    initialNodes.forEach(name -> deployment.network.powerOff(deployment.hosts.get(name).process));
-    initialNodes.forEach(deployment::crashNode);
+    INITIAL_NODES.forEach(name -> deployment.network.powerOff(deployment.hosts.get(name).process));
+    INITIAL_NODES.forEach(deployment::crashNode);
     deployment.simulator.runFor(Duration.ofSeconds(30));
 
-    initialNodes.forEach(deployment::wipeNode);
+    deployment.siteMarkers.clear();
+    INITIAL_NODES.forEach(deployment::wipeNode);
     deployment.simulator.runFor(Duration.ofSeconds(60));
 
     assertThat(deployment.getStatus("a-1").unavailablePartitions()).hasSize(8);
     assertThat(deployment.awaitResult(deployment.submitWrite("a-1", "key"))).isNotNull();
 
     deployment.crashNode("a-4");
-    initialNodes.forEach(deployment::wipeNode);
+    INITIAL_NODES.forEach(deployment::wipeNode);
     deployment.waitUntilStreaming("a-1");
+  }
+
+  @Test
+  void oneSiteMarkerPreventsSecondSiteWhileAddedNodeIsDown() {
+    stopGrownSite();
+    deployment.siteMarkers.keySet().retainAll(List.of("a-3"));
+
+    INITIAL_NODES.forEach(deployment::wipeNode);
+    deployment.simulator.runFor(Duration.ofSeconds(60));
+
+    assertThat(deployment.getStatus("a-1").unavailablePartitions()).hasSize(8);
+
+    deployment.siteMarkers.clear();
+    deployment.wipeNode("a-3");
+    deployment.waitUntilStreaming("a-1");
+  }
+
+  @Test
+  void secondSiteRefusesClientsAndPeerWhileNodeOfFirstSiteRuns() {
+    stopGrownSite();
+    deployment.siteMarkers.clear();
+    INITIAL_NODES.forEach(deployment::wipeNode);
+    deployment.waitUntilStreaming("a-1");
+    deployment.writeKey("a-1", "second");
+    // The second site assigns the identifier that the node has in the first.
+    deployment.addNode("a-1", "a-4", null);
+
+    deployment.startNode("a-4");
+    deployment.simulator.runFor(Duration.ofSeconds(30));
+
+    assertThat(deployment.awaitResult(deployment.submitOperation("a-1", "first", false, _ -> {})))
+        .isEqualTo(Failure.UNAVAILABLE);
+    assertThat(deployment.awaitResult(deployment.submitWrite("a-1", "first")))
+        .isEqualTo(Failure.UNAVAILABLE);
+    assertThat(deployment.getCore("a-1").isReady()).isFalse();
+    assertThat(listNodes("a-1").getLast().state()).isEqualTo(Member.State.JOINING);
+
+    deployment.wipeNode("a-4");
+    awaitSettled("a-1");
+    deployment.waitUntilReady();
+    assertThat(deployment.hasKey("a-4", "second")).isTrue();
   }
 
   @Test
@@ -293,6 +336,14 @@ class MembershipTest {
     }
     deployment.waitUntilReady();
     deployment.waitUntilStreaming("a-1");
+  }
+
+  private void stopGrownSite() {
+    startSite(11, 3, "");
+    deployment.writeKey("a-1", "first");
+    addNodes("a-1", "a-4");
+    awaitSettled("a-1");
+    deployment.hosts.keySet().forEach(deployment::crashNode);
   }
 
   private void addNodes(String entryNode, String... names) {

@@ -16,7 +16,7 @@ class PeerHandshakeFuzzTest {
               assertThat(PeerHandshake.decode(handshake.encode())).isEqualTo(handshake);
               return handshake.channel();
             },
-            new PeerHandshake("site-a", 1, 2, PeerNetwork.Channel.CONTROL).encode());
+            new PeerHandshake("site-a", 1, 2, PeerNetwork.Channel.CONTROL, 7).encode());
 
     assertThat(channels).containsExactlyInAnyOrder(PeerNetwork.Channel.values());
   }

@@ -13,6 +13,7 @@ import io.headwater.simulation.MemoryEngine;
 import io.headwater.simulation.SimulatedDisk;
 import io.headwater.simulation.SimulatedHighWaterMark;
 import io.headwater.simulation.SimulatedProcess;
+import io.headwater.simulation.SimulatedSiteMarker;
 import io.headwater.storage.EngineNodeStore;
 import io.headwater.wal.HighWaterMark;
 import io.headwater.wal.LogConfig;
@@ -90,6 +91,7 @@ final class SiteNode {
                 process.createExecutor()),
             ObservedStores.observeStore(new EngineNodeStore(engine), site, deployment),
             () -> false,
+            new SimulatedSiteMarker(),
             deployment.network.attach(process),
             deployment.simulator.splitRandom(),
             process.createScheduler(),

@@ -1,0 +1,66 @@
+package io.headwater.node;
+
+import io.headwater.cluster.SiteMarker;
+import io.headwater.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link SiteMarker} that is the empty file {@code SITE.NODE.joined}. */
+final class FileSiteMarker implements SiteMarker {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileSiteMarker.class);
+  private static final String DIRECTORY_VARIABLE = "HEADWATER_MARKER_DIRECTORY";
+
+  private final Path directory;
+  private final Path file;
+  private final AtomicBoolean present;
+
+  FileSiteMarker(Path directory, NodeConfig config) {
+    this.directory = directory;
+    file =
+        directory.resolve("%s.%s.joined".formatted(config.cluster().site(), config.node().name()));
+    present = new AtomicBoolean(Files.exists(file));
+  }
+
+  /** Returns the directory that the environment names, or else that of {@code configFile}. */
+  static Path findDirectory(Path configFile) {
+    String configured = System.getenv(DIRECTORY_VARIABLE);
+    return configured == null || configured.isEmpty()
+        ? Objects.requireNonNull(configFile.toAbsolutePath().getParent())
+        : Path.of(configured);
+  }
+
+  @Override
+  public boolean isPresent() {
+    return present.get();
+  }
+
+  @Override
+  public void createMarker() {
+    if (!present.getAndSet(true)) {
+      Thread.ofPlatform().name("site-marker").start(this::writeFile);
+    }
+  }
+
+  @Override
+  public String getLocation() {
+    return file.toString();
+  }
+
+  private void writeFile() {
+    try {
+      DataDirectory.syncPath(Files.write(file, new byte[0]));
+      DataDirectory.syncPath(directory);
+    } catch (IOException e) {
+      LOGGER.error(
+          "cannot create {}, so after the loss of its data this node could create a second site; set node.id, or set {} to a writable directory: {}",
+          file,
+          DIRECTORY_VARIABLE,
+          e.toString());
+    }
+  }
+}
