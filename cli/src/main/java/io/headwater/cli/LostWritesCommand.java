@@ -71,7 +71,7 @@ final class LostWritesCommand {
           report ->
               String.format(
                   Locale.ROOT,
-                  "Applied: %,d. Kept in the list because the key has changed since: %,d.",
+                  "Applied: %,d. Kept in the list because the key may have changed since: %,d.",
                   report.path("applied_count").asLong(),
                   report.path("conflict_count").asLong()));
     }

@@ -3,6 +3,7 @@ package io.headwater.replication;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.codec.Packet;
 import io.headwater.codec.Statement;
+import io.headwater.partition.Role;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
@@ -51,6 +52,10 @@ final class InboundSession {
   private final FullsyncReceiver fullsyncReceiver;
   private final Deque<Received> inbox = new ArrayDeque<>();
   private @Nullable LostWriteRestore restore;
+
+  /** Null until the lost writes of a rejoined site have been read. */
+  private @Nullable Boolean hasCheckableLostWrites;
+
   private long lastReceiveNanos;
   private long evaluatedOffset;
 
@@ -80,6 +85,10 @@ final class InboundSession {
 
   boolean isReceiving() {
     return !context.hasElapsed(SinkTracker.SILENCE_TIMEOUT, lastReceiveNanos);
+  }
+
+  boolean isStarted() {
+    return handshake.isStarted();
   }
 
   void closeSession() {
@@ -115,6 +124,16 @@ final class InboundSession {
     processInbox();
   }
 
+  private boolean needsTombstones() {
+    if (!handshake.isStarted() || context.getAppliedState().role() == Role.REJOINING) {
+      return true;
+    }
+    if (hasCheckableLostWrites == null) {
+      hasCheckableLostWrites = LostWriteRestore.hasCheckableWrites(context);
+    }
+    return hasCheckableLostWrites && (restore == null || !restore.hasSucceeded());
+  }
+
   private void resetSession() {
     channel.sendMessage(new SinkMessage.Reset());
     role.closeSession();
@@ -131,7 +150,8 @@ final class InboundSession {
     if (failed) {
       batches.runAfterCommit(this::resetSession);
     } else {
-      Supplier<SinkMessage.Ack> ack = streamReceiver.prepareAck(evaluatedOffset);
+      Supplier<SinkMessage.Ack> ack =
+          streamReceiver.prepareAck(evaluatedOffset, this::needsTombstones);
       batches.runAfterCommit(() -> channel.sendMessage(ack.get()));
       batches.runAfterCommit(this::scheduleInbox);
     }

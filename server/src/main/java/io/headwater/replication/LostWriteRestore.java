@@ -3,9 +3,9 @@ package io.headwater.replication;
 import io.headwater.codec.Statement;
 import io.headwater.link.SiteLink;
 import io.headwater.record.Key;
-import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
+import io.headwater.replication.protocol.History;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -68,8 +69,7 @@ final class LostWriteRestore {
       KeyState current = context.leader().getKeyState(key);
       byte[] currentRecord = current == null ? null : current.record();
       boolean unchanged =
-          !restore.supersededWrites().get(index)
-              && isUnchanged(context.state(), current, statement.baseVersion());
+          !restore.supersededWrites().get(index) && isUnchanged(context, current, statement);
       if (Arrays.equals(currentRecord, record)) {
         appliedWrites.set(index);
       } else if (unchanged || restore.overwrite()) {
@@ -83,18 +83,46 @@ final class LostWriteRestore {
   }
 
   /**
-   * Returns whether the key still has the record at {@code expectedVersion} or, if that is null,
-   * none.
+   * Returns whether the key still has the record at the base version of {@code lostWrite} or, if
+   * that is null, has no record and provably no newer delete.
    */
   private static boolean isUnchanged(
-      ReplicationState state, @Nullable KeyState current, @Nullable Version expectedVersion) {
-    if (current == null) {
-      return expectedVersion == null;
+      LeaderContext context, @Nullable KeyState current, Statement lostWrite) {
+    if (current != null && current.record() != null) {
+      return current.metadata().version().equals(lostWrite.baseVersion());
     }
-    KeyMetadata metadata = current.metadata();
-    return metadata.isTombstone()
-        ? expectedVersion == null && !state.isOwnEpoch(metadata.origin().epoch())
-        : metadata.version().equals(expectedVersion);
+    Version deleteOrigin = current == null ? Version.ZERO : current.metadata().origin();
+    return lostWrite.baseVersion() == null
+        && !context.state().isOwnEpoch(deleteOrigin.epoch())
+        && !deleteOrigin.isAfter(lostWrite.version())
+        && hasAllTombstonesAfter(context, lostWrite.version());
+  }
+
+  /** Only the source of an epoch is certain to have had a tombstone for each of its deletes. */
+  private static boolean hasAllTombstonesAfter(LeaderContext context, Version version) {
+    ReplicationState state = context.state();
+    return !context.getTombstoneHorizon().isAfter(version)
+        && state.history.branches().stream()
+            .allMatch(
+                branch -> branch.epoch() <= version.epoch() || state.isOwnEpoch(branch.epoch()));
+  }
+
+  /**
+   * At a sink, returns whether it has a lost write that the source can check against the tombstones
+   * of the current epoch.
+   */
+  static boolean hasCheckableWrites(LeaderContext context) {
+    List<History.Branch> branches = context.state().history.branches();
+    if (branches.size() < 2) {
+      return false;
+    }
+    var previousEpochStart = new Version(branches.get(branches.size() - 2).epoch(), 0);
+    return !LostWriteTable.readRows(context.getStore(), previousEpochStart, 1).isEmpty();
+  }
+
+  /** Returns whether every remaining lost write has been found to conflict. */
+  boolean hasSucceeded() {
+    return result.state() == Future.State.SUCCESS;
   }
 
   boolean isDone() {

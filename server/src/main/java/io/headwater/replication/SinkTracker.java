@@ -55,11 +55,15 @@ final class SinkTracker {
 
   private @Nullable String refusal;
 
+  /** As in the sink's last acknowledgement; assumed if an earlier leader received that. */
+  private boolean needsTombstones;
+
   SinkTracker(LeaderContext context, String name, SourceRole source) {
     this.context = context;
     this.name = name;
     this.source = source;
     this.record = context.state().sinks.computeIfAbsent(name, _ -> createRecord(context));
+    this.needsTombstones = record.completePosition.epoch() == context.state().epoch;
     this.link = context.site().links().apply(name);
     this.requests = new FullsyncRequests(context, record, link);
     this.completeThrough =
@@ -88,6 +92,10 @@ final class SinkTracker {
 
   FullsyncRequests getRequests() {
     return requests;
+  }
+
+  boolean needsTombstones() {
+    return needsTombstones;
   }
 
   boolean isAcceptingWrites() {
@@ -171,6 +179,7 @@ final class SinkTracker {
   /** {@code sentMillis} is not after the time at which the last confirmed packet was sent. */
   void recordAck(SinkMessage.Ack ack, long sentMillis) {
     followedMillis = sentMillis;
+    needsTombstones = ack.needsTombstones();
     refusal = null;
     record.streamPosition = Version.max(record.streamPosition, ack.position());
     record.completePosition = ack.completePosition();

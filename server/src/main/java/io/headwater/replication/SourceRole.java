@@ -67,7 +67,21 @@ final class SourceRole implements SiteRole {
     if (context.hasElapsed(CHECKPOINT_INTERVAL, lastCheckpointNanos)) {
       commitCheckpoint(findQueueCursor(findOldestNeededPosition()));
     }
-    purger.purgeTombstones(context.getAppliedState().confirmedPosition(), position);
+    purger.purgeTombstones(getReleasedTombstonePosition(), position);
+  }
+
+  /**
+   * Keeps this epoch's tombstones while a sink has lost writes to check against them. Once one of
+   * them is purged, the others no longer prove that an absent key is unchanged.
+   */
+  private Version getReleasedTombstonePosition() {
+    Version confirmed = context.getAppliedState().confirmedPosition();
+    var epochStart = new Version(context.state().epoch, 0);
+    boolean retained =
+        context.state().history.branches().size() > 1
+            && epochStart.isAfter(context.getTombstoneHorizon())
+            && sinks.values().stream().anyMatch(SinkTracker::needsTombstones);
+    return retained ? Version.min(confirmed, epochStart) : confirmed;
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The sink's side of a session's real-time stream: its changes, marks and skips. */
@@ -34,7 +35,7 @@ final class StreamReceiver {
    * Returns the supplier of the acknowledgement of the evaluated state, for the packets below
    * {@code endOffset}. Call it once that state is applied.
    */
-  Supplier<SinkMessage.Ack> prepareAck(long endOffset) {
+  Supplier<SinkMessage.Ack> prepareAck(long endOffset, BooleanSupplier needsTombstones) {
     Version position = context.leader().getState().position();
     Version completePosition = state.coverage.getCompletePosition(position);
     return () ->
@@ -42,7 +43,8 @@ final class StreamReceiver {
             endOffset,
             position,
             completePosition,
-            TimeUnit.NANOSECONDS.toMillis(context.getNanoTime() - openNanos));
+            TimeUnit.NANOSECONDS.toMillis(context.getNanoTime() - openNanos),
+            needsTombstones.getAsBoolean());
   }
 
   /** Returns false if {@code stream} opened a gap that the source does not know of. */

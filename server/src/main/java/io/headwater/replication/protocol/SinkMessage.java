@@ -117,8 +117,15 @@ public sealed interface SinkMessage extends Message {
    * Confirms the packets below {@code offset}.
    *
    * @param probeMillis the sink's monotonic time, which comes back in a {@code Mark}
+   * @param needsTombstones whether the sink may have lost writes to check against the source's
+   *     tombstones; encoded only if true
    */
-  record Ack(long offset, Version position, Version completePosition, long probeMillis)
+  record Ack(
+      long offset,
+      Version position,
+      Version completePosition,
+      long probeMillis,
+      boolean needsTombstones)
       implements SinkMessage {
     static Ack readFrom(ByteReader reader) {
       long offset = reader.readVarint();
@@ -127,7 +134,8 @@ public sealed interface SinkMessage extends Message {
           offset,
           position,
           reader.readBoolean() ? Version.readFrom(reader) : position,
-          reader.readVarint());
+          reader.readVarint(),
+          reader.getRemaining() > 0 && reader.readBoolean());
     }
 
     @Override
@@ -137,6 +145,9 @@ public sealed interface SinkMessage extends Message {
           .writeNullable(
               completePosition.equals(position) ? null : completePosition, Version::writeTo)
           .writeVarint(probeMillis);
+      if (needsTombstones) {
+        writer.writeBoolean(true);
+      }
     }
   }
 
