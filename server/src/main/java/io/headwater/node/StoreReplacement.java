@@ -6,8 +6,8 @@ import java.time.Duration;
 
 /**
  * Gives up a store that has a corrupt file. Copying the damaged replica does not remove the file:
- * scans that cross its corrupt block keep failing, and the compaction that reads it stops the
- * store. Replacing a store removes a copy of every partition, so it waits until their other
+ * scans that cross its corrupt block keep failing, and a compaction that reads it disables all
+ * further ones. Replacing a store removes a copy of every partition, so it waits until their other
  * replicas are healthy, and nodes take turns.
  */
 final class StoreReplacement {

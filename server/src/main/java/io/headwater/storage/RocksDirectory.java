@@ -3,6 +3,7 @@ package io.headwater.storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.slf4j.Logger;
@@ -19,8 +21,13 @@ import org.slf4j.LoggerFactory;
 final class RocksDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksDirectory.class);
 
-  /** Holds the cause of corruption that stopped the database, which a restart would not find. */
-  private static final String DAMAGE_MARKER = "DAMAGED";
+  /** Holds the cause for which the database was given up, which a restart would not find. */
+  static final String DAMAGE_MARKER = "DAMAGED";
+
+  /**
+   * Holds the corruption that stopped a compaction. The database then opens without compactions.
+   */
+  static final String COMPACTION_MARKER = "COMPACTION_FAILED";
 
   private RocksDirectory() {}
 
@@ -30,10 +37,10 @@ final class RocksDirectory {
       Files.createDirectories(directory);
       syncParent(directory);
       loadLibrary(directory);
-      Path marker = directory.resolve(DAMAGE_MARKER);
-      if (Files.exists(marker)) {
+      String damage = readMarker(directory, DAMAGE_MARKER);
+      if (damage != null) {
         throw new DamagedDataException(
-            "database in %s is damaged: %s".formatted(directory, Files.readString(marker)));
+            "database in %s is damaged: %s".formatted(directory, damage));
       }
       if (Files.notExists(directory.resolve("CURRENT")) && containsTables(directory)) {
         throw new DamagedDataException(
@@ -44,9 +51,21 @@ final class RocksDirectory {
     }
   }
 
-  static void markDamaged(Path directory, String cause) {
+  /** Returns the cause in the marker file {@code markerName}, or null if it does not exist. */
+  static @Nullable String readMarker(Path directory, String markerName) {
+    Path marker = directory.resolve(markerName);
     try {
-      Files.writeString(directory.resolve(DAMAGE_MARKER), cause);
+      return Files.exists(marker)
+          ? new String(Files.readAllBytes(marker), StandardCharsets.UTF_8)
+          : null;
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot read " + marker, exception);
+    }
+  }
+
+  static void writeMarker(Path directory, String markerName, String cause) {
+    try {
+      Files.writeString(directory.resolve(markerName), cause);
     } catch (IOException exception) {
       // The same compaction finds the damage again after a restart.
       LOGGER.error("Cannot record the damage in directory={}", directory, exception);

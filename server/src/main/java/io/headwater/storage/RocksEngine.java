@@ -36,8 +36,9 @@ public final class RocksEngine implements Engine {
      * The engine accepts no more writes. Called once, on any thread; must not block or close the
      * engine.
      *
-     * @param failure a {@link DamagedDataException} means that the next {@link #openEngine} throws
-     *     one too
+     * @param failure a {@link DamagedDataException} means that the next {@link #openEngine}
+     *     disables compactions. It throws one too if they were disabled already, or after {@link
+     *     #abandonDatabase}.
      */
     void onEngineFailed(RuntimeException failure);
   }
@@ -77,6 +78,11 @@ public final class RocksEngine implements Engine {
     this.budget = budget;
     health = new RocksHealth(directory, listener);
     options = new RocksOptions(budget, optionsAdjuster);
+    if (health.isCompactionDisabled()) {
+      options
+          .getDescriptors()
+          .forEach(family -> family.getOptions().setDisableAutoCompactions(true));
+    }
     try {
       database =
           RocksDB.open(
@@ -139,11 +145,11 @@ public final class RocksEngine implements Engine {
     return health.getCorruption() != null;
   }
 
-  /** If {@link #hasCorruptFile}, reports it to the listener as a compaction that read it would. */
+  /** If {@link #hasCorruptFile}, marks the database as beyond use and tells the listener. */
   public void abandonDatabase() {
     RocksDBException corruption = health.getCorruption();
     if (corruption != null) {
-      health.reportFailure(corruption);
+      health.reportFailure(corruption, RocksDirectory.DAMAGE_MARKER);
     }
   }
 

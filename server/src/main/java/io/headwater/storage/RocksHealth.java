@@ -20,6 +20,7 @@ final class RocksHealth {
 
   private final Path directory;
   private final RocksEngine.FailureListener listener;
+  private final boolean compactionDisabled;
   private final AtomicBoolean failed = new AtomicBoolean();
   private final AtomicBoolean diskFull = new AtomicBoolean();
   private volatile @Nullable RocksDBException corruption;
@@ -27,6 +28,19 @@ final class RocksHealth {
   RocksHealth(Path directory, RocksEngine.FailureListener listener) {
     this.directory = directory;
     this.listener = listener;
+    String cause = RocksDirectory.readMarker(directory, RocksDirectory.COMPACTION_MARKER);
+    compactionDisabled = cause != null;
+    if (cause != null) {
+      LOGGER.error("Storage runs without compactions until it is replaced: {}", cause);
+      corruption =
+          new RocksDBException(
+              cause, new Status(Status.Code.Corruption, Status.SubCode.None, cause));
+    }
+  }
+
+  /** Returns whether corruption has stopped this database before, as the next compaction would. */
+  boolean isCompactionDisabled() {
+    return compactionDisabled;
   }
 
   RuntimeException translateException(RocksDBException exception) {
@@ -75,18 +89,24 @@ final class RocksHealth {
     }
     boolean closing = status != null && status.getCode() == Status.Code.ShutdownInProgress;
     if (!closing) {
-      reportFailure(exception);
+      // Corruption that stops a database without compactions would stop it after every restart.
+      reportFailure(
+          exception,
+          compactionDisabled ? RocksDirectory.DAMAGE_MARKER : RocksDirectory.COMPACTION_MARKER);
     }
     return false;
   }
 
-  /** Other failing writers wait here, so the listener decides how the process ends. */
-  synchronized void reportFailure(RocksDBException exception) {
+  /**
+   * Records corruption in the marker file {@code markerName}. Other failing writers wait here, so
+   * the listener decides how the process ends.
+   */
+  synchronized void reportFailure(RocksDBException exception, String markerName) {
     if (!failed.getAndSet(true)) {
       RuntimeException failure = translateException(exception);
       LOGGER.error("Storage failed: {}", failure.getMessage());
       if (failure instanceof DamagedDataException) {
-        RocksDirectory.markDamaged(directory, String.valueOf(exception.getMessage()));
+        RocksDirectory.writeMarker(directory, markerName, String.valueOf(exception.getMessage()));
       }
       listener.onEngineFailed(failure);
     }

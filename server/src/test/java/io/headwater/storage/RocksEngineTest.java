@@ -104,7 +104,7 @@ class RocksEngineTest {
   }
 
   @Test
-  void corruptBlockFailsReadsAndThenCompaction() throws Exception {
+  void corruptBlockFailsReadsAndOneCompactionButKeepsTheDatabase() throws Exception {
     writeRecords(store, 300, 3000);
     waitForFlush(store);
     closeStore();
@@ -137,6 +137,19 @@ class RocksEngineTest {
             })
         .isInstanceOf(DamagedDataException.class);
     assertThat(failure.get(1, TimeUnit.MINUTES)).isInstanceOf(DamagedDataException.class);
+    closeStore();
+
+    openStore();
+    assertThat(engine.hasCorruptFile()).isTrue();
+    // With compactions, RocksDB stops writes at 36 files in level 0.
+    for (int round = 0; round < 40; round++) {
+      writeRecord(store, createKey(2000), 2000 + round, createRecord(round, 3000));
+      waitForFlush(store);
+    }
+    assertThat(store.getRecord(createKey(2000))).isEqualTo(createRecord(39, 3000));
+    assertThat(store.getRecord(createKey(0))).isEqualTo(createRecord(0, 3000));
+
+    engine.abandonDatabase();
     closeStore();
     verifyQuarantineRecovers();
   }

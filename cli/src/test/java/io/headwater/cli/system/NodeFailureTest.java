@@ -125,6 +125,40 @@ class NodeFailureTest {
   }
 
   @Test
+  void keepsAStoreWhoseCompactionFailedUntilOtherNodesAreHealthy() throws Exception {
+    deployment.start(1, 3, "--set=cluster.partition_count=3", "--set=node.memory=512MiB");
+    LocalDeployment sites = deployment.getLocalDeployment();
+    var data = new ExpectedData(deployment.getClient(SOURCE));
+    data.writeKeys(KEYS, VALUE_BYTES);
+    LocalNode node = sites.getNode("site-a-3");
+    assertNodeAnswersCorrectly(node, data);
+    DiskDamage.stopNode(sites, node);
+    DiskDamage.corruptDataFile(node, random);
+    deployment.runLocal("node", "start", node.name());
+    awaitCurrentNodes(3);
+    deployment.runLocal("node", "kill", "site-a-2");
+
+    // These writes fill memtables until a compaction starts, and fail while the node restarts.
+    awaitCondition()
+        .until(
+            () -> {
+              boolean _ =
+                  createKeys("filler", 20).stream()
+                      .allMatch(key -> data.sendSet(key, 500_000).join().isSuccess());
+              return Files.readString(node.getLogFile()).contains("Storage failed");
+            });
+    awaitCondition()
+        .until(() -> deployment.getSiteStatus(SOURCE).at("/nodes/2/corrupt_file").asBoolean());
+    awaitCondition().until(() -> data.sendSet("accepted", VALUE_BYTES).join().isSuccess());
+    Path replacedStore = node.getDataDirectory().resolve("store.damaged");
+    assertThat(replacedStore).doesNotExist();
+
+    deployment.runLocal("node", "start", "site-a-2");
+    awaitCondition().until(() -> Files.exists(replacedStore));
+    assertNodeAnswersCorrectly(node, data);
+  }
+
+  @Test
   void refusesWritesOnAFullDiskAndRecovers() throws Exception {
     Path mountPoint = mountFileSystem("site-a-1");
     try {
