@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells a lagging sink what only its source knows: that it is paused or refused, or that live
- * writes exceed the link. The leaders of partition 0 exchange the reports. They never change a lag
- * figure.
+ * writes exceed the link. The leaders of partition 0 exchange the reports. They never change the
+ * state or a lag figure.
  *
  * <p>Format: the byte {@link #FORMAT_VERSION}, the validity in seconds, and the {@link Report}.
  */
@@ -38,10 +38,16 @@ final class LagReports {
           || measured.lagCause() == LagCause.LINK_DOWN) {
         return own;
       }
-      // The source reopens a refused session, so the sink sees packets although it gets no writes.
-      boolean stopped = lagCause == LagCause.PAUSED || lagCause == LagCause.PARTITION_UNAVAILABLE;
+      boolean stopped =
+          lagCause == LagCause.PAUSED
+              || lagCause == LagCause.LINK_DOWN
+              || lagCause == LagCause.PARTITION_UNAVAILABLE;
+      if (stopped && own.state() != State.DISCONNECTED) {
+        // Every partition receives its stream, and that observation is newer than this report.
+        return own;
+      }
       return new Progress(
-          stopped ? State.DISCONNECTED : own.state(),
+          own.state(),
           stopped ? "the source reports: " + cause : own.cause(),
           own.lagSeconds(),
           own.completeThrough(),

@@ -144,6 +144,10 @@ final class SinkRole implements SiteRole {
           durable.sourceSite.isEmpty()
               ? "no source has connected yet"
               : "nothing arrives from " + durable.sourceSite;
+    } else if (!session.isStarted()) {
+      // A source that refuses this sink keeps opening sessions.
+      state = ReplicationStatus.State.DISCONNECTED;
+      cause = durable.sourceSite + " has not started its stream";
     } else if (durable.coverage.hasGap() || durable.history.getLastEpoch() != durable.epoch) {
       state = ReplicationStatus.State.FULLSYNC;
       cause = durable.seeded ? "fullsync is repairing a gap" : "the first fullsync is running";
