@@ -156,12 +156,7 @@ public final class MembershipOperations {
                 .readDocument()
                 .thenCompose(
                     document -> {
-                      if (!document.sourceSite().equals(context.getSiteName())) {
-                        throw new OperationException(
-                            REFUSED,
-                            "%s is a sink; run this command against the source, %s"
-                                .formatted(context.getSiteName(), document.sourceSite()));
-                      }
+                      document.requireSource(context.getSiteName());
                       if (name.equals(context.getSiteName())) {
                         throw new OperationException(
                             INVALID_REQUEST, name + " is the source; expected another site");

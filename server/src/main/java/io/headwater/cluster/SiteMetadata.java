@@ -122,6 +122,15 @@ public record SiteMetadata(
     return sites.stream().filter(site -> site.name().equals(name)).findFirst().orElse(null);
   }
 
+  /** Throws {@link OperationException} unless {@code siteName} is the source. */
+  void requireSource(String siteName) {
+    if (!sourceSite.equals(siteName)) {
+      throw new OperationException(
+          OperationException.Kind.REFUSED,
+          "%s is a sink; run this command against the source, %s".formatted(siteName, sourceSite));
+    }
+  }
+
   boolean hasDrain(long drainId) {
     return drain != null && drain.drainId() == drainId;
   }

@@ -261,12 +261,7 @@ public final class SiteOperations {
   }
 
   private List<String> selectSinks(SiteMetadata document, @Nullable String sink) {
-    if (!document.sourceSite().equals(context.getSiteName())) {
-      throw new OperationException(
-          REFUSED,
-          "%s is a sink; run this command against the source, %s"
-              .formatted(context.getSiteName(), document.sourceSite()));
-    }
+    document.requireSource(context.getSiteName());
     List<String> names = group.getDirective().remoteSites().stream().map(RemoteSite::name).toList();
     if (names.isEmpty()) {
       throw new OperationException(REFUSED, context.getSiteName() + " has no sinks");

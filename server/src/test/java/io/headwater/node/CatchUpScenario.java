@@ -283,19 +283,9 @@ final class CatchUpScenario {
   }
 
   private CompletableFuture<Failure> submitWrite(Write write) {
-    Key key = new Key(traffic.getWorkload().buildKey(write));
+    String key = new String(traffic.getWorkload().buildKey(write), UTF_8);
     byte[] record = write.type() == WriteType.DEL_MATCH ? null : traffic.buildRecord(write);
-    return deployment.submitOperation(
-        "a-1",
-        new String(key.getBytes(), UTF_8),
-        true,
-        keyspace -> {
-          if (record == null) {
-            keyspace.deleteRecord(key);
-          } else {
-            keyspace.putRecord(key, record);
-          }
-        });
+    return deployment.submitRecord("a-1", key, record);
   }
 
   /** Writes a new key in every poll period, and measures when each sink has it. */

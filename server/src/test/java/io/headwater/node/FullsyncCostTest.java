@@ -192,20 +192,7 @@ class FullsyncCostTest {
     void writeKeys(int start, int end, IntFunction<byte[]> records) {
       List<CompletableFuture<Failure>> results = new ArrayList<>();
       for (int index = start; index < end; index++) {
-        Key key = new Key(("key:" + index).getBytes(UTF_8));
-        byte[] record = records.apply(index);
-        results.add(
-            deployment.submitOperation(
-                "a-1",
-                "key:" + index,
-                true,
-                keyspace -> {
-                  if (record == null) {
-                    keyspace.deleteRecord(key);
-                  } else {
-                    keyspace.putRecord(key, record);
-                  }
-                }));
+        results.add(deployment.submitRecord("a-1", "key:" + index, records.apply(index)));
       }
       results.forEach(result -> assertThat(deployment.awaitResult(result)).isNull());
     }

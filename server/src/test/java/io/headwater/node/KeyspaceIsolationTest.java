@@ -94,12 +94,7 @@ class KeyspaceIsolationTest {
 
   private void createTombstone(String name) {
     deployment.writeKey("a-1", name);
-    Key key = new Key(name.getBytes(UTF_8));
-    assertThat(
-            deployment.awaitResult(
-                deployment.submitOperation(
-                    "a-1", name, true, keyspace -> keyspace.deleteRecord(key))))
-        .isNull();
+    deployment.deleteKey("a-1", name);
   }
 
   private void waitUntilPurged() {

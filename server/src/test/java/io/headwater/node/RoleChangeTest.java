@@ -8,7 +8,6 @@ import io.headwater.cluster.PromotionReport;
 import io.headwater.cluster.SiteStatus;
 import io.headwater.cluster.TakeoverRecords.LostWritePage;
 import io.headwater.keyspace.Failure;
-import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.replication.ReplicationStatus.State;
 import java.time.Duration;
@@ -67,12 +66,7 @@ class RoleChangeTest {
     byte[] record = Records.createRecord(0, Records.NO_EXPIRY, new byte[1 << 20], 0, 1 << 20);
     List<String> names = IntStream.range(0, 90).mapToObj(index -> "lost:" + index).toList();
     for (String name : names) {
-      Key key = new Key(name.getBytes(UTF_8));
-      assertThat(
-              deployment.awaitResult(
-                  deployment.submitOperation(
-                      "a-1", name, true, keyspace -> keyspace.putRecord(key, record))))
-          .isNull();
+      assertThat(deployment.awaitResult(deployment.submitRecord("a-1", name, record))).isNull();
     }
     promoteSite(deployment, "b-1", false, 0);
 
@@ -96,14 +90,7 @@ class RoleChangeTest {
     deployment.waitUntilStreaming("a-1");
     deployment.waitForStatus("b-1", status -> status.keyCount() == names.size() + 1);
     deployment.cutSite("b");
-    for (String name : names) {
-      Key key = new Key(name.getBytes(UTF_8));
-      assertThat(
-              deployment.awaitResult(
-                  deployment.submitOperation(
-                      "a-1", name, true, keyspace -> keyspace.deleteRecord(key))))
-          .isNull();
-    }
+    names.forEach(name -> deployment.deleteKey("a-1", name));
     deployment.waitForStatus(
         "c-1", status -> status.keyCount() == 1 && status.tombstoneBytes() <= 1 << 20);
     deployment.crashNode("a-1");

@@ -196,23 +196,23 @@ final class InjectedBugTest {
   }
 
   void writeDuringCut() {
-    var sites =
-        ScriptedSites.startSites(
-            RunParameters.createDefault(1, 1, 12).withBounds(4096, RunParameters.LARGE_BOUND));
-    sites.isolateSite(sites.siteB);
-    sites.deployment.clients.startLoad(40);
-    sites.runForSeconds(5);
+    var sites = startSitesWithOverflow();
     sites.getStatus(sites.siteA);
     sites.checkConvergence();
   }
 
-  void overflowQueue() {
+  private static ScriptedSites startSitesWithOverflow() {
     var sites =
         ScriptedSites.startSites(
             RunParameters.createDefault(1, 1, 12).withBounds(4096, RunParameters.LARGE_BOUND));
     sites.isolateSite(sites.siteB);
     sites.deployment.clients.startLoad(40);
     sites.runForSeconds(5);
+    return sites;
+  }
+
+  void overflowQueue() {
+    var sites = startSitesWithOverflow();
     sites.deployment.reconnectSite(sites.siteB);
     sites.runForSeconds(5);
   }
