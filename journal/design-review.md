@@ -56,10 +56,6 @@ leader's evaluated state already includes the entry.
 ## Left
 
 - A value is one record, so a write to a large collection takes time by its size ([large-values.md](large-values.md)).
-- A compaction that meets a corrupt file replaces the store at once, without waiting for its turn,
-  because RocksDB accepts no more writes. The old store stays as `store.damaged`.
-- `lost-writes apply` treats a key as unchanged if it was absent at the rejoin and has since been
-  created, deleted and purged. It then restores the lost write instead of reporting a conflict.
 - Each `SCAN` call starts at its cursor's hash tree leaf, and so skips about 1,000 rows at 8 million
   keys per partition. Use a large `COUNT` there.
 - A full disk is recognized by the English text of the error. In another locale the node halts instead of waiting.

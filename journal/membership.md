@@ -109,6 +109,25 @@ If all initial nodes are emptied and list only each other, they would create the
 empty. An explicit creation command would prevent that, but adds a step to every deployment. Instead they
 wait 2.5 s, and create nothing once a node with an unlisted identifier has connected.
 
+That left the case in which no added node runs. Reading the code gave these consequences:
+
+- Clients read acknowledged keys as absent, and a second source acknowledges writes that no sink takes.
+  Its status then suggests `sink reset`, which would overwrite the remaining copies.
+- Returning added nodes serve the partitions of which they have a majority, beside the second site.
+- A `node add` at the second site assigns an old node's identifier again. The two sites' Raft groups
+  would then merge, with different entries at equal terms and indexes.
+
+| Evidence that the site exists | Verdict |
+|---|---|
+| A creation command | Complete, but changes every deployment |
+| Ask the other sites | A new source must start without them, and a single site has none |
+| **A marker file outside the data directory** | Chosen. It is written only once the configuration omits a member, so unchanged sites need no step. One marker stops all initial nodes. |
+
+Reinstalled machines have no marker, so the peer handshake also carries the site's random identifier. The
+node that refuses a handshake stops answering clients: only the first site's nodes know the other's
+addresses, so that is the second site. It does not halt, because one forgotten node of a site that was
+created again on purpose would then end all processes.
+
 ## A full disk
 
 A node below `storage.min_free_bytes` keeps storing replicated writes. Refusing them would remove it from
@@ -122,8 +141,9 @@ so they were intercepted and every switchover stalled. The existing switchover t
 
 ## Not done
 
-- Emptied initial nodes still create a second site if no added node runs, or if all of them had been
-  removed. The real one ignores its documents.
+- Initial nodes that lose their markers with their data still create a second site, which answers
+  clients until a node of the first connects. Removed initial nodes get no such connection. At a sink,
+  the first site's nodes can then serve older values than the second has shown.
 - The three-site simulation has no membership fault. `MembershipTest` injects crashes, wipes, pauses
   and partitions into one site, and checks acknowledged writes only.
 - The snapshot rate does not follow read latency as background scans do.

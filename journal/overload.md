@@ -80,6 +80,10 @@ While streaming, status gave 27.6 to 27.9 bytes per write where the emulator cou
 
 `sink_slow` and `source_slow` are covered by unit tests only; no real run provoked them.
 
+**The source's report once overrode a sink's state**, because a refused sink sees sessions open and took
+itself for connected. A report is valid for 10 s, so a streaming sink could show `disconnected`. A sink now
+counts as connected only once the stream has started, and a report only explains the state.
+
 ## Overflow count
 
 The maximum over the partitions missed an outage that overflowed other partitions than the last

@@ -120,5 +120,16 @@ compaction bytes, and uncached reads to dominate.
 ## Known limit
 
 A corrupt block fails only the reads that touch it, and that replica is replaced. But the file stays.
-Once the site is healthy, or when a compaction reads the file, the node restarts itself, sets the
-database aside and refills every partition; see [promise-check.md](promise-check.md).
+Once the site is healthy, the node restarts itself, sets the database aside and refills every
+partition; see [promise-check.md](promise-check.md).
+
+A compaction that reads the file stops all writes, so at first it replaced the store out of turn. Replicas
+compact at similar times, so several could drop their stores together. The options, compared by reasoning:
+
+| Option | Verdict |
+|---|---|
+| Block writes until the node's turn | Two such nodes of three stop their partitions, so the site never becomes healthy |
+| `paranoid_checks = false` | Also hides failed flushes, and the compaction is retried forever |
+| **Restart with the same store and no compactions** | Chosen: the node keeps voting, at the cost of one more restart and a growing level 0 |
+
+A database that corruption stops again without compactions is replaced at once, which prevents a restart loop.

@@ -37,3 +37,11 @@ stores the identifier. A pair that the source does not know stops replication.
 
 **A reset takes a new epoch.** Resetting within an epoch would need a bypass of the ordering rule
 and a purge of the sink's tombstones. With an epoch above everything that the sink holds, it needs neither.
+
+**An absent key proves nothing once tombstones are purged.** `lost-writes apply` treated it as unchanged,
+and so revived a key that the new source had created and deleted. It now reports a conflict if the
+tombstone horizon is above the lost write. Alone, that would make every lost creation a conflict a second
+after the rejoin, when the first tombstone is purged. So the former source's acknowledgements ask the source
+to keep the tombstones of its epoch, until `apply` has run or they exceed their bound. Safety does not
+depend on that request. Rejected by reasoning: a retention time, which every switchover would pay for, and
+marking conflicts at the former source, which needs an index by key and every tombstone to arrive there.
