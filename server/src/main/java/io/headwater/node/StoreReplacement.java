@@ -13,6 +13,11 @@ import java.time.Duration;
 final class StoreReplacement {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
+  /** A node that starts with a corrupt store may have no compactions, so it polls sooner. */
+  private static final Duration STARTUP_POLL_INTERVAL = Duration.ofMillis(100);
+
+  private static final int STARTUP_POLL_COUNT = 50;
+
   /** The second poll gives a tree rebuild that has just ended the time to send its reply. */
   private static final int REQUIRED_POLL_COUNT = 2;
 
@@ -23,9 +28,11 @@ final class StoreReplacement {
    */
   static void watchStore(NodeConfig config, RocksEngine engine, NodeCore core)
       throws InterruptedException {
+    int startupPollCount = engine.hasCorruptFile() ? STARTUP_POLL_COUNT : 0;
     int pollCount = 0;
     while (pollCount < REQUIRED_POLL_COUNT) {
-      Thread.sleep(POLL_INTERVAL);
+      Thread.sleep(startupPollCount > 0 ? STARTUP_POLL_INTERVAL : POLL_INTERVAL);
+      startupPollCount = Math.max(0, startupPollCount - 1);
       boolean due =
           engine.hasCorruptFile()
               && config.cluster().replicationFactor() > 1
