@@ -60,6 +60,7 @@ public final class Node implements AutoCloseable {
 
   private final NodeCore core;
   private final RocksEngine engine;
+  private final RespServer clientServer;
 
   private Node(
       NodeConfig config,
@@ -86,7 +87,7 @@ public final class Node implements AutoCloseable {
     core = started;
     stopSteps.push(() -> awaitStep(started.stopConsensus()));
     Address address = config.node().listenAddresses().client();
-    RespServer clientServer =
+    clientServer =
         RespServer.start(
             new InetSocketAddress(address.host(), address.port()),
             threads.getClientThreadCount(),
@@ -147,18 +148,15 @@ public final class Node implements AutoCloseable {
     NodeThreads.startAdjustingPriorities();
     ClassPreloader.initializeClasses();
     var stopping = new AtomicBoolean();
-    Node node =
-        start(
-            config,
-            FileSiteMarker.findDirectory(configFile),
-            decorator,
-            failure -> {
-              if (failure instanceof DamagedDataException && !stopping.get()) {
-                LOGGER.error("restarting because the store is damaged");
-                ProcessRestart.restartProcess();
-              }
-              haltProcess(failure);
-            });
+    RocksEngine.FailureListener storeListener =
+        failure -> {
+          if (failure instanceof DamagedDataException && !stopping.get()) {
+            LOGGER.error("restarting because the store is damaged");
+            ProcessRestart.restartProcess();
+          }
+          haltProcess(failure);
+        };
+    Node node = start(config, FileSiteMarker.findDirectory(configFile), decorator, storeListener);
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(
@@ -176,7 +174,8 @@ public final class Node implements AutoCloseable {
         };
     Thread.ofPlatform().name("removal").start(stopAfterRemoval);
     try {
-      StoreReplacement.watchStore(config, node.engine, node.core);
+      StoreReplacement.waitForTurn(config, node.engine, node.core);
+      node.replaceStore(config, storeListener);
       new CountDownLatch(1).await();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -191,6 +190,22 @@ public final class Node implements AutoCloseable {
   @Override
   public synchronized void close() {
     runSteps(stopSteps);
+  }
+
+  /** Moves leadership and clients to other nodes, as a stop does, and gives up the store. */
+  private synchronized void replaceStore(NodeConfig config, RocksEngine.FailureListener listener) {
+    if (stopSteps.isEmpty()) {
+      return;
+    }
+    awaitStep(core.handOverLeadership());
+    clientServer.drainConnections();
+    if (StoreReplacement.isDue(config, engine, core)) {
+      engine.abandonDatabase();
+    } else {
+      // Only a restart undoes the drain.
+      LOGGER.warn("keeping the corrupt store, because this node's turn has ended");
+      listener.onEngineFailed(new DamagedDataException("the store awaits its replacement"));
+    }
   }
 
   private void stopProcess() {

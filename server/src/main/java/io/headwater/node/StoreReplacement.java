@@ -5,10 +5,10 @@ import io.headwater.storage.RocksEngine;
 import java.time.Duration;
 
 /**
- * Gives up a store that has a corrupt file. Copying the damaged replica does not remove the file:
- * scans that cross its corrupt block keep failing, and a compaction that reads it disables all
- * further ones. Replacing a store removes a copy of every partition, so it waits until their other
- * replicas are healthy, and nodes take turns.
+ * Decides when to give up a store that has a corrupt file. Copying the damaged replica does not
+ * remove the file: scans that cross its corrupt block keep failing, and a compaction that reads it
+ * disables all further ones. Replacing a store removes a copy of every partition, so it waits until
+ * their other replicas are healthy, and nodes take turns.
  */
 final class StoreReplacement {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -23,22 +23,21 @@ final class StoreReplacement {
 
   private StoreReplacement() {}
 
-  /**
-   * Polls on the calling thread. When it is this node's turn, makes {@code engine} report failure.
-   */
-  static void watchStore(NodeConfig config, RocksEngine engine, NodeCore core)
+  /** Polls on the calling thread, and returns when it is this node's turn. */
+  static void waitForTurn(NodeConfig config, RocksEngine engine, NodeCore core)
       throws InterruptedException {
     int startupPollCount = engine.hasCorruptFile() ? STARTUP_POLL_COUNT : 0;
     int pollCount = 0;
     while (pollCount < REQUIRED_POLL_COUNT) {
       Thread.sleep(startupPollCount > 0 ? STARTUP_POLL_INTERVAL : POLL_INTERVAL);
       startupPollCount = Math.max(0, startupPollCount - 1);
-      boolean due =
-          engine.hasCorruptFile()
-              && config.cluster().replicationFactor() > 1
-              && core.getOperations().mayReplaceLocalStore().exceptionally(_ -> false).join();
-      pollCount = due ? pollCount + 1 : 0;
+      pollCount = isDue(config, engine, core) ? pollCount + 1 : 0;
     }
-    engine.abandonDatabase();
+  }
+
+  static boolean isDue(NodeConfig config, RocksEngine engine, NodeCore core) {
+    return engine.hasCorruptFile()
+        && config.cluster().replicationFactor() > 1
+        && core.getOperations().mayReplaceLocalStore().exceptionally(_ -> false).join();
   }
 }
