@@ -133,3 +133,9 @@ compact at similar times, so several could drop their stores together. The optio
 | **Restart with the same store and no compactions** | Chosen: the node keeps voting, at the cost of one more restart and a growing level 0 |
 
 A database that corruption stops again without compactions is replaced at once, which prevents a restart loop.
+
+`NodeFailureTest` then found three defects of the planned replacement, which the compaction used to precede.
+A node that was restarted every second never completed its polls, so it now polls sooner after a start. The
+restart dropped writes in progress, so the node first moves its leadership and clients. And `execv` discarded
+a SIGTERM that arrived 33 ms after the last check, so that check now directly precedes the call. A signal
+whose shutdown hook has not started by then is still lost.

@@ -152,7 +152,7 @@ public final class Node implements AutoCloseable {
         failure -> {
           if (failure instanceof DamagedDataException && !stopping.get()) {
             LOGGER.error("restarting because the store is damaged");
-            ProcessRestart.restartProcess();
+            ProcessRestart.restartProcess(stopping::get);
           }
           haltProcess(failure);
         };

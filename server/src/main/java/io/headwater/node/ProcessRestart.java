@@ -12,6 +12,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,8 +33,11 @@ final class ProcessRestart {
 
   private ProcessRestart() {}
 
-  /** Runs this process's command line again. Returns only if that is impossible. */
-  static void restartProcess() {
+  /**
+   * Runs this process's command line again. Returns only if that is impossible, or if {@code
+   * stopping} has become true, because the new process would not know of that stop.
+   */
+  static void restartProcess(BooleanSupplier stopping) {
     try (Arena arena = Arena.ofConfined()) {
       // The new process inherits the cores of this thread.
       CoreAffinity.excludeCores(CoreAffinity.CURRENT_THREAD, 0);
@@ -41,8 +45,13 @@ final class ProcessRestart {
           arena.allocateFrom(Path.of("/proc/self/exe").toRealPath().toString());
       MemorySegment arguments =
           createArgumentVector(arena, Files.readAllBytes(Path.of("/proc/self/cmdline")));
+      // An empty path fails. This links the function, which would delay the call after the check.
+      var _ = EXECV.callFunction(arena.allocateFrom(""), arguments);
       // The JVM opens files and sockets without O_CLOEXEC; they would keep the ports and locks.
       int result = (int) CLOSE_RANGE.callFunction(FIRST_CLOSED_DESCRIPTOR, -1, CLOSE_RANGE_CLOEXEC);
+      if (stopping.getAsBoolean()) {
+        return;
+      }
       if (result == 0) {
         result = (int) EXECV.callFunction(executable, arguments);
       }
