@@ -58,7 +58,7 @@ public final class FailoverRunbook {
     workload.readAllKeys(target, false, operator.timeout());
     operator.awaitRecovery(target);
     operator.printProgress(source.name() + " has rejoined");
-    operator.finishRejoin(source, target);
+    operator.finishRejoin(source, target, workload);
     operator.runSwitchover(target, source);
     operator.printProgress(source.name() + " is the source again");
     recorder.recordEvent(new Event.Fault("failover", sourceLossMicros, recorder.getTimeMicros()));

@@ -8,6 +8,7 @@ import io.headwater.checker.load.Polling;
 import io.headwater.checker.load.Site;
 import io.headwater.checker.load.StatusMonitor;
 import io.headwater.checker.load.Values;
+import io.headwater.checker.load.Workload;
 import io.headwater.client.AdminClient;
 import io.headwater.client.Reply.Outcome;
 import java.io.IOException;
@@ -94,7 +95,8 @@ public record Operator(
    * Records that the former {@code source} streams from {@code target}, and applies its lost
    * writes.
    */
-  void finishRejoin(Site source, Site target) throws IOException, InterruptedException {
+  void finishRejoin(Site source, Site target, Workload workload)
+      throws IOException, InterruptedException {
     recorder.recordEvent(new Event.Rejoin(source.name(), recorder.getTimeMicros()));
     List<JsonNode> writes = new ArrayList<>();
     JsonNode page = runCommand(source, "/v1/lost-writes/list", Map.of());
@@ -114,6 +116,9 @@ public record Operator(
     for (JsonNode write : writes) {
       // The second key of a pair is recorded under the first key's name.
       String key = write.required("key").asText().replaceAll("[{}]", "");
+      if (!workload.ownsKey(key)) {
+        continue;
+      }
       List<byte[]> elements =
           write
               .required("elements_base64")

@@ -127,7 +127,7 @@ final class SourceFaults {
               recorder.recordEvent(
                   new Event.SinkReset(site, startMicros, recorder.getTimeMicros())));
     }
-    operator.finishRejoin(source, target);
+    operator.finishRejoin(source, target, context.workload());
     return target;
   }
 

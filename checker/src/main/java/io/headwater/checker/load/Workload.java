@@ -53,6 +53,11 @@ public final class Workload implements AutoCloseable {
             () -> sendOperations(rate), 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
+  /** Returns whether {@code key} belongs to this run rather than to another client. */
+  public boolean ownsKey(String key) {
+    return key.startsWith(runId + ":");
+  }
+
   /** Stops the load and waits until every operation has a reply or has timed out. */
   public void stopLoad() throws IOException, InterruptedException {
     if (!ticker.cancel(false) && ticker.state() == Future.State.FAILED) {

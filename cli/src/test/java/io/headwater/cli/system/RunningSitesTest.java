@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.headwater.client.AdminClient;
+import io.headwater.client.ClientOptions;
+import io.headwater.client.ClusterClient;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,9 +25,10 @@ class RunningSitesTest {
   @TempDir Path directory;
 
   @Test
-  void promotesTheSinkAfterTheLossOfTheSourceAndFailsBack() throws Exception {
+  void promotesTheSinkAndFailsBackWithTheLostWriteOfAnotherClient() throws Exception {
     try (var deployment = new GeneratedDeployment(directory.resolve("deployment"), 1, 1);
-        var nodes = new ReleaseNodes(directory, deployment)) {
+        var nodes = new ReleaseNodes(directory, deployment);
+        var otherClient = createSourceClient(deployment)) {
       nodes.startNode(SOURCE_NODE);
       nodes.startNode(SINK_NODE);
       AdminClient source = nodes.createAdminClient(SOURCE_NODE, "monitor");
@@ -37,8 +41,14 @@ class RunningSitesTest {
       awaitCondition()
           .ignoreExceptions()
           .until(() -> sink.getStatus().path("key_count").asInt() > 10);
+      nodes.stopNode(SINK_NODE);
+      assertThat(otherClient.sendToLeader("SET", "unreplicated", "value").join().getText())
+          .isEqualTo("OK");
       nodes.stopNode(SOURCE_NODE);
-      awaitCondition().until(() -> sink.getStatus().path("accepting_writes").asBoolean());
+      nodes.startNode(SINK_NODE);
+      awaitCondition()
+          .ignoreExceptions()
+          .until(() -> sink.getStatus().path("accepting_writes").asBoolean());
       nodes.startNode(SOURCE_NODE);
       JsonNode report = check.join().parseJson();
 
@@ -46,6 +56,8 @@ class RunningSitesTest {
       assertThat(report.required("takeovers").required(0).required("site").asText())
           .isEqualTo("site-b");
       assertThat(source.getStatus().required("accepting_writes").asBoolean()).isTrue();
+      assertThat(otherClient.sendToLeader("GET", "unreplicated").join().getText())
+          .isEqualTo("value");
     }
   }
 
@@ -94,6 +106,16 @@ class RunningSitesTest {
     Path recordingFile = outputDirectory.resolve("recording.json");
     assertThat(recordingFile).as(result.errors()).exists();
     return new ObjectMapper().readTree(recordingFile.toFile());
+  }
+
+  private static ClusterClient createSourceClient(GeneratedDeployment deployment)
+      throws IOException {
+    return new ClusterClient(
+        List.of(
+            ClusterClient.parseAddress(deployment.getAddresses(SOURCE_NODE).client().toString())),
+        ClientOptions.DEFAULT
+            .withCredentials(deployment.loadCredentials("writer"))
+            .withTimeouts(TestDeployment.TIMEOUT, TestDeployment.TIMEOUT));
   }
 
   private List<String> createCheckArguments(GeneratedDeployment deployment) {
