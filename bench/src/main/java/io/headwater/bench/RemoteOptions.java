@@ -1,11 +1,12 @@
 package io.headwater.bench;
 
 import io.headwater.bench.recording.BenchmarkPlan;
-import java.nio.file.Path;
+import io.headwater.local.CredentialsOptions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of a run against sites that are already running. */
@@ -32,17 +33,7 @@ final class RemoteOptions {
       description = "Admin addresses of the running source, for status and fullsync.")
   List<String> adminAddresses = new ArrayList<>();
 
-  @Option(
-      names = "--credentials",
-      paramLabel = "FILE",
-      description = "The credentials file of a read-write user, for sites with TLS.")
-  @Nullable Path credentialsFile;
-
-  @Option(
-      names = "--admin-credentials",
-      paramLabel = "FILE",
-      description = "The credentials file of an admin user, for --admin with TLS.")
-  @Nullable Path adminCredentialsFile;
+  @Mixin CredentialsOptions credentials = new CredentialsOptions();
 
   @Option(
       names = "--cut-command",
@@ -110,7 +101,7 @@ final class RemoteOptions {
     if ((cutCommand == null) != (healCommand == null)) {
       throw new IllegalArgumentException("--cut-command and --heal-command require each other");
     }
-    if (credentialsFile != null && !adminAddresses.isEmpty() && adminCredentialsFile == null) {
+    if (credentials.hasClientFile() && !adminAddresses.isEmpty() && !credentials.hasAdminFile()) {
       throw new IllegalArgumentException("--admin with --credentials requires --admin-credentials");
     }
     if (!sites.isEmpty() && plan.schedule().rebuild() && adminAddresses.isEmpty()) {
@@ -123,8 +114,8 @@ final class RemoteOptions {
     }
     if (sites.isEmpty()) {
       if (!adminAddresses.isEmpty()
-          || credentialsFile != null
-          || adminCredentialsFile != null
+          || credentials.hasClientFile()
+          || credentials.hasAdminFile()
           || cutCommand != null
           || capCommand != null
           || restartCommand != null

@@ -9,7 +9,6 @@ import io.headwater.client.ClusterClient;
 import io.headwater.client.Credentials;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,9 +30,8 @@ final class RemoteSites implements Sites {
   RemoteSites(RemoteOptions options, BenchmarkPlan.Cluster cluster) throws IOException {
     this.options = options;
     this.cluster = cluster;
-    adminCredentials = loadCredentials(options.adminCredentialsFile);
-    ClientOptions clientOptions =
-        ClientOptions.DEFAULT.withCredentials(loadCredentials(options.credentialsFile));
+    adminCredentials = options.credentials.loadAdminCredentials();
+    ClientOptions clientOptions = options.credentials.loadClientOptions();
     addresses = options.sites.stream().map(site -> parseSite(site, clientOptions)).toList();
   }
 
@@ -139,10 +137,6 @@ final class RemoteSites implements Sites {
       throw new IOException("'%s' exited with code %d".formatted(command, process.exitValue()));
     }
     return output;
-  }
-
-  private static @Nullable Credentials loadCredentials(@Nullable Path file) throws IOException {
-    return file == null ? null : Credentials.loadCredentials(file);
   }
 
   private static SiteAddresses parseSite(String option, ClientOptions clientOptions) {

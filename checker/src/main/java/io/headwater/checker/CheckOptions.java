@@ -7,6 +7,7 @@ import io.headwater.client.ClientOptions;
 import io.headwater.client.ClusterClient;
 import io.headwater.client.Credentials;
 import io.headwater.config.Units;
+import io.headwater.local.CredentialsOptions;
 import io.headwater.local.DeploymentOptions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
@@ -115,17 +117,7 @@ final class CheckOptions {
       description = "The admin addresses of a --site.")
   List<String> adminAddresses = new ArrayList<>();
 
-  @Option(
-      names = "--credentials",
-      paramLabel = "FILE",
-      description = "The credentials file of a read-write user, for a --site with TLS.")
-  @Nullable Path credentialsFile;
-
-  @Option(
-      names = "--admin-credentials",
-      paramLabel = "FILE",
-      description = "The credentials file of an admin user, for a --site with TLS.")
-  @Nullable Path adminCredentialsFile;
+  @Mixin CredentialsOptions credentials = new CredentialsOptions();
 
   @Option(
       names = "--failover",
@@ -183,9 +175,8 @@ final class CheckOptions {
   }
 
   List<Site> listRunningSites() throws IOException {
-    ClientOptions clientOptions =
-        ClientOptions.DEFAULT.withCredentials(loadCredentials(credentialsFile));
-    Credentials adminCredentials = loadCredentials(adminCredentialsFile);
+    ClientOptions clientOptions = credentials.loadClientOptions();
+    Credentials adminCredentials = credentials.loadAdminCredentials();
     Map<String, List<String>> admins = parseAddresses("--admin", adminAddresses);
     return parseAddresses("--site", clientAddresses).entrySet().stream()
         .map(
@@ -223,18 +214,14 @@ final class CheckOptions {
           "--admin names the sites %s; expected those of --site, %s"
               .formatted(adminSiteNames, siteNames));
     }
-    if ((credentialsFile == null) != (adminCredentialsFile == null)
-        || (credentialsFile != null && siteNames.isEmpty())) {
+    if (credentials.hasClientFile() != credentials.hasAdminFile()
+        || (credentials.hasClientFile() && siteNames.isEmpty())) {
       throw new IllegalArgumentException(
           "--credentials and --admin-credentials require each other and --site");
     }
     if (failover && siteNames.size() < 2) {
       throw new IllegalArgumentException("--failover requires --site for the source and a sink");
     }
-  }
-
-  private static @Nullable Credentials loadCredentials(@Nullable Path file) throws IOException {
-    return file == null ? null : Credentials.loadCredentials(file);
   }
 
   private static Map<String, List<String>> parseAddresses(String option, List<String> values) {
