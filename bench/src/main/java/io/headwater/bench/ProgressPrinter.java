@@ -8,8 +8,10 @@ import io.headwater.bench.recording.BenchmarkPlan;
 import io.headwater.bench.recording.ResourceSample;
 import io.headwater.bench.recording.StatusSample;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ final class ProgressPrinter {
   private final RunClock clock;
   private final Duration interval;
   private final Consumer<String> output;
+  private final Set<String> printedWrongAnswers = new HashSet<>();
   private double lastSeconds;
   private long lastWriteCount;
   private long lastReadCount;
@@ -75,10 +78,22 @@ final class ProgressPrinter {
       line.append("  WRONG ANSWERS: ").append(progress.wrongAnswerCount());
     }
     output.accept(line.toString());
+    if (progress.wrongAnswerCount() > printedWrongAnswers.size()) {
+      printWrongAnswers();
+    }
     lastSeconds = seconds;
     lastWriteCount = progress.writeCount();
     lastReadCount = progress.readCount();
     lastSample = sample;
+  }
+
+  /** The report has examples too, but an interrupted run has no report. */
+  private void printWrongAnswers() {
+    for (String description : generator.listWrongAnswers()) {
+      if (printedWrongAnswers.add(description)) {
+        output.accept("  wrong answer: " + description);
+      }
+    }
   }
 
   private String describeLinkUse(@Nullable ResourceSample sample) {

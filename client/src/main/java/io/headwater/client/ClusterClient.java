@@ -9,6 +9,8 @@ import io.netty.channel.IoEventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
@@ -39,6 +41,15 @@ import org.jspecify.annotations.Nullable;
  * not block.
  */
 public final class ClusterClient implements AutoCloseable {
+  /** Learns for how long a node can still start a command after its timeout. */
+  public interface TimeoutListener {
+    /** Precedes the command's {@link Reply}. The node may have the command in its input. */
+    void onTimeout();
+
+    /** Follows once the node or the network has ended that connection, or the client is closed. */
+    void onConnectionClosed();
+  }
+
   /** The delay of a retry or a reconnection, and the period of timeout checks and refreshes. */
   private static final long TICK_MILLIS = 20;
 
@@ -52,6 +63,7 @@ public final class ClusterClient implements AutoCloseable {
   private final IoEventLoop eventLoop;
   private final boolean ownsEventLoop;
   private final Future<?> ticker;
+  private final ChannelGroup openChannels;
   private final AtomicLong pendingBytes = new AtomicLong();
   private final SlotMap slotMap = new SlotMap();
   private final Map<InetSocketAddress, NodeConnection> connections = new HashMap<>();
@@ -85,6 +97,7 @@ public final class ClusterClient implements AutoCloseable {
     this.options = options;
     this.eventLoop = eventLoop;
     this.ownsEventLoop = ownsEventLoop;
+    openChannels = new DefaultChannelGroup(eventLoop);
     ticker = eventLoop.scheduleWithFixedDelay(this::handleTick, 0, TICK_MILLIS, MILLISECONDS);
   }
 
@@ -141,6 +154,17 @@ public final class ClusterClient implements AutoCloseable {
     submitRequest(new Request(command, callback, node, false));
   }
 
+  /** The same, but a timeout closes only the sending side of the connection. */
+  public void sendToNode(
+      InetSocketAddress node,
+      byte[][] command,
+      Consumer<Reply> callback,
+      TimeoutListener timeoutListener) {
+    var request = new Request(command, callback, node, false);
+    request.timeoutListener = timeoutListener;
+    submitRequest(request);
+  }
+
   public CompletableFuture<Reply> sendToNode(InetSocketAddress node, String... command) {
     var result = new CompletableFuture<Reply>();
     sendToNode(node, encodeCommand(command), result::complete);
@@ -191,6 +215,7 @@ public final class ClusterClient implements AutoCloseable {
   private void failAllRequests() {
     closed = true;
     List.copyOf(connections.values()).forEach(entry -> entry.failConnection("client closed"));
+    var _ = openChannels.close();
     dispatchDelayedRequests();
   }
 
@@ -232,7 +257,7 @@ public final class ClusterClient implements AutoCloseable {
     if (connection == null
         || (connection.hasFailed()
             && System.nanoTime() - connection.getFailureNanos() > TICK_NANOS)) {
-      connection = new NodeConnection(node, eventLoop, options);
+      connection = new NodeConnection(node, eventLoop, options, openChannels);
       connections.put(node, connection);
     }
     return connection;
@@ -285,6 +310,7 @@ public final class ClusterClient implements AutoCloseable {
     private final int sizeBytes;
     private final boolean replicaAllowed;
     private InetSocketAddress lastNode = seeds.getFirst();
+    private @Nullable TimeoutListener timeoutListener;
     private int failureCount;
     private long firstFailureNanos;
 
@@ -321,6 +347,15 @@ public final class ClusterClient implements AutoCloseable {
       } else {
         failRequest(outcome, cause);
       }
+    }
+
+    @Override
+    public @Nullable Runnable onTimeout() {
+      if (timeoutListener == null) {
+        return null;
+      }
+      timeoutListener.onTimeout();
+      return timeoutListener::onConnectionClosed;
     }
 
     /** Returns false if {@code error} is malformed. */

@@ -13,6 +13,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
@@ -30,6 +32,14 @@ final class NodeConnection {
     void onReply(@Nullable Object value);
 
     void onFailure(Outcome outcome, String cause);
+
+    /**
+     * Precedes {@link #onFailure} if the command was sent and timed out. Returns the action to run
+     * once the node has closed the connection, or null if nothing waits for that.
+     */
+    default @Nullable Runnable onTimeout() {
+      return null;
+    }
   }
 
   private record Transmission(byte[][] command, ResultHandler handler, long deadlineNanos) {}
@@ -39,15 +49,23 @@ final class NodeConnection {
   private final InetSocketAddress address;
   private final IoEventLoop eventLoop;
   private final ClientOptions options;
+  private final ChannelGroup openChannels;
   private final ArrayDeque<Transmission> unsent = new ArrayDeque<>();
   private final ArrayDeque<Transmission> inFlight = new ArrayDeque<>();
-  private @Nullable Channel channel;
+  private @Nullable SocketChannel channel;
   private boolean flushScheduled;
+  private boolean remoteCloseAwaited;
   private boolean tlsHandshakePending;
   private @Nullable String failureCause;
   private long failureNanos;
 
-  NodeConnection(InetSocketAddress address, IoEventLoop eventLoop, ClientOptions options) {
+  /** The channel is added to {@code openChannels}, because it can outlive this connection. */
+  NodeConnection(
+      InetSocketAddress address,
+      IoEventLoop eventLoop,
+      ClientOptions options,
+      ChannelGroup openChannels) {
+    this.openChannels = openChannels;
     this.address = address;
     this.eventLoop = eventLoop;
     this.options = options;
@@ -88,6 +106,13 @@ final class NodeConnection {
   void checkTimeout(long nowNanos) {
     Transmission oldest = inFlight.isEmpty() ? unsent.peek() : inFlight.peek();
     if (oldest != null && nowNanos - oldest.deadlineNanos() > 0) {
+      for (Transmission transmission : inFlight) {
+        Runnable closeAction = transmission.handler().onTimeout();
+        if (closeAction != null && channel != null) {
+          remoteCloseAwaited = true;
+          channel.closeFuture().addListener(_ -> closeAction.run());
+        }
+      }
       failConnection("timeout after " + options.replyTimeout().toMillis() + " ms");
     }
   }
@@ -100,7 +125,10 @@ final class NodeConnection {
     String cause = address.getHostString() + ":" + address.getPort() + ": " + reason;
     failureCause = cause;
     failureNanos = System.nanoTime();
-    if (channel != null) {
+    if (channel != null && remoteCloseAwaited) {
+      // A node closes its side once it has finished or discarded all of its input.
+      channel.shutdownOutput();
+    } else if (channel != null) {
       channel.close();
     }
     while (!inFlight.isEmpty()) {
@@ -141,7 +169,8 @@ final class NodeConnection {
             .option(ChannelOption.TCP_NODELAY, true)
             .handler(new PipelineInitializer())
             .connect(address);
-    channel = connection.channel();
+    channel = (SocketChannel) connection.channel();
+    openChannels.add(channel);
     connection.addListener(
         result -> {
           if (result.isSuccess()) {

@@ -21,6 +21,9 @@ final class KeyHistory {
 
   int writesInFlight;
 
+  /** Writes that timed out on a connection that the node has not closed yet. */
+  int timedOutWriteCount;
+
   private final int[] minVersions;
   private long[] hashes;
   private int latestVersion;
@@ -53,6 +56,11 @@ final class KeyHistory {
 
   int getMinVersion(int siteIndex) {
     return minVersions[siteIndex];
+  }
+
+  /** Returns the highest version that any site has acknowledged or returned. */
+  int getMaxShownVersion() {
+    return Arrays.stream(minVersions).max().orElseThrow();
   }
 
   /** Records that the site has acknowledged or returned {@code version}. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * constructor and {@link #close} runs on {@link #eventLoop}.
  */
 final class KeyStream implements AutoCloseable {
-  /** Long, because a write that times out could still overtake its retry. */
+  /** Long, because a write that times out blocks its key; see {@link OrderedWriter}. */
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration RETRY_DURATION = Duration.ofSeconds(5);
@@ -97,15 +97,13 @@ final class KeyStream implements AutoCloseable {
             recording);
   }
 
-  /** Compares each key at each site with its latest version, which is generated anew. */
+  /** Compares each key at each site with its final version, which is generated anew. */
   CompletableFuture<Void> compareKeys(LongAdder comparedKeyCount) {
     return scanKeys(
         comparedKeyCount,
         (scan, kind, id, onCompletion) -> {
-          int version = keys.getLatestVersion(kind, id);
-          long expectedHash = kind.computeValueHash(workload.getData(), id, version);
-          presentKeyCount += expectedHash == ValueHashes.ABSENT ? 0 : 1;
           byte[][] command = kind.buildRead(workload.getData(), id);
+          long[] siteHashes = new long[readClients.size()];
           int[] remainingSiteCount = {readClients.size()};
           for (int index = 0; index < readClients.size(); index++) {
             int site = index;
@@ -113,11 +111,9 @@ final class KeyStream implements AutoCloseable {
                 readClients.get(site),
                 command,
                 reply -> {
-                  long hash = ValueHashes.hashReply(reply.value());
-                  if (hash != expectedHash) {
-                    recordMismatch(site, keys.getHistory(kind, id), hash);
-                  }
+                  siteHashes[site] = ValueHashes.hashReply(reply.value());
                   if (--remainingSiteCount[0] == 0) {
+                    compareValues(kind, id, siteHashes);
                     onCompletion.run();
                   }
                 });
@@ -132,7 +128,18 @@ final class KeyStream implements AutoCloseable {
     var _ = eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 
-  private void recordMismatch(int site, KeyHistory history, long hash) {
+  private void compareValues(KeyKind kind, long id, long[] siteHashes) {
+    int version = keys.findFinalVersion(kind, id, siteHashes[KeyHistory.SOURCE_INDEX]);
+    long expectedHash = kind.computeValueHash(workload.getData(), id, version);
+    presentKeyCount += expectedHash == ValueHashes.ABSENT ? 0 : 1;
+    for (int site = 0; site < siteHashes.length; site++) {
+      if (siteHashes[site] != expectedHash) {
+        recordMismatch(site, keys.getHistory(kind, id), siteHashes[site], version);
+      }
+    }
+  }
+
+  private void recordMismatch(int site, KeyHistory history, long hash, int expectedVersion) {
     recording
         .mismatches()
         .recordError(
@@ -141,7 +148,7 @@ final class KeyStream implements AutoCloseable {
                     recording.sites().get(site).name(),
                     new String(history.kind.buildKey(workload.getData(), history.id), US_ASCII),
                     CheckedReader.describeValue(history, hash),
-                    history.getLatestVersion()));
+                    expectedVersion));
   }
 
   private CompletableFuture<Void> scanKeys(LongAdder visitedKeyCount, KeyScan.Visitor visitor) {

@@ -51,10 +51,21 @@ final class KeyTable {
 
   /** Returns the last version that was issued, without creating a history. */
   int getLatestVersion(KeyKind kind, long id) {
-    int index = Math.toIntExact(id / streamCount);
-    List<@Nullable KeyHistory> histories = selectHistories(kind);
-    KeyHistory history = index < histories.size() ? histories.get(index) : null;
+    KeyHistory history = findHistory(kind, id);
     return history == null ? getInitialVersion(kind, id) : history.getLatestVersion();
+  }
+
+  /**
+   * Returns the version that all sites must hold after the load. That is the latest one, unless the
+   * last writes failed: then {@code sourceHash} shows how many of them took effect.
+   */
+  int findFinalVersion(KeyKind kind, long id, long sourceHash) {
+    KeyHistory history = findHistory(kind, id);
+    int version =
+        history == null
+            ? KeyHistory.NO_VERSION
+            : history.findVersion(sourceHash, history.getMaxShownVersion());
+    return version == KeyHistory.NO_VERSION ? getLatestVersion(kind, id) : version;
   }
 
   /**
@@ -73,6 +84,12 @@ final class KeyTable {
     }
     history.appendVersion(hash);
     return command;
+  }
+
+  private @Nullable KeyHistory findHistory(KeyKind kind, long id) {
+    int index = Math.toIntExact(id / streamCount);
+    List<@Nullable KeyHistory> histories = selectHistories(kind);
+    return index < histories.size() ? histories.get(index) : null;
   }
 
   private List<@Nullable KeyHistory> selectHistories(KeyKind kind) {

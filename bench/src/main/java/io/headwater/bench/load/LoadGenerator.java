@@ -30,6 +30,7 @@ public final class LoadGenerator implements AutoCloseable {
   /**
    * The current state of the load. Counts are cumulative.
    *
+   * @param timedOutWriteCount the writes that have timed out and that a node may still execute
    * @param lagSeconds the measured lag of the worst sink
    * @param lastExcessLagSeconds the last time at which that lag was above its bound
    */
@@ -37,6 +38,7 @@ public final class LoadGenerator implements AutoCloseable {
       long writeCount,
       long readCount,
       long unfinishedCount,
+      long timedOutWriteCount,
       long wrongAnswerCount,
       double lagSeconds,
       double lastExcessLagSeconds) {
@@ -45,6 +47,7 @@ public final class LoadGenerator implements AutoCloseable {
           writeCount + other.writeCount,
           readCount + other.readCount,
           unfinishedCount + other.unfinishedCount,
+          timedOutWriteCount + other.timedOutWriteCount,
           wrongAnswerCount + other.wrongAnswerCount,
           Math.max(lagSeconds, other.lagSeconds),
           Math.max(lastExcessLagSeconds, other.lastExcessLagSeconds));
@@ -95,6 +98,13 @@ public final class LoadGenerator implements AutoCloseable {
         .orElseThrow();
   }
 
+  /** Returns the descriptions of the first wrong answers of each stream. */
+  public List<String> listWrongAnswers() {
+    return queryStreams(stream -> stream.getRecording().wrongAnswers().getExamples()).stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
   /** Stops issuing requests and waits until each unfinished one has succeeded or failed. */
   public void stopLoad() throws InterruptedException {
     runOnStreams(stream -> stream.getLoad().stopRequests());
@@ -103,6 +113,10 @@ public final class LoadGenerator implements AutoCloseable {
       if (System.nanoTime() - deadlineNanos > 0) {
         runOnStreams(stream -> stream.getLoad().disableRetries());
       }
+      Thread.sleep(50);
+    }
+    // A machine that is lost never closes its connections.
+    while (getProgress().timedOutWriteCount() > 0 && System.nanoTime() - deadlineNanos < 0) {
       Thread.sleep(50);
     }
   }

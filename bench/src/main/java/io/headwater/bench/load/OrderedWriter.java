@@ -13,6 +13,9 @@ import java.net.InetSocketAddress;
  *
  * <p>The writes of one key are pipelined, but only ever to one node at a time. A failed write is
  * retried with the key's latest version, which supersedes it.
+ *
+ * <p>A write that timed out could take effect after one on a newer connection. Its key's writes
+ * therefore fail without being sent until the node has closed the old connection.
  */
 final class OrderedWriter {
   private static final long RETRY_DELAY_MILLIS = 10;
@@ -28,6 +31,7 @@ final class OrderedWriter {
   private final LoadRecording recording;
 
   private boolean retryEnabled = true;
+  private int timedOutWriteCount;
 
   OrderedWriter(ClusterClient client, EventLoop eventLoop, KeyTable keys, LoadRecording recording) {
     this.client = client;
@@ -41,9 +45,35 @@ final class OrderedWriter {
     new PendingWrite(history, command, listener).sendCommand();
   }
 
+  /** Returns the number of writes that timed out and that a node may still execute. */
+  int getTimedOutWriteCount() {
+    return timedOutWriteCount;
+  }
+
   /** Makes every unfinished write fail at its next error. */
   void disableRetries() {
     retryEnabled = false;
+  }
+
+  /** Separate from {@link PendingWrite}, so that an open connection does not retain commands. */
+  private final class TimeoutCounter implements ClusterClient.TimeoutListener {
+    private final KeyHistory history;
+
+    TimeoutCounter(KeyHistory history) {
+      this.history = history;
+    }
+
+    @Override
+    public void onTimeout() {
+      history.timedOutWriteCount++;
+      timedOutWriteCount++;
+    }
+
+    @Override
+    public void onConnectionClosed() {
+      history.timedOutWriteCount--;
+      timedOutWriteCount--;
+    }
   }
 
   private final class PendingWrite {
@@ -66,6 +96,10 @@ final class OrderedWriter {
     }
 
     void sendCommand() {
+      if (history.timedOutWriteCount > 0) {
+        listener.onWriteCompleted(version, false);
+        return;
+      }
       InetSocketAddress leader = client.selectLeader(command[1]);
       if (history.writesInFlight > 0 && !leader.equals(history.writeNode)) {
         scheduleRetry();
@@ -74,7 +108,7 @@ final class OrderedWriter {
 
       history.writeNode = leader;
       history.writesInFlight++;
-      client.sendToNode(leader, command, this::handleReply);
+      client.sendToNode(leader, command, this::handleReply, new TimeoutCounter(history));
     }
 
     private void handleReply(Reply reply) {

@@ -126,6 +126,7 @@ final class StreamLoad {
         completedWriteCount,
         completedReadCount,
         unfinishedCount,
+        writer.getTimedOutWriteCount(),
         recording.wrongAnswers().getCount(),
         lagMillis / 1000.0,
         lastExcessLagMillis / 1000.0);

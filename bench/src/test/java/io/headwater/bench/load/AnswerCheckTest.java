@@ -95,6 +95,18 @@ class AnswerCheckTest {
   }
 
   @Test
+  void finalVersionMayOmitOnlyWritesThatNoSiteHasAcknowledgedOrReturned() {
+    KeyHistory history = issueVersions(KeyKind.PROFILE, 7, 4);
+    history.raiseMinVersion(KeyHistory.SOURCE_INDEX, 2);
+    assertThat(keys.findFinalVersion(KeyKind.PROFILE, 7, history.getHash(2))).isEqualTo(2);
+    assertThat(keys.findFinalVersion(KeyKind.PROFILE, 7, history.getHash(1))).isEqualTo(4);
+    history.raiseMinVersion(SINK_INDEX, 3);
+    assertThat(keys.findFinalVersion(KeyKind.PROFILE, 7, history.getHash(2))).isEqualTo(4);
+    history.raiseMinVersion(KeyHistory.SOURCE_INDEX, 4);
+    assertThat(keys.findFinalVersion(KeyKind.PROFILE, 7, history.getHash(3))).isEqualTo(4);
+  }
+
+  @Test
   void lagIsTheAgeOfTheOldestMissingWriteWhateverTheOrderOfRepair() {
     LagProbe probe = createProbe(2 * PLAYER_COUNT, 400);
     assertThat(measureLagSeconds(probe)).isBetween(600L, 660L);
