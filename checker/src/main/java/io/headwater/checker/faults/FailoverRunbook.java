@@ -8,6 +8,7 @@ import io.headwater.client.AdminClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -40,8 +41,9 @@ public final class FailoverRunbook {
     long lastAnswerMicros = recorder.getTimeMicros();
     long endMicros = lastAnswerMicros + duration.toNanos() / 1000;
     while (recorder.getTimeMicros() < endMicros) {
-      if (isSourceReachable()) {
-        lastAnswerMicros = recorder.getTimeMicros();
+      OptionalLong answerMicros = probeSource();
+      if (answerMicros.isPresent()) {
+        lastAnswerMicros = answerMicros.getAsLong();
       } else if (recorder.getTimeMicros() - lastAnswerMicros >= SOURCE_TIMEOUT.toNanos() / 1000) {
         runFailoverAndFailback(lastAnswerMicros);
         lastAnswerMicros = recorder.getTimeMicros();
@@ -64,16 +66,21 @@ public final class FailoverRunbook {
     recorder.recordEvent(new Event.Fault("failover", sourceLossMicros, recorder.getTimeMicros()));
   }
 
-  private boolean isSourceReachable() throws InterruptedException {
-    List<Callable<String>> probes =
-        source.adminClients().stream().map(FailoverRunbook::createProbe).toList();
+  /** Returns the time of the last answer, which can precede the timeout of another node's probe. */
+  private OptionalLong probeSource() throws InterruptedException {
+    List<Callable<Long>> probes = source.adminClients().stream().map(this::createProbe).toList();
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       return executor.invokeAll(probes, SOURCE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).stream()
-          .anyMatch(probe -> probe.state() == Future.State.SUCCESS);
+          .filter(probe -> probe.state() == Future.State.SUCCESS)
+          .mapToLong(Future::resultNow)
+          .max();
     }
   }
 
-  private static Callable<String> createProbe(AdminClient client) {
-    return () -> client.getText("/healthz");
+  private Callable<Long> createProbe(AdminClient client) {
+    return () -> {
+      client.getText("/healthz");
+      return recorder.getTimeMicros();
+    };
   }
 }
