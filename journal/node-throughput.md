@@ -56,3 +56,5 @@ linearizable, since the old write's outcome was unknown, but the check does not 
 |---|---|---|---|
 | 30 s | 1.2 and 1.1 million | 65 and 25,135 | Exact |
 | 900 s | 0 and 0 | 0 and 0 | Exact |
+
+[wrong-answers.md](wrong-answers.md) verifies this answer by answer, and has the fix.

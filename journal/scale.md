@@ -51,6 +51,22 @@ every timeout was rejected, since it would delay the reconnection after each sil
 The failure at 0.4 Mbit/s remains. Probably the first messages alone fill that link, so no answer arrives to start the backoff.
 Forty nodes were not run again at 10 Mbit/s.
 
+## Faults at 40 nodes
+
+Two [earlier runs](separate-machines.md#faults-at-40-nodes) did not complete a failback. The third, which `docs/performance.md`
+reports, did. It used machines with 2 cores and the machines' own network delay and partitions instead of `link-emulator`.
+A rehearsal on 3 × 3 machines had no violation either. Its power loss of the source came too late for the check to
+promote, so the failover was rehearsed in a second check.
+
+- `check` reported that the loss window began 3.8 s before the loss; by the time of the power loss it was 0.7 s. The check took the
+  end of a round of probes as the source's last answer, and that round had waited 3 s for a dead node. It now takes the answer's own time.
+  The earlier run's 2.7 s may have the same error.
+- During the fullsync on the saturated 40 Mbit/s link, `status` at both ends alternated between `fullsync` and `disconnected`
+  for 25 s. The source logged one lost link in that time. The cause was not investigated.
+- Without any fault, `status` showed up to 17 source partitions as unavailable in single samples during the preload, and 6 just after the heal.
+  Four of the sink's were unavailable for about 5 s while the replaced node was refilled. The nodes have only 2 cores; the cause was not confirmed.
+- `SourceAvailability` checks nothing with `--site`, because the history does not say when the faults were.
+
 ## The tools
 
 - `check` asked every node for `status` twice a second, and each request reaches every node. It now takes ten samples per site and second.

@@ -175,6 +175,7 @@ In the second run, which `docs/performance.md` reports, `check --failover` stopp
 every lost write as one of its own keys, and most were the benchmark's. The generator that was examined counted wrong answers from the former
 source's return until the lost writes were applied. It assumes that the source never changes, so it counts a rolled-back write as one;
 its examples were not kept. It also measured lag for 25 s longer than `status` after the sink node was destroyed, which matches its reply timeout of 30 s.
+A [third run](scale.md#faults-at-40-nodes) reached the end, and [verified](wrong-answers.md) the cause of those answers.
 
 ## Simulation seeds 0 to 99,999
 
