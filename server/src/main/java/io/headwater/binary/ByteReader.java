@@ -116,11 +116,25 @@ public final class ByteReader {
    * Reads one byte and checks that it is {@code expectedVersion} of the format {@code formatName}.
    */
   public void readFormatVersion(String formatName, int expectedVersion) {
+    var _ = readFormatVersion(formatName, expectedVersion, expectedVersion);
+  }
+
+  /**
+   * Returns one byte, after checking that it is a readable version of the format {@code
+   * formatName}.
+   */
+  public int readFormatVersion(String formatName, int minVersion, int maxVersion) {
     int version = readByte();
-    if (version != expectedVersion) {
+    if (version < minVersion || version > maxVersion) {
       throw new MalformedDataException(
-          "%s has format version %d; expected %d".formatted(formatName, version, expectedVersion));
+          "%s has format version %d; expected %s%d"
+              .formatted(
+                  formatName,
+                  version,
+                  minVersion < maxVersion ? minVersion + " to " : "",
+                  maxVersion));
     }
+    return version;
   }
 
   /** Skips {@code count} bytes and returns the offset of the first in {@link #getBuffer}. */

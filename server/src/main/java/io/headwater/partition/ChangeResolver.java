@@ -8,9 +8,11 @@ import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionView;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the results of changes that another replica evaluated, for one store batch. */
@@ -25,11 +27,13 @@ final class ChangeResolver {
   }
 
   /** Throws {@link DamagedDataException} if this replica does not hold what the leader held. */
-  List<Mutation> resolveChanges(List<Change> changes) {
+  List<Mutation> resolveChanges(LogEntry entry) {
+    List<Change> changes = entry.decodeChanges();
+    Iterator<Optional<KeyMetadata>> replacedMetadata = entry.replacedMetadata().iterator();
     prefetchBases(changes);
     List<Mutation> mutations = new ArrayList<>(changes.size());
     for (Change change : changes) {
-      Mutation mutation = resolveChange(change);
+      Mutation mutation = resolveChange(change, replacedMetadata);
       states.put(change.key(), mutation.next());
       mutations.add(mutation);
     }
@@ -46,14 +50,19 @@ final class ChangeResolver {
     store.loadStates(keys, states, Leader.MAX_PREFETCHED_BYTES);
   }
 
-  private Mutation resolveChange(Change change) {
+  private Mutation resolveChange(Change change, Iterator<Optional<KeyMetadata>> replacedMetadata) {
     Key key = change.key();
     KeyState base =
         change.kind() == Change.Kind.DELTA && !states.containsKey(key)
             ? store.getState(key)
             : states.get(key);
-    KeyMetadata previous =
-        base != null ? base.metadata() : states.containsKey(key) ? null : store.getMetadata(key);
+    KeyMetadata previous;
+    if (change.kind() != Change.Kind.DELTA && replacedMetadata.hasNext()) {
+      previous = replacedMetadata.next().orElse(null);
+    } else {
+      previous =
+          base != null ? base.metadata() : states.containsKey(key) ? null : store.getMetadata(key);
+    }
     Version heldVersion = previous == null || previous.isTombstone() ? null : previous.version();
     if (!Objects.equals(heldVersion, change.baseVersion())) {
       throw new DamagedDataException(

@@ -2,6 +2,7 @@ package io.headwater.partition;
 
 import io.headwater.codec.Deltas;
 import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
 import io.headwater.storage.DamagedDataException;
@@ -15,6 +16,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -152,8 +154,12 @@ public final class Leader {
    */
   public void commitEntry(Runnable onApplied) {
     List<Change> changes = new ArrayList<>(mutations.size());
+    List<Optional<KeyMetadata>> replacedMetadata = new ArrayList<>();
     for (Mutation mutation : mutations) {
       changes.add(Change.describeMutation(mutation));
+      if (changes.getLast().kind() != Change.Kind.DELTA) {
+        replacedMetadata.add(Optional.ofNullable(mutation.previous()));
+      }
     }
     byte[] encodedChanges = Change.encodeChanges(changes, state.position().epoch());
     if (queued) {
@@ -162,7 +168,8 @@ public final class Leader {
               state.position(),
               state.queueEndOffset() + ChangeQueue.computeRowBytes(encodedChanges));
     }
-    LogEntry entry = new LogEntry(state, replicationState, rows, queued, encodedChanges);
+    LogEntry entry =
+        new LogEntry(state, replicationState, rows, queued, encodedChanges, replacedMetadata);
     UnappliedChanges.PendingEntry proposed = pendingEntry;
     proposed.role = state.role();
     pendingEntry = new UnappliedChanges.PendingEntry();

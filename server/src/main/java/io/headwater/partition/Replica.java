@@ -268,7 +268,7 @@ public final class Replica {
         batchBytes += addMutations(proposals.getLast().mutations(), batch);
       } else {
         entry = LogEntry.decodeEntry(raftEntry.payload());
-        batchBytes += addMutations(resolver.resolveChanges(entry.decodeChanges()), batch);
+        batchBytes += addMutations(resolver.resolveChanges(entry), batch);
       }
       addRows(entry, batch);
       queue.applyEntry(next.state(), entry, batch, current != null);

@@ -37,7 +37,7 @@ final class KeyIndexes {
     }
     if (next != null && next.isTombstone()) {
       ByteWriter content = new ByteWriter();
-      MetadataRow.writeMetadata(next, content);
+      next.writeTo(content);
       putRow(tombstoneHead, rowKeys.encodeTombstoneKey(next.version(), key), content, mutations);
     }
     long previousExpiry = previous == null ? Records.NO_EXPIRY : previous.expiryMillis();

@@ -262,6 +262,6 @@ final class KeyRows {
   }
 
   private static KeyMetadata decodeCachedMetadata(byte[] row) {
-    return MetadataRow.readMetadata(new ByteReader(row));
+    return KeyMetadata.readFrom(new ByteReader(row));
   }
 }

@@ -8,20 +8,13 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.RecordHash;
-import io.headwater.record.Records;
-import io.headwater.record.Version;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A value of the METADATA family.
  *
  * <pre>
- * varint   record length; 0 for a tombstone
- * 1 byte   bit 0: an origin follows; bit 1: an expiry time follows
- * version
- * version  origin, if it differs from the version
- * 8 bytes  expiry time, if any
- * 16 bytes record hash, except for a tombstone
+ * see KeyMetadata
  * rest     payload
  * 4 bytes  checksum
  * </pre>
@@ -36,8 +29,6 @@ record MetadataRow(KeyMetadata metadata, byte[] payload) {
 
   static final byte[] NO_PAYLOAD = {};
 
-  private static final int ORIGIN_FLAG = 1;
-  private static final int EXPIRY_FLAG = 2;
   private static final int MAX_FIXED_BYTES = 72;
 
   /** Returns whether the key of {@code metadata} has a row in the RECORDS family. */
@@ -47,43 +38,16 @@ record MetadataRow(KeyMetadata metadata, byte[] payload) {
 
   static MetadataRow decodeRow(byte[] rowKey, byte[] value) {
     ByteReader reader = RowChecksums.verifyChecksum(rowKey, value);
-    return new MetadataRow(readMetadata(reader), reader.readBytes(reader.getRemaining()));
+    return new MetadataRow(KeyMetadata.readFrom(reader), reader.readBytes(reader.getRemaining()));
   }
 
   static KeyMetadata decodeMetadata(byte[] rowKey, byte[] value) {
-    return readMetadata(RowChecksums.verifyChecksum(rowKey, value));
-  }
-
-  static KeyMetadata readMetadata(ByteReader reader) {
-    int recordBytes = reader.readVarintAsInt();
-    int flags = reader.readByte();
-    Version version = Version.readFrom(reader);
-    Version origin = (flags & ORIGIN_FLAG) != 0 ? Version.readFrom(reader) : version;
-    long expiryMillis = (flags & EXPIRY_FLAG) != 0 ? reader.readLong() : Records.NO_EXPIRY;
-    RecordHash hash = recordBytes == 0 ? RecordHash.ZERO : RecordHash.readFrom(reader);
-    return new KeyMetadata(version, origin, hash, recordBytes, expiryMillis);
-  }
-
-  static void writeMetadata(KeyMetadata metadata, ByteWriter writer) {
-    boolean hasOrigin = !metadata.origin().equals(metadata.version());
-    boolean expires = metadata.expiryMillis() != Records.NO_EXPIRY;
-    writer.writeVarint(metadata.recordBytes());
-    writer.writeByte((hasOrigin ? ORIGIN_FLAG : 0) | (expires ? EXPIRY_FLAG : 0));
-    metadata.version().writeTo(writer);
-    if (hasOrigin) {
-      metadata.origin().writeTo(writer);
-    }
-    if (expires) {
-      writer.writeLong(metadata.expiryMillis());
-    }
-    if (!metadata.isTombstone()) {
-      metadata.hash().writeTo(writer);
-    }
+    return KeyMetadata.readFrom(RowChecksums.verifyChecksum(rowKey, value));
   }
 
   byte[] encodeRow(byte[] rowKey) {
     ByteWriter writer = new ByteWriter(MAX_FIXED_BYTES + payload.length);
-    writeMetadata(metadata, writer);
+    metadata.writeTo(writer);
     return RowChecksums.appendChecksum(rowKey, writer.writeBytes(payload));
   }
 

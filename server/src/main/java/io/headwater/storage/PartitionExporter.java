@@ -78,7 +78,7 @@ final class PartitionExporter implements PartitionStore.Exporter {
         }
         lastKey = entry.key();
         chunk.writeByte(KEY_ITEM).writeSizedBytes(lastKey.getBytes());
-        MetadataRow.writeMetadata(entry.state().metadata(), chunk);
+        entry.state().metadata().writeTo(chunk);
         if (entry.state().record() != null) {
           chunk.writeBytes(entry.state().record());
         }

@@ -22,7 +22,7 @@ final class PartitionImporter {
       switch (itemType) {
         case PartitionExporter.KEY_ITEM -> {
           Key key = new Key(reader.readSizedBytes());
-          KeyMetadata metadata = MetadataRow.readMetadata(reader);
+          KeyMetadata metadata = KeyMetadata.readFrom(reader);
           byte[] record = metadata.isTombstone() ? null : reader.readBytes(metadata.recordBytes());
           batch.changeKey(key, null, new KeyState(metadata, record), null);
         }
