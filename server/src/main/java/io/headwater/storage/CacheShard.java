@@ -9,13 +9,19 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One lock's share of the {@link RecordCache}: a ring of variable-size entries with second-chance
  * eviction. A record that still fits its entry is overwritten in place, so steady writes to a
  * working set evict nothing. Entries lie in [0, head) and [tail, limit); the rest is free.
+ *
+ * <p>The lock's holder may wait milliseconds for a core. So only an invalidation waits for it
+ * without a timeout; a lookup then misses, and an insertion is dropped.
  *
  * <pre>
  * 8 bytes  index key: the key's hash combined with the owner
@@ -50,9 +56,13 @@ final class CacheShard {
   /** Bounds the time of one insertion when every entry is in use. */
   private static final int MAX_SECOND_CHANCES = 16;
 
+  private static final int SPIN_COUNT = 256;
+  private static final long LOCK_TIMEOUT_MICROS = 100;
+
   private static final int ABSENT = -1;
   private static final int HUGE_PAGE_BYTES = 2 << 20;
 
+  private final ReentrantLock lock = new ReentrantLock();
   private final MemorySegment ring;
   private final Executor prefaultExecutor;
   private final int capacity;
@@ -70,42 +80,86 @@ final class CacheShard {
     prefaultPages();
   }
 
-  synchronized @Nullable Entry getEntry(int owner, Key key) {
-    int offset = findEntry(owner, key, VALID_FLAG);
-    return offset == ABSENT ? null : new Entry(copyRow(offset), copyRecord(offset));
+  @Nullable Entry getEntry(int owner, Key key) {
+    return readEntry(
+        owner, key, VALID_FLAG, offset -> new Entry(copyRow(offset), copyRecord(offset)));
   }
 
-  synchronized byte @Nullable [] getRow(int owner, Key key) {
-    int offset = findEntry(owner, key, VALID_FLAG);
-    return offset == ABSENT ? null : copyRow(offset);
+  byte @Nullable [] getRow(int owner, Key key) {
+    return readEntry(owner, key, VALID_FLAG, this::copyRow);
   }
 
-  synchronized byte @Nullable [] getRecord(int owner, Key key) {
-    int offset = findEntry(owner, key, VALID_FLAG);
-    return offset == ABSENT ? null : copyRecord(offset);
+  byte @Nullable [] getRecord(int owner, Key key) {
+    return readEntry(owner, key, VALID_FLAG, this::copyRecord);
   }
 
   /** Returns whether {@code key} is known to have no record. */
-  synchronized boolean isMissing(int owner, Key key) {
-    return findEntry(owner, key, MISSING_FLAG) != ABSENT;
+  boolean isMissing(int owner, Key key) {
+    return readEntry(owner, key, MISSING_FLAG, _ -> Entry.MISSING) != null;
   }
 
   /** Hides the entry of {@code key} but keeps its space; returns whether there was one. */
-  synchronized boolean invalidateEntry(int owner, Key key) {
-    int offset = offsets.get(computeIndexKey(owner, key));
-    if (offset != ABSENT) {
-      ring.set(JAVA_INT, offset + FLAGS_OFFSET, INDEXED_FLAG);
+  boolean invalidateEntry(int owner, Key key) {
+    lock.lock();
+    try {
+      int offset = offsets.get(computeIndexKey(owner, key));
+      if (offset != ABSENT) {
+        ring.set(JAVA_INT, offset + FLAGS_OFFSET, INDEXED_FLAG);
+      }
+      return offset != ABSENT;
+    } finally {
+      lock.unlock();
     }
-    return offset != ABSENT;
   }
 
-  /** Stores {@code entry} if {@code condition} holds under this shard's lock. */
-  synchronized void putEntry(int owner, Key key, Entry entry, BooleanSupplier condition) {
+  /**
+   * Stores {@code entry} if this shard's lock is available and {@code condition} holds under it.
+   */
+  void putEntry(int owner, Key key, Entry entry, BooleanSupplier condition) {
+    if (tryLockBriefly()) {
+      try {
+        if (condition.getAsBoolean()) {
+          writeEntry(owner, key, entry);
+        }
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
+  private boolean tryLockBriefly() {
+    // A running holder needs about a microsecond, which is less than parking costs.
+    for (int attempt = 0; attempt < SPIN_COUNT; attempt++) {
+      if (lock.tryLock()) {
+        return true;
+      }
+      Thread.onSpinWait();
+    }
+    try {
+      return lock.tryLock(LOCK_TIMEOUT_MICROS, TimeUnit.MICROSECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  /** Applies {@code reader} to the offset of the key's entry; returns null without one. */
+  private <T> @Nullable T readEntry(int owner, Key key, int typeFlag, IntFunction<T> reader) {
+    if (!tryLockBriefly()) {
+      return null;
+    }
+    try {
+      int offset = findEntry(owner, key, typeFlag);
+      return offset == ABSENT ? null : reader.apply(offset);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void writeEntry(int owner, Key key, Entry entry) {
     byte[] keyBytes = key.getBytes();
     int usedBytes = HEADER_BYTES + keyBytes.length + entry.row.length + entry.record.length;
-    if (!condition.getAsBoolean()) {
-      return;
-    }
+
     long indexKey = computeIndexKey(owner, key);
     int offset = offsets.get(indexKey);
     int typeFlag = entry.row.length == 0 ? MISSING_FLAG : VALID_FLAG;
