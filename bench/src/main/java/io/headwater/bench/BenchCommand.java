@@ -6,6 +6,7 @@ import io.headwater.bench.report.BenchmarkReport;
 import io.headwater.bench.report.Condition;
 import io.headwater.bench.report.LagPlot;
 import io.headwater.bench.report.ReportSummary;
+import io.headwater.runtime.CoreAffinity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,13 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--base-port", paramLabel = "PORT", description = "Default: any free range.")
   private @Nullable Integer basePort;
+
+  @Option(
+      names = "--source-cpus",
+      paramLabel = "N",
+      description =
+          "Pins local nodes, each source node to N CPUs of its own; 0 pins nothing. Default: 4 or more, if a run with sinks fits and has at least 10,000 writes/s.")
+  private @Nullable Integer sourceCpuCount;
 
   @Option(
       names = "--output-directory",
@@ -131,10 +139,19 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private LocalSites createLocalSites(BenchmarkPlan plan, Path output) throws IOException {
-    return new LocalSites(
-        plan.cluster(),
-        Objects.requireNonNullElseGet(directory, LocalSites::createDefaultDirectoryName),
-        output.resolve("logs"));
+    CpuLayout cpuLayout;
+    try {
+      cpuLayout = CpuLayout.createLayout(plan, sourceCpuCount, CoreAffinity.listProcessCpus());
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    }
+    var sites =
+        new LocalSites(
+            plan.cluster(),
+            Objects.requireNonNullElseGet(directory, LocalSites::createDefaultDirectoryName),
+            output.resolve("logs"));
+    sites.setCpuLayout(cpuLayout);
+    return sites;
   }
 
   private RunRecording mergeRecordings() throws IOException {

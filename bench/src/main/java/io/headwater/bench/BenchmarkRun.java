@@ -63,7 +63,14 @@ final class BenchmarkRun {
       throws IOException, InterruptedException {
     limitHeapGrowth();
     ThreadPriorities.startAdjusting(
-        Map.of(Level.REQUEST, "load-", Level.NATIVE_BACKGROUND, "C2 Compiler"));
+        Map.of(
+            Level.EVENT_LOOP,
+            "load-",
+            Level.BATCH,
+            "VM Thread|ZDriver|ZWorker",
+            Level.NATIVE_BACKGROUND,
+            "C2 Compiler"),
+        sites.getGeneratorCpus());
     // Other processes may have begun their preload, so with several the sites must start empty.
     long existingKeyCount =
         plan.load().processCount() == 1 && !preloaded

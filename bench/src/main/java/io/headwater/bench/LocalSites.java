@@ -13,6 +13,7 @@ import io.headwater.local.DeploymentStatus;
 import io.headwater.local.LocalDeployment;
 import io.headwater.local.LocalNode;
 import io.headwater.local.PortReservation;
+import io.headwater.runtime.CpuAssignment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -46,6 +47,7 @@ final class LocalSites implements Sites {
   private final CountDownLatch closed = new CountDownLatch(1);
   private final boolean directoryExisted;
   private @Nullable PortReservation ports;
+  private @Nullable CpuLayout cpuLayout;
 
   /** {@link #close} copies the nodes' logs to {@code logDirectory}, unless it is null. */
   LocalSites(BenchmarkPlan.Cluster cluster, Path directory, @Nullable Path logDirectory)
@@ -66,6 +68,16 @@ final class LocalSites implements Sites {
     return Path.of(".headwater-bench-" + ProcessHandle.current().pid());
   }
 
+  /** Call this before {@link #startSites}. */
+  void setCpuLayout(@Nullable CpuLayout cpuLayout) {
+    this.cpuLayout = cpuLayout;
+  }
+
+  @Override
+  public @Nullable CpuAssignment getGeneratorCpus() {
+    return cpuLayout == null ? null : cpuLayout.generator();
+  }
+
   /** Starts the sites without the link's cap; on free ports if {@code basePort} is null. */
   void startSites(@Nullable Integer basePort, Consumer<String> progress) throws IOException {
     if (basePort == null) {
@@ -81,6 +93,9 @@ final class LocalSites implements Sites {
             .setRttMillis(cluster.roundTripMillis())
             .setProgressListener(progress);
     cluster.settings().forEach(options::setConfig);
+    if (cpuLayout != null) {
+      options.setCpus(cpuLayout.nodes());
+    }
     try {
       deployment.start(options);
     } catch (IOException e) {

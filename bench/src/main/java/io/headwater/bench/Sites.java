@@ -3,6 +3,7 @@ package io.headwater.bench;
 import io.headwater.bench.load.SiteAddresses;
 import io.headwater.bench.recording.ResourceSample;
 import io.headwater.client.Credentials;
+import io.headwater.runtime.CpuAssignment;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,11 @@ interface Sites extends AutoCloseable {
 
   /** Returns the credentials for those addresses, or null if they use no TLS. */
   default @Nullable Credentials getAdminCredentials() {
+    return null;
+  }
+
+  /** Returns the CPUs that the sites leave to the generator, or null if they are not pinned. */
+  default @Nullable CpuAssignment getGeneratorCpus() {
     return null;
   }
 

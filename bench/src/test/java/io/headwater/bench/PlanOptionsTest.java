@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.within;
 import io.headwater.bench.recording.BenchmarkPlan;
 import io.headwater.bench.recording.Interval;
 import io.headwater.bench.recording.RunRecording.SearchStep;
+import io.headwater.runtime.CpuAssignment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,6 +82,27 @@ class PlanOptionsTest {
       highestRate = rate > capacity ? highestRate : Math.max(highestRate, rate);
     }
     assertThat(highestRate).isBetween((int) (capacity / 1.1), capacity);
+  }
+
+  @Test
+  void pinsAHeavyLoadOnlyWhereItFits() {
+    BenchmarkPlan plan = createPlan(LARGE_MACHINE, "--profile=full");
+    List<Integer> cpus = IntStream.range(100, 132).boxed().toList();
+    CpuLayout layout = CpuLayout.createLayout(plan, null, cpus);
+
+    assertThat(layout.nodes()).hasSize(9);
+    assertThat(layout.nodes().get(2))
+        .isEqualTo(new CpuAssignment(List.of(108), List.of(109, 110, 111)));
+    assertThat(layout.nodes().get(8))
+        .isEqualTo(new CpuAssignment(List.of(117), cpus.subList(21, 32)));
+    assertThat(layout.generator().requestCpus()).containsExactly(118, 119, 120);
+    assertThat(CpuLayout.createLayout(plan, 0, cpus)).isNull();
+    assertThat(CpuLayout.createLayout(plan, null, cpus.subList(0, 16))).isNull();
+    assertThat(CpuLayout.createLayout(createPlan(LARGE_MACHINE, "--write-rate=1000"), null, cpus))
+        .isNull();
+    assertThatThrownBy(() -> CpuLayout.createLayout(plan, 6, cpus))
+        .hasMessageContaining("--source-cpus is 6")
+        .hasMessageContaining("the 5 that fit");
   }
 
   private static BenchmarkPlan createPlan(Machine machine, String arguments) {

@@ -4,6 +4,7 @@ import io.headwater.config.ConfigException;
 import io.headwater.config.NodeConfig;
 import io.headwater.local.NodeJvmOptions;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -22,8 +23,6 @@ final class ServerJvmOptions {
   private ServerJvmOptions() {}
 
   public static void main(String[] arguments) {
-    NodeJvmOptions.createEnvironment()
-        .forEach((name, value) -> System.out.println(name + "=" + value));
     createOptions(arguments).forEach(System.out::println);
   }
 
@@ -31,9 +30,15 @@ final class ServerJvmOptions {
     var parsed = new ServerJvmOptions();
     try {
       new CommandLine(parsed).setUnmatchedArgumentsAllowed(true).parseArgs(arguments);
-      return parsed.configFile == null
-          ? List.of()
-          : NodeJvmOptions.createOptions(NodeConfig.load(parsed.configFile));
+      if (parsed.configFile == null) {
+        return List.of();
+      }
+      NodeConfig config = NodeConfig.load(parsed.configFile);
+      List<String> lines = new ArrayList<>();
+      NodeJvmOptions.createEnvironment(config)
+          .forEach((name, value) -> lines.add(name + "=" + value));
+      lines.addAll(NodeJvmOptions.createOptions(config));
+      return lines;
     } catch (ParameterException | ConfigException _) {
       return List.of();
     }

@@ -11,7 +11,8 @@ import java.util.Map;
 /**
  * The content of {@code deployment.json}: this record as JSON, with names in snake_case.
  *
- * @param configOverrides configuration keys and values that apply to all nodes
+ * @param configOverrides configuration keys and values for all nodes or, as {@code NODE:KEY}, for
+ *     one
  */
 record DeploymentSettings(
     int formatVersion,

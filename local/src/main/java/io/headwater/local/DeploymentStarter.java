@@ -177,12 +177,13 @@ final class DeploymentStarter {
   }
 
   private void launchNode(LocalNode node) throws IOException {
-    List<String> jvmOptions = NodeJvmOptions.createOptions(NodeConfig.load(node.getConfigFile()));
+    NodeConfig config = NodeConfig.load(node.getConfigFile());
     startedProcesses.add(node.getProcess());
     node.getProcess()
         .start(
             detached,
-            jvmOptions,
+            NodeJvmOptions.createEnvironment(config),
+            NodeJvmOptions.createOptions(config),
             NodeProcess.class.getName(),
             node.getConfigFile().toString(),
             node.getIsolationFlag().file().toString());

@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** The link emulator's process in a local deployment. Its state file is {@code deployment.json}. */
 final class EmulatorProcess {
@@ -36,7 +37,8 @@ final class EmulatorProcess {
     List<String> options = new ArrayList<>(NodeJvmOptions.COMMON_OPTIONS);
     // Payload is in direct buffers, so the heap stays small and its collections short.
     options.addAll(List.of("-Xmx128m", "-Xmn8m", "-XX:+UseSerialGC", "-XX:MaxDirectMemorySize=4g"));
-    getProcess().start(detached, options, EmulatorProcess.class.getName(), directory.toString());
+    getProcess()
+        .start(detached, Map.of(), options, EmulatorProcess.class.getName(), directory.toString());
   }
 
   /** Makes a running emulator apply the saved link conditions, and returns its byte counters. */

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -40,7 +41,12 @@ record ManagedProcess(String name, Path directory) {
    * Starts {@code mainClass} from this JVM's class path, in a session of its own if {@code
    * detached}.
    */
-  void start(boolean detached, List<String> jvmOptions, String mainClass, String... arguments)
+  void start(
+      boolean detached,
+      Map<String, String> environment,
+      List<String> jvmOptions,
+      String mainClass,
+      String... arguments)
       throws IOException {
     // Native libraries are extracted here, so that a killed process leaves nothing elsewhere.
     Path temporaryDirectory = directory.resolve("tmp");
@@ -71,7 +77,7 @@ record ManagedProcess(String name, Path directory) {
             .redirectInput(new File("/dev/null"))
             .redirectOutput(Redirect.appendTo(getLogFile().toFile()))
             .redirectErrorStream(true);
-    builder.environment().putAll(NodeJvmOptions.createEnvironment());
+    builder.environment().putAll(environment);
     Process process = builder.start();
     try {
       String startTime =

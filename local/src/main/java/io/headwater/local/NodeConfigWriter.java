@@ -10,6 +10,8 @@ import io.headwater.local.emulator.Route;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Generates each node's configuration, sized to the machine and to the number of nodes. */
@@ -74,7 +76,7 @@ final class NodeConfigWriter {
         "cluster.partition_count",
         Math.min(MAX_PARTITION_COUNT, PARTITIONS_PER_NODE * layout.nodeCount()));
     text.setString("replication.initial_source", layout.getSiteNames().getFirst());
-    text.applyOverrides(settings.configOverrides(), GENERATED_KEYS);
+    text.applyOverrides(selectOverrides(node), GENERATED_KEYS);
     // An initial node keeps its first list, which a restart does not depend on.
     Stream.concat(nodes.stream(), addedNodes.stream().filter(_ -> addedNodes.contains(node)))
         .filter(member -> member.site().equals(node.site()))
@@ -83,6 +85,26 @@ final class NodeConfigWriter {
         .filter(site -> !site.equals(node.site()))
         .forEach(site -> text.addSite(describeRemoteSite(node.site(), site)));
     return text.formatFile("Generated; 'local up' overwrites this file.");
+  }
+
+  /** Returns the overrides of all nodes, and over them those written as {@code NODE:KEY}. */
+  private Map<String, String> selectOverrides(LocalNode node) {
+    Map<String, String> overrides = new TreeMap<>();
+    settings
+        .configOverrides()
+        .forEach(
+            (key, value) -> {
+              String[] parts = key.split(":", 2);
+              if (parts.length == 1) {
+                overrides.putIfAbsent(key, value);
+              } else if (parts[0].equals(node.name())) {
+                overrides.put(parts[1], value);
+              } else if (nodes.stream().noneMatch(other -> other.name().equals(parts[0]))) {
+                throw new IllegalArgumentException(
+                    "configuration key '%s' names no initial node".formatted(key));
+              }
+            });
+    return overrides;
   }
 
   /** The nodes get half of the machine; the rest is for the page cache and for load generators. */

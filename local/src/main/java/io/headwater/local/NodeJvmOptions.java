@@ -22,16 +22,30 @@ public final class NodeJvmOptions {
 
   private static final String ALLOCATOR_VARIABLE = "GLIBC_TUNABLES";
 
-  /** Puts memtables and the record cache into huge pages of their own (journal/node-cpu.md). */
-  private static final String ALLOCATOR_SETTINGS =
-      "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=1048576:glibc.malloc.trim_threshold=4194304";
+  /**
+   * Uses huge pages, and keeps freed memory for the next memtable. On a virtual machine the first
+   * write to a new huge page can stop all writes for 9 ms (journal/cpu-assignment.md).
+   */
+  private static final String REUSING_ALLOCATOR_SETTINGS =
+      "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=1048576"
+          + ":glibc.malloc.trim_threshold=134217728:glibc.malloc.top_pad=67108864";
+
+  /** Maps each memtable block by itself, in small pages, and unmaps it when it is freed. */
+  private static final String RELEASING_ALLOCATOR_SETTINGS =
+      "glibc.malloc.mmap_threshold=262144:glibc.malloc.trim_threshold=4194304";
+
+  /** A smaller node has no reserve for freed memory. */
+  private static final long MIN_REUSING_MEMORY_BYTES = 4L << 30;
 
   private NodeJvmOptions() {}
 
-  /** Returns the variables to add to a node's environment. */
-  public static Map<String, String> createEnvironment() {
-    return Map.of(
-        ALLOCATOR_VARIABLE, System.getenv().getOrDefault(ALLOCATOR_VARIABLE, ALLOCATOR_SETTINGS));
+  /** Returns the variables to add to the environment of a node with {@code config}. */
+  public static Map<String, String> createEnvironment(NodeConfig config) {
+    String settings =
+        config.node().memoryBytes() >= MIN_REUSING_MEMORY_BYTES
+            ? REUSING_ALLOCATOR_SETTINGS
+            : RELEASING_ALLOCATOR_SETTINGS;
+    return Map.of(ALLOCATOR_VARIABLE, System.getenv().getOrDefault(ALLOCATOR_VARIABLE, settings));
   }
 
   /** Returns the options for a node with {@code config}. */
@@ -46,9 +60,9 @@ public final class NodeJvmOptions {
     // Collects early, so that a burst of allocation, as at the start of a catch-up, does not stall.
     options.add("-XX:SoftMaxHeapSize=" + ((config.node().memoryBytes() / 5) >> 20) + "m");
     // A catch-up takes branches that steady load never took. These options compile such branches
-    // too, and keep the remaining recompilations short (journal/latency.md).
+    // too (journal/latency.md).
     options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
-    options.addAll(List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
+
     // Sizes the collector's and the compiler's thread pools.
     options.add("-XX:ActiveProcessorCount=" + config.node().cores());
     String extraOptions = System.getenv(EXTRA_OPTIONS_VARIABLE);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.headwater.config.NodeConfig;
 import io.headwater.local.emulator.Route;
+import io.headwater.runtime.CpuAssignment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -92,6 +93,32 @@ class DeploymentConfigTest {
         var second = PortReservation.reservePorts(55)) {
       assertThat(Math.abs(first.getBasePort() - second.getBasePort())).isGreaterThanOrEqualTo(55);
     }
+  }
+
+  @Test
+  void appliesAnOverrideOnlyToTheNodeThatItNames() {
+    var options =
+        new DeploymentOptions().setConfig("node.cores", "5").setConfig("site-a-2:node.cores", "6");
+    assertThat(createConfig(options, 24, 2).node().cores()).isEqualTo(5);
+    options.setConfig("site-a-1:node.cores", "7");
+    assertThat(createConfig(options, 24, 2).node().cores()).isEqualTo(7);
+    options.setConfig("site-x-1:node.cores", "7");
+    assertThatThrownBy(() -> createConfig(options, 24, 2))
+        .hasMessageContaining("site-x-1:node.cores");
+  }
+
+  @Test
+  void requiresBothCpuListsOrNeither() {
+    var cpus = new CpuAssignment(List.of(3), List.of(0, 1));
+    assertThat(createConfig(new DeploymentOptions(), 24, 2).node().cpus()).isNull();
+    assertThat(createConfig(new DeploymentOptions().setCpus(List.of(cpus)), 24, 2).node().cpus())
+        .isEqualTo(cpus);
+    var options = new DeploymentOptions().setConfig("node.request_cpus", "[0]");
+    assertThatThrownBy(() -> createConfig(options, 24, 2))
+        .hasMessageContaining("node.worker_cpus is missing");
+    options.setConfig("node.worker_cpus", "[1, -1]");
+    assertThatThrownBy(() -> createConfig(options, 24, 2))
+        .hasMessageContaining("node.worker_cpus = [1,-1]");
   }
 
   private static NodeConfig createConfig(DeploymentOptions options, long memoryGiB, int cores) {

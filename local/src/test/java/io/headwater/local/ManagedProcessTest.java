@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,7 +42,7 @@ class ManagedProcessTest {
 
   @Test
   void pausesResumesAndStopsPausedProcess() throws IOException {
-    process.start(true, List.of(), ChildProcess.class.getName());
+    process.start(true, Map.of(), List.of(), ChildProcess.class.getName());
     long pid = process.findProcess().orElseThrow().pid();
 
     process.setPaused(true);
@@ -57,7 +58,7 @@ class ManagedProcessTest {
 
   @Test
   void doesNotSignalAnotherProcessWithTheSamePid(@TempDir Path staleDirectory) throws IOException {
-    process.start(true, List.of(), ChildProcess.class.getName());
+    process.start(true, Map.of(), List.of(), ChildProcess.class.getName());
     long pid = process.findProcess().orElseThrow().pid();
     Files.writeString(staleDirectory.resolve("process"), pid + " another-boot/1\n");
     var staleProcess = new ManagedProcess("stale", staleDirectory);
@@ -70,11 +71,11 @@ class ManagedProcessTest {
 
   @Test
   void reportsTheErrorOfTheLatestRun() throws IOException {
-    process.start(true, List.of(), ChildProcess.class.getName(), "first cause");
+    process.start(true, Map.of(), List.of(), ChildProcess.class.getName(), "first cause");
     await().atMost(Duration.ofMinutes(1)).until(() -> !process.isAlive());
     assertThatThrownBy(process::checkAlive).hasMessageStartingWith("child exited: first cause (");
 
-    process.start(true, List.of("-XX:+NoSuchOption"), ChildProcess.class.getName());
+    process.start(true, Map.of(), List.of("-XX:+NoSuchOption"), ChildProcess.class.getName());
     await().atMost(Duration.ofMinutes(1)).until(() -> !process.isAlive());
     assertThatThrownBy(process::checkAlive)
         .hasMessageContaining("NoSuchOption")

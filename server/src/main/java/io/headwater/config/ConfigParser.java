@@ -9,6 +9,8 @@ import io.headwater.config.NodeConfig.Rebalancing;
 import io.headwater.config.NodeConfig.RemoteSite;
 import io.headwater.record.Slots;
 import io.headwater.replication.ReplicationConfig.CatchUp;
+import io.headwater.runtime.CoreAffinity;
+import io.headwater.runtime.CpuAssignment;
 import io.headwater.security.SecurityFiles;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -97,6 +99,8 @@ final class ConfigParser {
             "data_directory",
             "memory",
             "cores",
+            "request_cpus",
+            "worker_cpus",
             "client_listen",
             "admin_listen",
             "peer_listen",
@@ -120,6 +124,11 @@ final class ConfigParser {
         table.getPath("data_directory", "a directory path"),
         table.getSize("memory", DEFAULT_MEMORY_BYTES, MIN_MEMORY_BYTES),
         table.getInteger("cores", Runtime.getRuntime().availableProcessors(), 1, 4096),
+        table.hasKey("request_cpus") || table.hasKey("worker_cpus")
+            ? new CpuAssignment(
+                table.getIndexes("request_cpus", CoreAffinity.MAX_CPU_COUNT),
+                table.getIndexes("worker_cpus", CoreAffinity.MAX_CPU_COUNT))
+            : null,
         new Addresses(
             parseListenAddress(table, "client", advertised.client(), loopbackOnly, file),
             parseListenAddress(table, "admin", advertised.admin(), loopbackOnly, file),

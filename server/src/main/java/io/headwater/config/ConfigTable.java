@@ -138,6 +138,20 @@ final class ConfigTable {
     return value.asInt(defaultValue);
   }
 
+  /** Returns a required, non-empty array of integers from 0 to {@code limit} - 1. */
+  List<Integer> getIndexes(String key, int limit) {
+    JsonNode array = table.path(key);
+    if (!array.isArray()
+        || array.isEmpty()
+        || !array
+            .valueStream()
+            .allMatch(
+                value -> value.isInt() && value.intValue() >= 0 && value.intValue() < limit)) {
+      throw createError(key, "a non-empty array of integers from 0 to " + (limit - 1));
+    }
+    return array.valueStream().map(JsonNode::intValue).toList();
+  }
+
   double getNonNegativeNumber(String key, double defaultValue) {
     JsonNode value = table.path(key);
     if (hasKey(key)

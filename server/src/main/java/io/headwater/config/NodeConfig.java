@@ -2,6 +2,7 @@ package io.headwater.config;
 
 import io.headwater.replication.ReplicationConfig.CatchUp;
 import io.headwater.resp.ClientLimits;
+import io.headwater.runtime.CpuAssignment;
 import io.headwater.security.SecurityFiles;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -29,6 +30,7 @@ public record NodeConfig(
    * The {@code [node]} table.
    *
    * @param id set for a node that joins an existing site and never creates one
+   * @param cpus null unless the threads are pinned
    * @param listenAddresses the addresses to bind, which default to the advertised ones
    */
   public record Node(
@@ -37,6 +39,7 @@ public record NodeConfig(
       Path dataDirectory,
       long memoryBytes,
       int cores,
+      @Nullable CpuAssignment cpus,
       Addresses listenAddresses) {}
 
   /**

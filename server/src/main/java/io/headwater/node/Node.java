@@ -145,7 +145,7 @@ public final class Node implements AutoCloseable {
   public static void runUntilStopped(Path configFile, UnaryOperator<Network> decorator) {
     NodeConfig config = NodeConfig.load(configFile);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
-    NodeThreads.startAdjustingPriorities();
+    NodeThreads.startAdjustingPriorities(config.node().cpus());
     ClassPreloader.initializeClasses();
     var stopping = new AtomicBoolean();
     RocksEngine.FailureListener storeListener =

@@ -1,8 +1,11 @@
 package io.headwater.node;
 
+import io.headwater.config.ConfigException;
 import io.headwater.config.NodeConfig;
 import io.headwater.resp.ClientMetrics;
 import io.headwater.runtime.BackgroundExecutor;
+import io.headwater.runtime.CoreAffinity;
+import io.headwater.runtime.CpuAssignment;
 import io.headwater.runtime.NativeHeapTrimmer;
 import io.headwater.runtime.Scheduler;
 import io.headwater.runtime.ThreadPriorities;
@@ -62,13 +65,25 @@ final class NodeThreads implements AutoCloseable {
   }
 
   /** Call this only in a process that runs nothing but one node. */
-  static void startAdjustingPriorities() {
+  static void startAdjustingPriorities(@Nullable CpuAssignment cpus) {
+    if (cpus != null && !CoreAffinity.listProcessCpus().containsAll(cpus.listAllCpus())) {
+      throw new ConfigException(
+          "node.request_cpus and node.worker_cpus name the CPUs %s; this process can be pinned only to %s"
+              .formatted(cpus.listAllCpus(), CoreAffinity.listProcessCpus()));
+    }
     ThreadPriorities.startAdjusting(
         Map.of(
-            Level.REQUEST, "client|consensus|log-sync|read-|VM Thread|ZDriver",
-            Level.BATCH, "partition|ZWorker",
-            Level.BACKGROUND, "link-encode|link-decode|background",
-            Level.NATIVE_BACKGROUND, "rocksdb|C2 Compiler"));
+            Level.EVENT_LOOP,
+            "client|consensus",
+            Level.REQUEST,
+            "log-sync|read-|VM Thread|ZDriver",
+            Level.BATCH,
+            "partition|link-decode|ZWorker",
+            Level.BACKGROUND,
+            "link-encode|background",
+            Level.NATIVE_BACKGROUND,
+            "rocksdb|C2 Compiler"),
+        cpus);
   }
 
   Network getNetwork() {

@@ -40,7 +40,7 @@ final class ProcessRestart {
   static void restartProcess(BooleanSupplier stopping) {
     try (Arena arena = Arena.ofConfined()) {
       // The new process inherits the cores of this thread.
-      CoreAffinity.excludeCores(CoreAffinity.CURRENT_THREAD, 0);
+      CoreAffinity.confineThread(CoreAffinity.CURRENT_THREAD, CoreAffinity.listProcessCpus());
       MemorySegment executable =
           arena.allocateFrom(Path.of("/proc/self/exe").toRealPath().toString());
       MemorySegment arguments =

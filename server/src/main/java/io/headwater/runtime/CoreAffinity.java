@@ -9,16 +9,19 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /** Confines a thread to some of the cores of this process. Linux only. */
 public final class CoreAffinity {
   /** The thread id that means the calling thread. */
   public static final int CURRENT_THREAD = 0;
 
+  public static final int MAX_CPU_COUNT = 8192;
+
   /** With fewer cores, reserving one would take too much from the other threads. */
   private static final int MIN_CORE_COUNT = 4;
 
-  private static final int MASK_WORD_COUNT = 128;
+  private static final int MASK_WORD_COUNT = MAX_CPU_COUNT / Long.SIZE;
 
   private static final FunctionDescriptor AFFINITY_SIGNATURE =
       FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
@@ -29,26 +32,39 @@ public final class CoreAffinity {
 
   private CoreAffinity() {}
 
-  /** Lets a thread run on the main thread's cores, except the first {@code excludedFraction}. */
-  public static void excludeCores(int threadId, double excludedFraction) {
+  /** Returns the CPUs of the main thread, or none if the system does not report them. */
+  public static List<Integer> listProcessCpus() {
+    if (!System.getProperty("os.name").equals("Linux")) {
+      return List.of();
+    }
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORD_COUNT);
       int processId = (int) ProcessHandle.current().pid();
-      if ((int) GET_AFFINITY.callFunction(processId, mask.byteSize(), mask) == 0) {
-        BitSet cores = selectCores(BitSet.valueOf(mask.toArray(JAVA_LONG)), excludedFraction);
-        mask.copyFrom(MemorySegment.ofArray(Arrays.copyOf(cores.toLongArray(), MASK_WORD_COUNT)));
-        // This fails only if the thread has ended or a sandbox forbids the call.
-        var _ = SET_AFFINITY.callFunction(threadId, mask.byteSize(), mask);
-      }
+      // A failed call leaves the mask empty.
+      var _ = GET_AFFINITY.callFunction(processId, mask.byteSize(), mask);
+      return BitSet.valueOf(mask.toArray(JAVA_LONG)).stream().boxed().toList();
     }
   }
 
-  static BitSet selectCores(BitSet processCores, double excludedFraction) {
-    int coreCount = processCores.cardinality();
-    var selected = new BitSet();
-    processCores.stream()
-        .skip(coreCount < MIN_CORE_COUNT ? 0 : (long) (coreCount * excludedFraction))
-        .forEach(selected::set);
-    return selected;
+  /** Lets a thread run only on {@code cpus}. Does nothing if that is empty. */
+  public static void confineThread(int threadId, List<Integer> cpus) {
+    if (cpus.isEmpty()) {
+      return;
+    }
+    var bits = new BitSet();
+    cpus.forEach(bits::set);
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask =
+          arena.allocateFrom(JAVA_LONG, Arrays.copyOf(bits.toLongArray(), MASK_WORD_COUNT));
+      // This fails only if the thread has ended or a sandbox forbids the call.
+      var _ = SET_AFFINITY.callFunction(threadId, mask.byteSize(), mask);
+    }
+  }
+
+  /** Returns {@code cpus} without the first {@code excludedFraction} of them. */
+  static List<Integer> excludeFirstCpus(List<Integer> cpus, double excludedFraction) {
+    int cpuCount = cpus.size();
+    return cpus.subList(
+        cpuCount < MIN_CORE_COUNT ? 0 : (int) (cpuCount * excludedFraction), cpuCount);
   }
 }

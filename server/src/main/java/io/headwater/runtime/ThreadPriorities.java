@@ -15,10 +15,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,20 +36,23 @@ public final class ThreadPriorities {
    * is idle, so the first cores are kept free of threads that run for long.
    */
   public enum Level {
+    /** Every request passes through it. With a {@link CpuAssignment} it is pinned to one CPU. */
+    EVENT_LOOP(true, 0, 0),
     /** Runs briefly, and clients wait for it. */
-    REQUEST(FOREGROUND_SLICE_NANOS, 0, 0),
+    REQUEST(true, 0, 0),
     /** Clients wait for it, but it also runs long batches. */
-    BATCH(FOREGROUND_SLICE_NANOS, 0, 0.32),
-    /** Keeps its weight: a Java thread that waits for a core delays every safepoint. */
-    BACKGROUND(0, 0, 0.5),
-    NATIVE_BACKGROUND(0, BACKGROUND_NICE_INCREMENT, 0.5);
+    BATCH(true, 0, 0.32),
+    /** Keeps its weight on shared CPUs: a Java thread that waits for one delays every safepoint. */
+    BACKGROUND(false, 0, 0.5),
+    /** Has a fourteenth of the default weight, so that it also advances on a saturated machine. */
+    NATIVE_BACKGROUND(false, 12, 0.5);
 
-    private final long sliceNanos;
+    private final boolean foreground;
     private final int niceIncrement;
     private final double excludedCoreFraction;
 
-    Level(long sliceNanos, int niceIncrement, double excludedCoreFraction) {
-      this.sliceNanos = sliceNanos;
+    Level(boolean foreground, int niceIncrement, double excludedCoreFraction) {
+      this.foreground = foreground;
       this.niceIncrement = niceIncrement;
       this.excludedCoreFraction = excludedCoreFraction;
     }
@@ -61,19 +66,17 @@ public final class ThreadPriorities {
   private static final Map<String, Long> SYSTEM_CALL_NUMBERS =
       Map.of("amd64", 314L, "aarch64", 274L);
 
-  /** The layout of {@code struct sched_attr}. Its policy, 0, is {@code SCHED_OTHER}. */
+  /** The layout of {@code struct sched_attr}. */
   private static final int ATTRIBUTES_BYTES = 48;
 
+  private static final int POLICY_OFFSET = 4;
   private static final int NICE_OFFSET = 16;
   private static final int SLICE_OFFSET = 24;
+  private static final int SCHED_OTHER = 0;
+  private static final int SCHED_IDLE = 5;
 
   /** Since Linux 6.12, a waking thread with a shorter time slice preempts the running one. */
   private static final long FOREGROUND_SLICE_NANOS = 300_000;
-
-  /**
-   * A fourteenth of the default weight, so background work also advances on a saturated machine.
-   */
-  private static final int BACKGROUND_NICE_INCREMENT = 12;
 
   private static final int MAX_NICE = 19;
 
@@ -87,10 +90,15 @@ public final class ThreadPriorities {
           Linker.Option.firstVariadicArg(1));
 
   private final Map<Level, Pattern> namePatterns = new EnumMap<>(Level.class);
+  private final @Nullable CpuAssignment cpus;
   private final long systemCallNumber;
   private Set<String> adjustedThreadIds = new HashSet<>();
 
-  private ThreadPriorities(Map<Level, String> namePatterns, long systemCallNumber) {
+  private int eventLoopCount;
+
+  private ThreadPriorities(
+      Map<Level, String> namePatterns, @Nullable CpuAssignment cpus, long systemCallNumber) {
+    this.cpus = cpus;
     namePatterns.forEach((level, regex) -> this.namePatterns.put(level, Pattern.compile(regex)));
     this.systemCallNumber = systemCallNumber;
   }
@@ -98,14 +106,16 @@ public final class ThreadPriorities {
   /**
    * Adjusts present and future threads until the process ends. The values are disjoint regular
    * expressions for the start of a thread's name, of which the kernel keeps 15 characters.
+   *
+   * @param cpus null lets the threads use the CPUs of the process
    */
-  public static void startAdjusting(Map<Level, String> namePatterns) {
+  public static void startAdjusting(Map<Level, String> namePatterns, @Nullable CpuAssignment cpus) {
     Long number = SYSTEM_CALL_NUMBERS.get(System.getProperty("os.arch"));
     if (number != null && Files.isDirectory(TASK_DIRECTORY)) {
       Thread.ofPlatform()
           .name("priorities")
           .daemon()
-          .start(() -> new ThreadPriorities(namePatterns, number).runScans());
+          .start(() -> new ThreadPriorities(namePatterns, cpus, number).runScans());
     }
   }
 
@@ -148,16 +158,23 @@ public final class ThreadPriorities {
             .map(Map.Entry::getKey)
             .findAny();
     if (match.isEmpty()) {
+      // The main thread keeps the CPUs of the process, which a restart inherits.
+      if (cpus != null && Long.parseLong(threadId) != ProcessHandle.current().pid()) {
+        CoreAffinity.confineThread(Integer.parseInt(threadId), cpus.workerCpus());
+      }
       return false;
     }
     Level level = match.get();
-    CoreAffinity.excludeCores(Integer.parseInt(threadId), level.excludedCoreFraction);
+    CoreAffinity.confineThread(Integer.parseInt(threadId), selectCpus(level));
     int nice = Math.min(MAX_NICE, processNice + level.niceIncrement);
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
       attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
       attributes.set(JAVA_INT, NICE_OFFSET, nice);
-      attributes.set(JAVA_LONG, SLICE_OFFSET, level.sliceNanos);
+      attributes.set(JAVA_LONG, SLICE_OFFSET, level.foreground ? FOREGROUND_SLICE_NANOS : 0);
+      // On assigned CPUs, any other thread preempts background work at once.
+      attributes.set(
+          JAVA_INT, POLICY_OFFSET, cpus == null || level.foreground ? SCHED_OTHER : SCHED_IDLE);
       long result =
           (long) SYSCALL.callFunction(systemCallNumber, Long.parseLong(threadId), attributes, 0L);
       if (result != 0) {
@@ -165,6 +182,19 @@ public final class ThreadPriorities {
       }
     }
     return true;
+  }
+
+  private List<Integer> selectCpus(Level level) {
+    if (cpus == null) {
+      return CoreAffinity.excludeFirstCpus(
+          CoreAffinity.listProcessCpus(), level.excludedCoreFraction);
+    }
+    return switch (level) {
+      case EVENT_LOOP ->
+          List.of(cpus.requestCpus().get(eventLoopCount++ % cpus.requestCpus().size()));
+      case REQUEST -> cpus.listAllCpus();
+      case BATCH, BACKGROUND, NATIVE_BACKGROUND -> cpus.workerCpus();
+    };
   }
 
   private static int parseNice(String stat) {

@@ -17,11 +17,14 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RateLimiterMode;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.WriteBufferManager;
 
@@ -44,8 +47,20 @@ final class RocksOptions implements AutoCloseable {
   private static final long MAX_BACKGROUND_BYTES_PER_SECOND = 512L << 20;
 
   private static final long RATE_LIMITER_PERIOD_MICROS = 10_000;
+  private static final long DELETED_BYTES_PER_SECOND = 128L << 20;
+  private static final long DELETION_CHUNK_BYTES = 4 << 20;
+
+  /** While deleted files exceed this share of the live ones, further files are removed at once. */
+  private static final double MAX_TRASH_RATIO = 1;
+
   private static final long QUEUE_BASE_LEVEL_BYTES = 16L << 20;
-  private static final long MAX_ARENA_BLOCK_BYTES = 16L << 20;
+
+  /** Between the two values of the allocator's {@code mmap_threshold} in {@code NodeJvmOptions}. */
+  private static final long ARENA_BLOCK_BYTES = 512 << 10;
+
+  /** With fewer filter and index partitions, a lookup misses the CPU's caches less often. */
+  private static final long METADATA_BLOCK_BYTES = 32 << 10;
+
   private static final int BLOOM_BITS_PER_KEY = 10;
 
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
@@ -77,6 +92,7 @@ final class RocksOptions implements AutoCloseable {
                         true)))
             // Without it a whole file is written back at once, ahead of the Raft log's syncs.
             .setBytesPerSync(1 << 20)
+            .setSstFileManager(addResource(createFileManager()))
             .setMaxBackgroundJobs(4)
             .setEnableWriteThreadAdaptiveYield(false)
             .setAvoidUnnecessaryBlockingIO(true)
@@ -110,6 +126,19 @@ final class RocksOptions implements AutoCloseable {
     }
   }
 
+  /**
+   * Deletes files gradually. Discarding their blocks at once delays the Raft log's syncs
+   * (journal/cpu-assignment.md).
+   */
+  private static SstFileManager createFileManager() {
+    try {
+      return new SstFileManager(
+          Env.getDefault(), null, DELETED_BYTES_PER_SECOND, MAX_TRASH_RATIO, DELETION_CHUNK_BYTES);
+    } catch (RocksDBException exception) {
+      throw new IllegalStateException("RocksDB refused to create its file manager", exception);
+    }
+  }
+
   private ColumnFamilyOptions createFamilyOptions(Family family, Adjuster adjuster) {
     long memtableBytes = budget.getMemtableBytes() / 2;
     BlockBasedTableConfig table =
@@ -118,12 +147,12 @@ final class RocksOptions implements AutoCloseable {
             .setCacheIndexAndFilterBlocks(true)
             .setPinL0FilterAndIndexBlocksInCache(true)
             .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setMetadataBlockSize(METADATA_BLOCK_BYTES)
             .setBlockSize(family == Family.METADATA ? 4 << 10 : 8 << 10);
     ColumnFamilyOptions options =
         addResource(createBaseOptions(family))
             .setWriteBufferSize(memtableBytes)
-            // The allocator maps large blocks by themselves, in huge pages, and unmaps them whole.
-            .setArenaBlockSize(Math.min(memtableBytes / 16, MAX_ARENA_BLOCK_BYTES))
+            .setArenaBlockSize(Math.min(memtableBytes / 16, ARENA_BLOCK_BYTES))
             // When flushes lag, writes stop at under twice the memtable limit, within the cache.
             .setMaxWriteBufferNumber(3)
             .setMaxBytesForLevelBase(Math.max(memtableBytes, 64L << 20))

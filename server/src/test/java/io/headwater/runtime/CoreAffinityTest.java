@@ -3,6 +3,7 @@ package io.headwater.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CoreAffinityTest {
@@ -18,8 +19,8 @@ class CoreAffinityTest {
     assertThat(selectCores(0b111, 0.5)).containsExactly(0, 1, 2);
   }
 
-  private static int[] selectCores(long mask, double excludedFraction) {
-    return CoreAffinity.selectCores(BitSet.valueOf(new long[] {mask}), excludedFraction).stream()
-        .toArray();
+  private static List<Integer> selectCores(long mask, double excludedFraction) {
+    return CoreAffinity.excludeFirstCpus(
+        BitSet.valueOf(new long[] {mask}).stream().boxed().toList(), excludedFraction);
   }
 }

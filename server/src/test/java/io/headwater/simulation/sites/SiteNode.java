@@ -157,7 +157,8 @@ final class SiteNode {
   private NodeConfig createConfig() {
     RunParameters parameters = deployment.parameters;
     return new NodeConfig(
-        new NodeConfig.Node(name, OptionalInt.empty(), Path.of(name), 1L << 30, 1, getAddresses()),
+        new NodeConfig.Node(
+            name, OptionalInt.empty(), Path.of(name), 1L << 30, 1, null, getAddresses()),
         new NodeConfig.Cluster(
             site.name,
             parameters.partitionCount(),
