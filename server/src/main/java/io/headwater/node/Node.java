@@ -147,12 +147,12 @@ public final class Node implements AutoCloseable {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
     NodeThreads.startAdjustingPriorities(config.node().cpus());
     ClassPreloader.initializeClasses();
-    var stopping = new AtomicBoolean();
+    var stopping = new AtomicBoolean(); var restart = new ProcessRestart();
     RocksEngine.FailureListener storeListener =
         failure -> {
           if (failure instanceof DamagedDataException && !stopping.get()) {
             LOGGER.error("restarting because the store is damaged");
-            ProcessRestart.restartProcess(stopping::get);
+            restart.restartProcess(stopping::get);
           }
           haltProcess(failure);
         };

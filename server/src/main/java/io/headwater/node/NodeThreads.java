@@ -66,10 +66,9 @@ final class NodeThreads implements AutoCloseable {
 
   /** Call this only in a process that runs nothing but one node. */
   static void startAdjustingPriorities(@Nullable CpuAssignment cpus) {
-    if (cpus != null && !CoreAffinity.listProcessCpus().containsAll(cpus.listAllCpus())) {
+    if (cpus != null && !CoreAffinity.confineProcess(cpus.listAllCpus())) {
       throw new ConfigException(
-          "node.request_cpus and node.worker_cpus name the CPUs %s; this process can be pinned only to %s"
-              .formatted(cpus.listAllCpus(), CoreAffinity.listProcessCpus()));
+          "node.request_cpus and node.worker_cpus name the CPUs %s; the system does not let this process use them all".formatted(cpus.listAllCpus()));
     }
     ThreadPriorities.startAdjusting(
         Map.of(

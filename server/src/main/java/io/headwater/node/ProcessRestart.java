@@ -1,4 +1,7 @@
 package io.headwater.node;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
@@ -31,13 +34,18 @@ final class ProcessRestart {
   private static final LibcFunction EXECV =
       new LibcFunction("execv", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
 
-  private ProcessRestart() {}
+  private final ThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("restart").daemon().factory());
+
+/** Call this on a thread of normal priority, which the new process then has too. */
+ProcessRestart() { executor.prestartCoreThread(); }
 
   /**
    * Runs this process's command line again. Returns only if that is impossible, or if {@code
    * stopping} has become true, because the new process would not know of that stop.
    */
-  static void restartProcess(BooleanSupplier stopping) {
+  void restartProcess(BooleanSupplier stopping) { CompletableFuture.runAsync(() -> replaceProcess(stopping), executor).join(); }
+
+ private static void replaceProcess(BooleanSupplier stopping) {
     try (Arena arena = Arena.ofConfined()) {
       // The new process inherits the cores of this thread.
       CoreAffinity.confineThread(CoreAffinity.CURRENT_THREAD, CoreAffinity.listProcessCpus());

@@ -46,7 +46,10 @@ public final class CoreAffinity {
     }
   }
 
-  /** Lets a thread run only on {@code cpus}. Does nothing if that is empty. */
+  /** Sets the CPUs of the main thread; returns whether the system allows all of {@code cpus}. */
+public static boolean confineProcess(List<Integer> cpus) { if (listProcessCpus().isEmpty()) { return false; } confineThread((int) ProcessHandle.current().pid(), cpus); return listProcessCpus().containsAll(cpus); }
+
+/** Lets a thread run only on {@code cpus}. Does nothing if that is empty. */
   public static void confineThread(int threadId, List<Integer> cpus) {
     if (cpus.isEmpty()) {
       return;
