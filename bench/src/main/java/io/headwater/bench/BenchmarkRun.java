@@ -70,7 +70,8 @@ final class BenchmarkRun {
             "VM Thread|ZDriver|ZWorker",
             Level.NATIVE_BACKGROUND,
             "C2 Compiler"),
-        sites.getGeneratorCpus());
+        sites.getGeneratorCpus(),
+        false);
     // Other processes may have begun their preload, so with several the sites must start empty.
     long existingKeyCount =
         plan.load().processCount() == 1 && !preloaded

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The division of one machine's CPUs among local nodes and the generator. Each source node and each
  * generator thread has CPUs of its own. A sink node has one for requests, and all sinks share the
- * rest (journal/cpu-assignment.md).
+ * rest, except the last, which is left to the operating system (journal/cpu-assignment.md).
  *
  * @param nodes in the order of sites, the source first
  */
@@ -20,14 +20,15 @@ record CpuLayout(List<CpuAssignment> nodes, CpuAssignment generator) {
   private static final double REQUEST_CPU_FRACTION = 0.4;
 
   /**
-   * Returns the layout of {@code cpus}, or null if nothing is pinned.
+   * Returns the layout of {@code machineCpus}, or null if nothing is pinned.
    *
    * @param sourceCpuCount the CPUs per source node; 0 pins nothing, and null pins only a heavy load
    *     with sinks that fits
    * @throws IllegalArgumentException if {@code sourceCpuCount} does not fit
    */
   static @Nullable CpuLayout createLayout(
-      BenchmarkPlan plan, @Nullable Integer sourceCpuCount, List<Integer> cpus) {
+      BenchmarkPlan plan, @Nullable Integer sourceCpuCount, List<Integer> machineCpus) {
+    List<Integer> cpus = machineCpus.subList(0, Math.max(0, machineCpus.size() - 1));
     int nodeCount = plan.cluster().nodeCount();
     int sinkNodeCount = (plan.cluster().siteCount() - 1) * nodeCount;
     int threadCount = plan.load().threadCount();
@@ -68,6 +69,9 @@ record CpuLayout(List<CpuAssignment> nodes, CpuAssignment generator) {
       nodes.add(new CpuAssignment(List.of(cpu), sharedCpus));
     }
     return new CpuLayout(
-        nodes, new CpuAssignment(cpus.subList(generatorStart, sharedStart), sharedCpus));
+        nodes,
+        new CpuAssignment(
+            cpus.subList(generatorStart, sharedStart),
+            machineCpus.subList(sharedStart, machineCpus.size())));
   }
 }

@@ -94,7 +94,7 @@ class PlanOptionsTest {
     assertThat(layout.nodes().get(2))
         .isEqualTo(new CpuAssignment(List.of(108), List.of(109, 110, 111)));
     assertThat(layout.nodes().get(8))
-        .isEqualTo(new CpuAssignment(List.of(117), cpus.subList(21, 32)));
+        .isEqualTo(new CpuAssignment(List.of(117), cpus.subList(21, 31)));
     assertThat(layout.generator().requestCpus()).containsExactly(118, 119, 120);
     assertThat(CpuLayout.createLayout(plan, 0, cpus)).isNull();
     assertThat(CpuLayout.createLayout(plan, null, cpus.subList(0, 16))).isNull();

@@ -56,6 +56,8 @@ public final class NodeJvmOptions {
     // Pauses stay below a millisecond, and the read latency target is 10 ms at p99.
     options.add("-XX:+UseZGC");
     options.add("-XX:+UseCompactObjectHeaders");
+    // Request threads would take the page faults when the heap grows again.
+    options.add("-XX:-ZUncommit");
 
     // Collects early, so that a burst of allocation, as at the start of a catch-up, does not stall.
     options.add("-XX:SoftMaxHeapSize=" + ((config.node().memoryBytes() / 5) >> 20) + "m");

@@ -43,6 +43,18 @@ final class LocalLeadership {
 
   private static final Duration PACING_PERIOD = Duration.ofSeconds(10);
 
+  /**
+   * Under load, a restarted node gets its partitions back over this time, while it compiles the
+   * client path and fills its cache (journal/cpu-assignment.md).
+   */
+  private static final Duration WARM_UP_PERIOD = Duration.ofSeconds(40);
+
+  private static final Duration LOAD_SAMPLE_PERIOD = Duration.ofSeconds(1);
+  private static final long MIN_LOADED_OPERATIONS_PER_SAMPLE = 5000;
+
+  /** Its multiples have evenly spread fractional parts. */
+  private static final double GOLDEN_RATIO = 1.618033988749895;
+
   private record Backoff(Duration delay, long endNanos) {}
 
   private final ControlContext context;
@@ -57,6 +69,9 @@ final class LocalLeadership {
   private @Nullable Announcement lastAnnouncement;
   private long nextAnnouncementNanos;
   private boolean stopping;
+  private long nextLoadSampleNanos;
+  private long sampledOperationCount;
+  private boolean loaded;
 
   LocalLeadership(
       ControlContext context, MetadataGroup metadata, LeaderDirectory directory, LocalNode node) {
@@ -66,6 +81,7 @@ final class LocalLeadership {
     this.node = node;
     pacingEndNanos = context.clock().getNanoTime();
     nextPacedTransferNanos = pacingEndNanos;
+    nextLoadSampleNanos = pacingEndNanos;
   }
 
   void handleLeadershipChange(int groupId, long term) {
@@ -107,6 +123,7 @@ final class LocalLeadership {
     if (metadata.getDocument().layout().countRemainingMoves() > 0) {
       pacingEndNanos = context.computeDeadline(PACING_PERIOD);
     }
+    sampleLoad();
     int transferCount = 0;
     for (int groupId : termsByGroup.keySet()) {
       HostedReplica replica = node.getReplicas().get(groupId);
@@ -209,11 +226,26 @@ final class LocalLeadership {
     return true;
   }
 
+  private void sampleLoad() {
+    if (context.hasPassed(nextLoadSampleNanos)) {
+      nextLoadSampleNanos = context.computeDeadline(LOAD_SAMPLE_PERIOD);
+      long operationCount = node.getOperationCount();
+      loaded = operationCount - sampledOperationCount >= MIN_LOADED_OPERATIONS_PER_SAMPLE;
+      sampledOperationCount = operationCount;
+    }
+  }
+
+  private Duration computeTransferDelay(int groupId) {
+    double fraction = loaded ? (groupId * GOLDEN_RATIO) % 1 : 0;
+    return MIN_CURRENT_TIME.plusMillis((long) (fraction * WARM_UP_PERIOD.toMillis()));
+  }
+
   private boolean isTransferDue(int groupId) {
     long transferTimeNanos =
-        transferTimesNanos.computeIfAbsent(groupId, _ -> context.computeDeadline(MIN_CURRENT_TIME));
+        transferTimesNanos.computeIfAbsent(
+            groupId, _ -> context.computeDeadline(computeTransferDelay(groupId)));
     Backoff backoff = backoffs.get(groupId);
-    return (stopping || context.hasPassed(transferTimeNanos))
+    return (mustHandOver() || context.hasPassed(transferTimeNanos))
         && (backoff == null || context.hasPassed(backoff.endNanos()));
   }
 

@@ -67,6 +67,9 @@ public interface LocalNode {
   /** Returns one element for each remote site. */
   List<SiteStatus.Link> getLinks();
 
+  /** Returns the number of operations that clients have submitted since the start. */
+  long getOperationCount();
+
   boolean isDiskFull();
 
   boolean hasCorruptFile();

@@ -15,7 +15,7 @@ import java.util.zip.ZipFile;
 final class ClassPreloader {
   private static final Pattern CLASS_FILE =
       Pattern.compile(
-          "io/headwater/(command|keyspace|partition|raft|replication|resp)/[^-]+\\.class");
+          "io/headwater/(codec|command|keyspace|link|partition|raft|replication|resp)/[^-]+\\.class");
 
   private ClassPreloader() {}
 

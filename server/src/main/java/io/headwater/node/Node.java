@@ -145,9 +145,10 @@ public final class Node implements AutoCloseable {
   public static void runUntilStopped(Path configFile, UnaryOperator<Network> decorator) {
     NodeConfig config = NodeConfig.load(configFile);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
-    NodeThreads.startAdjustingPriorities(config.node().cpus());
+    NodeThreads.startAdjustingPriorities(config.node());
     ClassPreloader.initializeClasses();
-    var stopping = new AtomicBoolean(); var restart = new ProcessRestart();
+    var stopping = new AtomicBoolean();
+    var restart = new ProcessRestart();
     RocksEngine.FailureListener storeListener =
         failure -> {
           if (failure instanceof DamagedDataException && !stopping.get()) {

@@ -29,6 +29,7 @@ import io.headwater.transport.PeerMesh;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ public final class NodeCore implements KeyValueService {
   /** Marks the packets of the control plane; sessions have random identifiers, announcements 0. */
   private static final long SITE_MESSAGE_SESSION_ID = -1;
 
+  private final LongAdder operationCount = new LongAdder();
   private final NodeConfig config;
   private final NodeResources resources;
   private final RaftHost raftHost;
@@ -130,6 +132,7 @@ public final class NodeCore implements KeyValueService {
   @Override
   public void submitReads(
       int partition, boolean followerAllowed, List<? extends Operation> operations) {
+    operationCount.add(operations.size());
     ReplicatedPartition hosted = admitOperations(partition, operations);
     if (hosted != null) {
       hosted.getReplica().submitReads(followerAllowed, operations);
@@ -138,6 +141,7 @@ public final class NodeCore implements KeyValueService {
 
   @Override
   public void submitWrites(int partition, List<? extends Operation> operations) {
+    operationCount.add(operations.size());
     ReplicatedPartition hosted = admitOperations(partition, operations);
     if (hosted != null) {
       hosted.getReplica().submitWrites(operations);
@@ -293,6 +297,11 @@ public final class NodeCore implements KeyValueService {
     @Override
     public CompletableFuture<Integer> overrideRecovery() {
       return raftHost.overrideRecovery().thenApply(List::size);
+    }
+
+    @Override
+    public long getOperationCount() {
+      return operationCount.sum();
     }
 
     @Override

@@ -33,6 +33,7 @@ final class NodeThreads implements AutoCloseable {
   private static final int LOG_IO_THREAD_COUNT = 2;
 
   private final int cores;
+  private final @Nullable CpuAssignment cpus;
   private final Consumer<Throwable> fatalErrorHandler;
   private final NettyNetwork network;
   private final ThrottledBackgroundExecutor backgroundExecutor;
@@ -44,6 +45,7 @@ final class NodeThreads implements AutoCloseable {
       @Nullable NodeSecurity security,
       Consumer<Throwable> fatalErrorHandler) {
     this.cores = config.node().cores();
+    this.cpus = config.node().cpus();
     this.fatalErrorHandler = fatalErrorHandler;
     network = new NettyNetwork(fatalErrorHandler, security);
     if (security != null) {
@@ -65,10 +67,12 @@ final class NodeThreads implements AutoCloseable {
   }
 
   /** Call this only in a process that runs nothing but one node. */
-  static void startAdjustingPriorities(@Nullable CpuAssignment cpus) {
+  static void startAdjustingPriorities(NodeConfig.Node node) {
+    CpuAssignment cpus = node.cpus();
     if (cpus != null && !CoreAffinity.confineProcess(cpus.listAllCpus())) {
       throw new ConfigException(
-          "node.request_cpus and node.worker_cpus name the CPUs %s; the system does not let this process use them all".formatted(cpus.listAllCpus()));
+          "node.request_cpus and node.worker_cpus name the CPUs %s; the system does not let this process use them all"
+              .formatted(cpus.listAllCpus()));
     }
     ThreadPriorities.startAdjusting(
         Map.of(
@@ -82,7 +86,8 @@ final class NodeThreads implements AutoCloseable {
             "link-encode|background",
             Level.NATIVE_BACKGROUND,
             "rocksdb|C2 Compiler"),
-        cpus);
+        cpus,
+        cpus != null && cpus.workerCpus().size() <= node.cores());
   }
 
   Network getNetwork() {
@@ -93,8 +98,9 @@ final class NodeThreads implements AutoCloseable {
     return backgroundExecutor;
   }
 
+  /** Of several request CPUs, one is for the consensus thread. */
   int getClientThreadCount() {
-    return Math.clamp(cores / 2, 1, 16);
+    return Math.clamp(cpus == null ? cores / 2 : cpus.requestCpus().size() - 1, 1, 16);
   }
 
   /** Returns a scheduler that can own connections of {@link #getNetwork}. */
@@ -110,7 +116,8 @@ final class NodeThreads implements AutoCloseable {
   }
 
   List<Scheduler> createPartitionSchedulers() {
-    return IntStream.range(0, Math.clamp(cores, 2, 16))
+    int workerCount = cpus == null ? cores : Math.min(cores, cpus.workerCpus().size());
+    return IntStream.range(0, Math.clamp(workerCount, 2, 16))
         .mapToObj(index -> createScheduler("partition-" + index))
         .toList();
   }
@@ -147,6 +154,7 @@ final class NodeThreads implements AutoCloseable {
                 .uncaughtExceptionHandler((_, failure) -> fatalErrorHandler.accept(failure))
                 .factory(),
             new ThreadPoolExecutor.DiscardPolicy());
+    pool.prestartAllCoreThreads();
     stopSteps.add(pool::close);
     return pool;
   }

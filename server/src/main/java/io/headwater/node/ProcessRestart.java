@@ -1,7 +1,4 @@
 package io.headwater.node;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
@@ -15,6 +12,9 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,18 +34,23 @@ final class ProcessRestart {
   private static final LibcFunction EXECV =
       new LibcFunction("execv", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
 
-  private final ThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("restart").daemon().factory());
+  private final ThreadPoolExecutor executor =
+      new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("restart").daemon().factory());
 
-/** Call this on a thread of normal priority, which the new process then has too. */
-ProcessRestart() { executor.prestartCoreThread(); }
+  /** Call this on a thread of normal priority, which the new process then has too. */
+  ProcessRestart() {
+    executor.prestartCoreThread();
+  }
 
   /**
    * Runs this process's command line again. Returns only if that is impossible, or if {@code
    * stopping} has become true, because the new process would not know of that stop.
    */
-  void restartProcess(BooleanSupplier stopping) { CompletableFuture.runAsync(() -> replaceProcess(stopping), executor).join(); }
+  void restartProcess(BooleanSupplier stopping) {
+    CompletableFuture.runAsync(() -> replaceProcess(stopping), executor).join();
+  }
 
- private static void replaceProcess(BooleanSupplier stopping) {
+  private static void replaceProcess(BooleanSupplier stopping) {
     try (Arena arena = Arena.ofConfined()) {
       // The new process inherits the cores of this thread.
       CoreAffinity.confineThread(CoreAffinity.CURRENT_THREAD, CoreAffinity.listProcessCpus());

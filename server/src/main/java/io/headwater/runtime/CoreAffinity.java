@@ -47,9 +47,15 @@ public final class CoreAffinity {
   }
 
   /** Sets the CPUs of the main thread; returns whether the system allows all of {@code cpus}. */
-public static boolean confineProcess(List<Integer> cpus) { if (listProcessCpus().isEmpty()) { return false; } confineThread((int) ProcessHandle.current().pid(), cpus); return listProcessCpus().containsAll(cpus); }
+  public static boolean confineProcess(List<Integer> cpus) {
+    if (listProcessCpus().isEmpty()) {
+      return false;
+    }
+    confineThread((int) ProcessHandle.current().pid(), cpus);
+    return listProcessCpus().containsAll(cpus);
+  }
 
-/** Lets a thread run only on {@code cpus}. Does nothing if that is empty. */
+  /** Lets a thread run only on {@code cpus}. Does nothing if that is empty. */
   public static void confineThread(int threadId, List<Integer> cpus) {
     if (cpus.isEmpty()) {
       return;

@@ -23,6 +23,8 @@ public class EventExecutorScheduler implements Scheduler, AutoCloseable {
   protected EventExecutorScheduler(EventExecutor executor, Consumer<Throwable> fatalErrorHandler) {
     this.executor = executor;
     this.fatalErrorHandler = fatalErrorHandler;
+    // Starts the thread, which would otherwise inherit the CPUs of its first task's submitter.
+    executor.execute(() -> {});
   }
 
   @Override

@@ -60,7 +60,7 @@ public final class ThreadPriorities {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriorities.class);
   private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
-  private static final Duration SCAN_INTERVAL = Duration.ofSeconds(3);
+  private static final Duration SCAN_INTERVAL = Duration.ofSeconds(1);
 
   /** The number of {@code sched_setattr}, which glibc before 2.41 does not wrap. */
   private static final Map<String, Long> SYSTEM_CALL_NUMBERS =
@@ -91,13 +91,18 @@ public final class ThreadPriorities {
 
   private final Map<Level, Pattern> namePatterns = new EnumMap<>(Level.class);
   private final @Nullable CpuAssignment cpus;
+  private final boolean exclusive;
   private final long systemCallNumber;
   private Set<String> adjustedThreadIds = new HashSet<>();
 
   private int eventLoopCount;
 
   private ThreadPriorities(
-      Map<Level, String> namePatterns, @Nullable CpuAssignment cpus, long systemCallNumber) {
+      Map<Level, String> namePatterns,
+      @Nullable CpuAssignment cpus,
+      boolean exclusive,
+      long systemCallNumber) {
+    this.exclusive = exclusive;
     this.cpus = cpus;
     namePatterns.forEach((level, regex) -> this.namePatterns.put(level, Pattern.compile(regex)));
     this.systemCallNumber = systemCallNumber;
@@ -108,14 +113,17 @@ public final class ThreadPriorities {
    * expressions for the start of a thread's name, of which the kernel keeps 15 characters.
    *
    * @param cpus null lets the threads use the CPUs of the process
+   * @param exclusive whether no other process uses the CPUs. Any other thread then preempts
+   *     background work at once; on shared CPUs that would starve it during safepoints.
    */
-  public static void startAdjusting(Map<Level, String> namePatterns, @Nullable CpuAssignment cpus) {
+  public static void startAdjusting(
+      Map<Level, String> namePatterns, @Nullable CpuAssignment cpus, boolean exclusive) {
     Long number = SYSTEM_CALL_NUMBERS.get(System.getProperty("os.arch"));
     if (number != null && Files.isDirectory(TASK_DIRECTORY)) {
       Thread.ofPlatform()
           .name("priorities")
           .daemon()
-          .start(() -> new ThreadPriorities(namePatterns, cpus, number).runScans());
+          .start(() -> new ThreadPriorities(namePatterns, cpus, exclusive, number).runScans());
     }
   }
 
@@ -172,9 +180,9 @@ public final class ThreadPriorities {
       attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
       attributes.set(JAVA_INT, NICE_OFFSET, nice);
       attributes.set(JAVA_LONG, SLICE_OFFSET, level.foreground ? FOREGROUND_SLICE_NANOS : 0);
-      // On assigned CPUs, any other thread preempts background work at once.
+
       attributes.set(
-          JAVA_INT, POLICY_OFFSET, cpus == null || level.foreground ? SCHED_OTHER : SCHED_IDLE);
+          JAVA_INT, POLICY_OFFSET, exclusive && !level.foreground ? SCHED_IDLE : SCHED_OTHER);
       long result =
           (long) SYSCALL.callFunction(systemCallNumber, Long.parseLong(threadId), attributes, 0L);
       if (result != 0) {

@@ -1,7 +1,6 @@
 package io.headwater.runtime;
 
 import java.time.Duration;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
@@ -37,7 +36,7 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
 
   private static final long MAX_PARK_NANOS = 20_000_000;
 
-  private final ExecutorService threads;
+  private final ThreadPoolExecutor threads;
   private final AdaptiveRateLimiter limiter;
   private final ScheduledExecutorService baselineTimer =
       Executors.newSingleThreadScheduledExecutor(
@@ -63,6 +62,7 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name("background-", 0).daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
+    threads.prestartAllCoreThreads();
     this.limiter = new AdaptiveRateLimiter(limits, new SystemClock(), readLatencyNanos);
     this.fatalErrorHandler = fatalErrorHandler;
     long periodMillis = AdaptiveRateLimiter.BASELINE_PERIOD_MILLIS;
