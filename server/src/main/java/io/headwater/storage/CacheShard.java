@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -56,8 +55,8 @@ final class CacheShard {
   /** Bounds the time of one insertion when every entry is in use. */
   private static final int MAX_SECOND_CHANCES = 16;
 
-  private static final int SPIN_COUNT = 256;
-  private static final long LOCK_TIMEOUT_MICROS = 100;
+  /** Tens of microseconds; a running holder needs about one. */
+  private static final int MAX_LOCK_ATTEMPTS = 30_000;
 
   private static final int ABSENT = -1;
   private static final int HUGE_PAGE_BYTES = 2 << 20;
@@ -128,19 +127,12 @@ final class CacheShard {
   }
 
   private boolean tryLockBriefly() {
-    // A running holder needs about a microsecond, which is less than parking costs.
-    for (int attempt = 0; attempt < SPIN_COUNT; attempt++) {
+    for (int attempt = 0; attempt < MAX_LOCK_ATTEMPTS; attempt++) {
       if (lock.tryLock()) {
         return true;
       }
-      Thread.onSpinWait();
     }
-    try {
-      return lock.tryLock(LOCK_TIMEOUT_MICROS, TimeUnit.MICROSECONDS);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      return false;
-    }
+    return false;
   }
 
   /** Applies {@code reader} to the offset of the key's entry; returns null without one. */
