@@ -101,6 +101,12 @@ at 0.98 or more.
 The same change exposed a stale rate: until its first tick, a new connection reported the rate of
 its predecessor. Repair chunks sized by it delayed live writes by 2 to 3.4 s on a link of 50 KB/s.
 
+## No drain behind a very long queue
+
+On a link of 35 to 70 KB/s, two of six seeds of a catch-up used only 93% of it. The windows overshot to a queue of 1.4 s and
+then fell to their minimum. A drain, timed by that old estimate, paused them for another 500 ms on an emptying link, and they
+overshot again. A connection now skips the drain while its estimate exceeds the longest pause: twelve seeds use 97.4 to 99.1%.
+
 ## Limits
 
 - Shares converge over several seconds. From 2 to 4 s after a heal the slowest connection had 0.12

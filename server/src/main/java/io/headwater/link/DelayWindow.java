@@ -194,7 +194,8 @@ final class DelayWindow {
   void pauseForDrain(long nodeQueueDelayNanos, long nowNanos) {
     long delayNanos = Math.max(queueDelayNanos, nodeQueueDelayNanos);
     long pauseNanos = Math.min(delayNanos + DRAIN_MARGIN_NANOS, MAX_DRAIN_NANOS);
-    if (delayNanos > DRAIN_MARGIN_NANOS) {
+    // A longer queue has already shrunk the windows, and may be gone by now.
+    if (delayNanos > DRAIN_MARGIN_NANOS && delayNanos < MAX_DRAIN_NANOS) {
       pauseEndNanos = nowNanos + pauseNanos;
       nextSendNanos = Math.max(nextSendNanos, pauseEndNanos);
       drainEndNanos = nowNanos + pauseNanos + (long) (2 * roundTripNanos);
