@@ -200,7 +200,7 @@ public final class ThreadPriorities {
     return switch (level) {
       case EVENT_LOOP ->
           List.of(cpus.requestCpus().get(eventLoopCount++ % cpus.requestCpus().size()));
-      case REQUEST -> cpus.listAllCpus();
+      case REQUEST -> exclusive ? cpus.listAllCpus() : cpus.requestCpus();
       case BATCH, BACKGROUND, NATIVE_BACKGROUND -> cpus.workerCpus();
     };
   }

@@ -8,8 +8,10 @@ package io.headwater.storage;
 record MemoryBudget(long totalBytes) {
   static final long MIN_BYTES = 32L << 20;
 
-  /** Larger memtables would lengthen flushes and the log replay after a crash. */
-  private static final long MAX_MEMTABLE_BYTES = 1L << 30;
+  /**
+   * The allocator keeps the peak of the memtables beyond this budget (journal/cpu-assignment.md).
+   */
+  private static final long MAX_MEMTABLE_BYTES = 512L << 20;
 
   MemoryBudget {
     if (totalBytes < MIN_BYTES) {
@@ -20,10 +22,10 @@ record MemoryBudget(long totalBytes) {
 
   /** Returns the size of RocksDB's cache, which memtables, indexes and filters are charged to. */
   long getBlockCacheBytes() {
-    return totalBytes * 2 / 5;
+    return totalBytes / 5 + getMemtableBytes();
   }
 
-  /** A fifth of the total remains for compaction buffers, table readers and fragmentation. */
+  /** At least a fifth remains for compaction buffers, table readers and fragmentation. */
   long getRecordCacheBytes() {
     return totalBytes * 2 / 5;
   }

@@ -93,7 +93,7 @@ final class RocksOptions implements AutoCloseable {
             // Without it a whole file is written back at once, ahead of the Raft log's syncs.
             .setBytesPerSync(1 << 20)
             .setSstFileManager(addResource(createFileManager()))
-            .setMaxBackgroundJobs(4)
+            .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 3, 4))
             .setEnableWriteThreadAdaptiveYield(false)
             .setAvoidUnnecessaryBlockingIO(true)
             .setAllowFAllocate(false)
