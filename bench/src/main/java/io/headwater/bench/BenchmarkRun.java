@@ -68,7 +68,7 @@ final class BenchmarkRun {
             "load-",
             Level.BATCH,
             "VM Thread|ZDriver|ZWorker",
-            Level.NATIVE_BACKGROUND,
+            Level.COMPILER,
             "C2 Compiler"),
         sites.getGeneratorCpus(),
         false);

@@ -85,7 +85,9 @@ final class NodeThreads implements AutoCloseable {
             Level.BACKGROUND,
             "link-encode|background",
             Level.NATIVE_BACKGROUND,
-            "rocksdb|C2 Compiler"),
+            "rocksdb",
+            Level.COMPILER,
+            "C2 Compiler"),
         cpus,
         cpus != null && cpus.workerCpus().size() <= node.cores());
   }

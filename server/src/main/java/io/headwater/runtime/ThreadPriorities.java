@@ -45,7 +45,9 @@ public final class ThreadPriorities {
     /** Keeps its weight on shared CPUs: a Java thread that waits for one delays every safepoint. */
     BACKGROUND(false, 0, 0.5),
     /** Has a fourteenth of the default weight, so that it also advances on a saturated machine. */
-    NATIVE_BACKGROUND(false, 12, 0.5);
+    NATIVE_BACKGROUND(false, 12, 0.5),
+    /** May also use idle request CPUs, because a replay of the log saturates the others. */
+    COMPILER(false, 12, 0.5);
 
     private final boolean foreground;
     private final int niceIncrement;
@@ -201,6 +203,7 @@ public final class ThreadPriorities {
       case EVENT_LOOP ->
           List.of(cpus.requestCpus().get(eventLoopCount++ % cpus.requestCpus().size()));
       case REQUEST -> exclusive ? cpus.listAllCpus() : cpus.requestCpus();
+      case COMPILER -> exclusive ? cpus.listAllCpus() : cpus.workerCpus();
       case BATCH, BACKGROUND, NATIVE_BACKGROUND -> cpus.workerCpus();
     };
   }
