@@ -67,6 +67,60 @@ promote, so the failover was rehearsed in a second check.
   Four of the sink's were unavailable for about 5 s while the replaced node was refilled. The nodes have only 2 cores; the cause was not confirmed.
 - `SourceAvailability` checks nothing with `--site`, because the history does not say when the faults were.
 
+## The target's load per node
+
+At `ddd65eb`, five 8-core machines accepted 35,500 of 37,500 writes/s, and [stalled](separate-machines.md#write-stalls-are-waits-for-a-core)
+even at 25,000. These runs are of `c1af521`, which has [pinning, allocator reuse and fewer follower reads](cpu-assignment.md).
+Only pinning was switched by itself.
+
+### One site
+
+Five machines, TLS, 32 partitions, 240,000 keys, 5 reads per 3 writes, eight generators; 50 s after a warm-up of 30 s, once each, in this order.
+There were no sinks and little compaction, so the rates are not comparable with the 35,500. CPU figures are ranges over the nodes.
+
+| Request; worker CPUs | Writes/s | On schedule: writes, reads | Write p50; worst generator's p99, ms | Node's cores | Partition threads' wait for a CPU, s/s | Highest steal time, cores |
+|---|---|---|---|---|---|---|
+| Unpinned | 37,500 | 98.9%, 100% | 32; 1,130 | 2.9 to 3.4 | 1.3 to 2.6 | 0.6 |
+| 2–3; 4–7 | 37,500 | 100%, 100% | 25; 122 | 2.4 to 2.8 | 0.5 to 0.8 | 1.0 |
+| 0–1; 2–5 | 50,000 | No report | | 2.6 to 3.4 | 0.4 to 1.1 | 2.0 |
+| **0–1; 2–7** | 50,000 | 100%, 100% | 25; 258 | 2.8 to 3.4 | 0.6 to 1.5 | 1.4 |
+| Unpinned | 50,000 | 99.3%, 94.7% | 38; 934 | 3.3 to 3.6 | 1.6 to 3.1 | 1.0 |
+| 0–1; 2–7 | 62,500 | 99.96%, 92.8% | 36; 725 | 3.2 to 3.7 | 0.9 to 1.6 | 0.8 |
+
+- The script's timeout ended the third run during its final comparison. By its progress lines it fell behind in the warm-up
+  and recovered by 20 s. So it is open whether leaving two CPUs to the machines' network tunnel helps. Six worker CPUs were chosen
+  for the full run, because a catch-up needs more than a core on top of this load.
+- Both times, the late reads were those of the same generator: 57% and 43% on schedule, at 10,400 and 13,000 reads/s. Its writes, its
+  `PING` and its CPU were like the others', and it later sent 15,600 reads/s to three sites on schedule. A limit on one connection is suspected, not confirmed.
+- The five complete runs had no wrong answer and exact final values.
+
+### The 20-minute cut
+
+| Recovery `default` | `ddd65eb`, unpinned | `c1af521`, pinned |
+|---|---|---|
+| Writes/s; keys; link in Mbit/s | 25,000; 2 million; 78 | 37,500; 3 million; 118 |
+| Writes on schedule; p50, p99 in ms | 98.0%; 26, 2,753 | 100%; 22, 84 |
+| Write p99 of the worst window | 8.1 s | 0.59 s |
+| Source read p99 of the median and worst window, ms | 46, 110 | 37, 130 |
+| Catch-up; roofline; link use | 164 s; 109 s; 66% | 304 s; 123 s; 40% |
+| Bytes per write; per missed write | 27.3; 14.1 | 27.2; 13.2 |
+| Source node's cores: steady, catch-up | 3.3, 4.4 | 3.6, 4.3 |
+| Its partition threads in the catch-up: running, waiting, s/s | 1.35, 2.90 | 1.49, 1.17 |
+| Peak memory of 20 GiB | 14.3 | 16.1 |
+
+Neither run had a wrong answer, and both final comparisons were exact. The write stalls are gone at 1.5 times the load, and the
+catch-up is slower. It averaged 48 Mbit/s against 52, although the link was larger:
+
+- For 190 s the link was about half used. Each source node gave 0.6 to 0.7 cores to link compression, 0.5 to 0.7 to repair reads and as much
+  to compaction, with 1.5 of 8 CPUs idle, request CPUs included.
+- Four nodes then finished, and the fifth took 110 s more. In a 3 s sample there, each of the two compression threads ran for 0.2 s/s and
+  waited for a CPU for 0.7 s/s, while the worker CPUs were 17% idle. They run at `SCHED_IDLE`, like four RocksDB threads and four repair
+  threads. Live writes alone need 0.11 s/s of each. Giving compression precedence over compaction was not tried.
+- Compaction was short of CPU too. At that time RocksDB delayed writes on that node at 20 to 22 level-0 files, and stopped them
+  once for a flush. During the preload it logged 190 to 430 stops for a flush per source node, mostly for the queue's column family, and none at the sinks.
+
+An unpinned full run of this commit, and `overflow` at this load, remain to be done.
+
 ## The tools
 
 - `check` asked every node for `status` twice a second, and each request reaches every node. It now takes ten samples per site and second.

@@ -132,7 +132,7 @@ discard unsynced data; the control does not exercise the `Durability` checker.
 
 ## Runs with TLS, five replicas and up to 40 nodes
 
-`docs/performance.md` has the four full runs. A timer on the emulator's machine cut and healed the link. To merge the
+`docs/performance.md` has three of the four full runs, and [scale.md](scale.md#the-targets-load-per-node) the fourth. A timer on the emulator's machine cut and healed the link. To merge the
 40-node run without its lost generator, copies of the other 23 recordings were renumbered, and bytes per write were multiplied by 23/24.
 The other runs, with cuts of 60 s:
 
