@@ -46,3 +46,32 @@ was rejected on paper: it would flush a bulk load of large values far more often
 flushes under small writes; its effect on compaction was not measured by itself.
 
 Not done: reading the log while the store opens would save up to 1.2 s.
+
+## Pinned threads slowed the restart
+
+Each pair of rows alternated. The first pair of SIGKILLs came at 21, 31 and 41 s, and the second at 21 s. The host was busy in the
+first run of the first pair (wait 237 and 329 s). No completed run had a wrong answer.
+
+| SIGKILL | Slowest write, ms | Ready after, s | Other nodes' worst read p99, ms |
+|---|---|---|---|
+| `00252f7`, default placement | 277, 229, 320 | 10.6, 8.1, 7.7 | 15, 16, 14 |
+| `c1af521`, pinned | 201, 173, 222 | **65.6**, 15.0, 13.5 | 24, 30, 4.5 |
+| `c1af521`, pinned | 163, 165, 197 | 23.4, 13.5, 26.3 | 7.2, 4.1, 5.2 |
+| `606b9d0`, pinned | 172, 184, 199 | 12.6, 12.9, 11.2 | 18, 5.6, 4.5 |
+
+With default placement, `c1af521` was ready after 11.1 s; two more such runs were lost to a run timeout that was too short.
+
+| Rolling restart | Slowest write, ms | Ready after, s |
+|---|---|---|
+| `00252f7`, default placement | 274, 205, **1,729** | 7.1 to 11.1 |
+| `c1af521`, pinned | Two runs exceeded the run timeout; **2,474** | 9.2 to 14.6 |
+| `c1af521`, pinned, C2 compiler at normal priority | 87, **2,949**, 112 | 11.2 to 15.6 |
+| `c1af521`, default placement | **1,843**, 125, 118 | 9.8 to 14.3 |
+
+- **The JIT compiler starved.** It ran as `SCHED_IDLE` on the worker CPUs, which the replay keeps busy. `606b9d0` lets it use
+  the request CPUs.
+- **Pinning was not the only cause**, as first guessed: default placement is 4 s slower too. Readiness waits until every partition
+  has its preferred leader, or for 5 s after the replay. Leaders now return over 40 s, so that timeout always expires. This follows
+  from the code and was not isolated.
+- **The stall is older than both changes**, and was not diagnosed. In two runs it began in the window of the first stop, mainly at
+  the second node.

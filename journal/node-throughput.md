@@ -23,6 +23,20 @@ a write p99 of 272 ms while reads stayed at 5 ms. It was not diagnosed. The CPU 
 Earlier single runs: twice the peak without pinning at `72412ae` gave 4.2 and 22.8 ms. Without pipelining, `7cab6d1` took
 149 µs per write (Kvrocks 464, etcd 494, Valkey 108) and served 35,800 reads/s per core (25,400, 1,500 and 51,800).
 
+## Pinned threads
+
+`00252f7` alternated with `c1af521` ([cpu-assignment.md](cpu-assignment.md)). The generator has one thread fewer than above, because
+`--source-cpus` leaves a CPU free. Cells are read p99 and write p99 in ms, for three rounds. No other split of the CPUs was tried.
+
+| Commit, threads | Twice the peak, 3 × 8 cores | Cores | Peak, 5 × 5 cores | Cores | Peak RSS, MiB |
+|---|---|---|---|---|---|
+| `00252f7`, default | **12.2, 41**; 4.6, 12; 4.3, 14 | 4.1 to 4.6 | **10.9**, 22; 7.6, 18; 5.7, 15 | 3.1 to 3.3 | 3,508 |
+| `c1af521`, default | **12.9**, 13; 4.5, 9.5; 4.4, 9.9 | 3.9 to 4.3 | 9.8, 16; 5.7, 11; 5.2, 11 | 2.9 to 3.1 | 4,070 |
+| `c1af521`, 3 + 5 or 2 + 3 request and worker CPUs | 4.7, 11; 3.5, 9.2; 3.5, 9.6 | 3.3 to 3.8 | 5.7, 14; 3.4, 9.6; 3.3, 9.5 | 2.7 to 3.0 | 4,046 |
+
+Every miss is in a first round, where the wait was 109 and 78 s for the old commit and 13 and 50 s for the new one; later it was
+about 3 s or less. The defaults did not regress in steady state. They include admission control, whose cost was not isolated.
+
 ## Data ten times the memory
 
 **Roofline.** With direct 4 KiB reads, `fio` gets 12,000 reads/s from one thread, 36,500 from 8 and 42,900 from 32, where p99
