@@ -37,6 +37,21 @@ Earlier single runs: twice the peak without pinning at `72412ae` gave 4.2 and 22
 Every miss is in a first round, where the wait was 109 and 78 s for the old commit and 13 and 50 s for the new one; later it was
 about 3 s or less. The defaults did not regress in steady state. They include admission control, whose cost was not isolated.
 
+## Whole value or delta in the Raft entry
+
+The variant is `c1af521` with `Deltas.encodeDelta(...)` in `partition/Leader.writeRecord` replaced by `null`. Entries then carry
+whole records, the leader encodes no delta, and followers read nothing. The store and the queue lose their deltas too, so this
+overstates the cost of changing only the log. Three alternating runs: pinned nodes on 8 cores, 22,500 writes/s for 15 s,
+150,000 cached keys, no reads and no sink. The host was very busy (wait 177 to 401 s), which inflates both rows.
+
+| Sum of three replicas | On schedule | CPU µs per write | Device MB/s | Device KB per write | Write p50; p99, ms |
+|---|---|---|---|---|---|
+| **Delta** | 100% | 287, 291, 307 | 87, 87, 89 | 3.8 to 4.0 | 16, 12, 8.9; 79, 64, 20 |
+| Whole value; a third run fell behind and timed out | 36%, 43% | 300, 311 | 383, 377 | About 20 and 23 | 2,425, 3,047; failed |
+
+Deltas stay. Whole values saved no CPU and wrote five times the bytes, which probably saturated the disk that the nodes share.
+Uncached data, where a delta costs each follower a disk read, was not measured.
+
 ## Data ten times the memory
 
 **Roofline.** With direct 4 KiB reads, `fio` gets 12,000 reads/s from one thread, 36,500 from 8 and 42,900 from 32, where p99
