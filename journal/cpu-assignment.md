@@ -72,3 +72,29 @@ A sampler read `/proc/PID/task/*/schedstat` every 2 ms, and named what ran on th
 
 Generational Shenandoah with huge pages used the same CPU as ZGC (partition threads 55 and 59% against 57 and 58) and 1 GB
 more memory. Huge pages for ZGC's code cache changed nothing.
+
+## The full runs
+
+`docs/performance.md` has both. Each missed only the read limit.
+
+**`c1af521`, `default`.** Four windows of the cut failed while the load was unchanged and the idle sinks and the generator slowed
+too, which points to the host. After the heal, three things showed:
+
+- Source nodes reached 85% of `node.memory`, where the native heap is trimmed. Write p99 was then 459 and 364 ms in two windows.
+  The memory that the allocator keeps had not been budgeted.
+- Compaction saturated the sinks' shared CPUs, where their read threads also ran.
+- For the last minute the link was 20% used. Three compactions and the repair share a source's idle time equally.
+
+**`d5db984`, `overflow`** limits memtables to 512 MiB and shrinks the block cache accordingly, runs two compactions instead of three
+on small nodes, and keeps read threads on the request CPU if the worker CPUs are shared. The mode and the host's speed differ too, so
+no gain is isolated. Three windows failed, each at one sink, with 12 to 16 ms. The cause is not known; safepoints that wait for a thread
+on the shared CPUs are the first suspect.
+
+Its restarts took 31 to 42 s until the node was ready, on four CPUs at twice a node's share of writes. The replay saturates the worker
+CPUs, so the compiler thread, with `SCHED_IDLE`, did not run. `606b9d0` lets it use the request CPUs ([node-failure.md](node-failure.md)).
+
+## Cost, and what was not tried
+
+Pinning trades catch-up time for latency: link use fell from 67% to about 50% in comparable short runs, and the preload of 2 million keys
+takes 247 s instead of 133. On five 8-core machines a link encoder waited 0.7 s per second behind compactions ([scale.md](scale.md)).
+Not tried: a higher weight for the encoder than for compaction, and encoding a repair once for both sinks.

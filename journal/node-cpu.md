@@ -83,7 +83,7 @@ Short runs, with the other work confined to one core. None is valid.
 | The same, lowest background rate 6 MiB/s | 1.95 | 3; 14 | 27 | 0.15; 87% |
 
 Wrong guess: the last row showed that a lower background rate protects reads. The host was merely faster. With 8 MiB/s as the
-default (`89a2bca`), the full run of `docs/performance.md` took 489 s to catch up, and read p99 stayed above 45 ms, so `c46c5c5`
+default (`89a2bca`), a full run took 489 s to catch up, and read p99 stayed above 45 ms, so `c46c5c5`
 restored 16 MiB/s. **That run also brought the write stalls back**, from the heal until its end, a minute after the catch-up. Its
 source's partition threads ran 1.0 s and waited 1.4 s per second. Cache misses then took about 50% of a core per node, and
 compaction and flushes 25%. The changes above raise the load at which the stall begins; they do not remove it.

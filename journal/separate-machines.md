@@ -184,3 +184,18 @@ A [third run](scale.md#faults-at-40-nodes) reached the end, and [verified](wrong
 | `9209c51` | 79178 (`LossWithinReportedWindow`), 88553 (`LagNeverUnderstated`) |
 | `7b8a65b` | 42820, 74096, 91754: one exception in the simulation's own packet faults |
 | `1fb2312` | None |
+
+## The eight full runs at `f1b59d5`
+
+1/20 scale, each node on its own 8-core virtual machine. All were exact, and none was valid.
+
+| Recovery | Seed | Catch-up | ÷ cut | Roofline | Link use | Bytes per write | Per missed write | Steady lag p99 | Writes on schedule | Read p99, median and worst window |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `default` | 1 | 192 s | 0.160 | 144 s | 75% | 26.6 | 19.6 | 0.32 s | 93.4% | 32, 799 ms |
+| | 2 | **193 s** | 0.161 | 144 s | 75% | 26.6 | 19.5 | 0.40 s | 92.6% | 31, 232 ms |
+| | 3 | 188 s | 0.157 | 143 s | 76% | 26.8 | 19.6 | 0.39 s | 92.3% | 32, 905 ms |
+| with two nodes killed | 4 | 201 s | 0.167 | 153 s | 76% | 26.7 | 20.8 | 0.35 s | 97.5% | 31, 2,146 ms |
+| `overflow` | 1 | 215 s | 0.179 | 186 s | 86% | 26.8 | 25.6 | 0.32 s | 98.5% | 29, 1,008 ms |
+| | 2 | **248 s** | 0.207 | 191 s | 77% | 26.6 | 27.0 | 0.42 s | 79.3% | 38, 950 ms |
+| | 3 | 205 s | 0.171 | 184 s | 90% | 27.0 | 25.5 | 0.34 s | 97.8% | 33, 2,245 ms |
+| with two nodes killed | 4 | 217 s | 0.181 | 188 s | 86% | 26.9 | 26.3 | 0.33 s | 93.4% | 33, 696 ms |
