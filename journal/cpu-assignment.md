@@ -31,6 +31,10 @@ Reserving a *set* of cores is worse than doing nothing, because the kernel stack
 per event loop helps. Pinning also saves CPU: in a cut, a sink that served 8,300 reads/s used 1.04 to 1.09 cores unpinned and
 0.67 on one core; a source node used 2.8 to 3.1 against 2.4 on four. The generator needs three cores.
 
+Dropped: a worker CPU as a second choice for each event loop, to escape a daemon. In a cut, source read p99 rose from 6.0 and
+5.6 ms to 7.1 and 7.7. In the same run, read threads gave 5.5 and 5.8 ms on the request CPU alone, 5.2 and 4.3 on the worker CPUs,
+and later 4.6 and 4.2 on both.
+
 `node.request_cpus` and `node.worker_cpus` are off by default, since a node cannot know whether another is pinned to the
 same CPUs.
 
