@@ -105,6 +105,7 @@ public final class BenchCommand implements Callable<Integer> {
   private @Nullable RunRecording executeRun(Path output) throws IOException, InterruptedException {
     BenchmarkPlan plan;
     RemoteSites remoteSites = null;
+    CpuLayout cpuLayout = null;
     try {
       boolean remote = !remoteOptions.sites.isEmpty();
       if (remote) {
@@ -116,6 +117,8 @@ public final class BenchCommand implements Callable<Integer> {
       remoteOptions.validateOptions(plan);
       if (remote) {
         remoteSites = new RemoteSites(remoteOptions, plan.cluster());
+      } else {
+        cpuLayout = CpuLayout.createLayout(plan, sourceCpuCount, CoreAffinity.listProcessCpus());
       }
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
@@ -124,7 +127,7 @@ public final class BenchCommand implements Callable<Integer> {
     printProgress(BenchmarkReport.formatScale(plan));
     try (Sites sites = remoteSites != null ? remoteSites : createLocalSites(plan, output)) {
       if (sites instanceof LocalSites localSites) {
-        localSites.startSites(basePort, this::printProgress);
+        localSites.startSites(basePort, cpuLayout, this::printProgress);
       }
       var run =
           new BenchmarkRun(
@@ -139,19 +142,10 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private LocalSites createLocalSites(BenchmarkPlan plan, Path output) throws IOException {
-    CpuLayout cpuLayout;
-    try {
-      cpuLayout = CpuLayout.createLayout(plan, sourceCpuCount, CoreAffinity.listProcessCpus());
-    } catch (IllegalArgumentException e) {
-      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
-    }
-    var sites =
-        new LocalSites(
-            plan.cluster(),
-            Objects.requireNonNullElseGet(directory, LocalSites::createDefaultDirectoryName),
-            output.resolve("logs"));
-    sites.setCpuLayout(cpuLayout);
-    return sites;
+    return new LocalSites(
+        plan.cluster(),
+        Objects.requireNonNullElseGet(directory, LocalSites::createDefaultDirectoryName),
+        output.resolve("logs"));
   }
 
   private RunRecording mergeRecordings() throws IOException {

@@ -59,7 +59,7 @@ public final class DemoCommand implements Callable<Integer> {
     Path dataDirectory =
         Objects.requireNonNullElseGet(directory, LocalSites::createDefaultDirectoryName);
     try (var sites = new LocalSites(plan.cluster(), dataDirectory, null)) {
-      sites.startSites(basePort, this::printLine);
+      sites.startSites(basePort, /* cpuLayout= */ null, this::printLine);
       printLine("Dashboard: http://" + sites.getSourceAdminAddresses().getFirst() + "/");
       recording =
           new BenchmarkRun(plan, 0, sites, PROGRESS_INTERVAL, this::printLine)

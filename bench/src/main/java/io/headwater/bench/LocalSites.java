@@ -68,18 +68,16 @@ final class LocalSites implements Sites {
     return Path.of(".headwater-bench-" + ProcessHandle.current().pid());
   }
 
-  /** Call this before {@link #startSites}. */
-  void setCpuLayout(@Nullable CpuLayout cpuLayout) {
-    this.cpuLayout = cpuLayout;
-  }
-
   @Override
   public @Nullable CpuAssignment getGeneratorCpus() {
     return cpuLayout == null ? null : cpuLayout.generator();
   }
 
   /** Starts the sites without the link's cap; on free ports if {@code basePort} is null. */
-  void startSites(@Nullable Integer basePort, Consumer<String> progress) throws IOException {
+  void startSites(
+      @Nullable Integer basePort, @Nullable CpuLayout cpuLayout, Consumer<String> progress)
+      throws IOException {
+    this.cpuLayout = cpuLayout;
     if (basePort == null) {
       ports = PortReservation.reserveForDeployment(cluster.siteCount(), cluster.nodeCount());
       basePort = ports.getBasePort();
