@@ -112,14 +112,16 @@ Seeds 6461, 10012, 12041 and 21367 of the first 30,000 failed `LagNeverUnderstat
 status and then waited for the source's lag report from a slow node. `ad4fe99` builds the status after the last
 answer, and all 30,000 seeds pass.
 
-## Open: two epochs of one site with the same number
+## Two epochs of one site with the same number
 
-At `275da6f`, seed 17131 fails `LossWithinReportedWindow`; the other 29,999 of the first 30,000 pass. From its trace, not yet
-confirmed by a fix:
+At `275da6f`, seed 17131 failed `LossWithinReportedWindow`; the other 29,999 of the first 30,000 passed.
 
 1. A switchover to a site and a `promote` of that site start 40 ms apart. The site enters two epochs that both have the number 15.
-2. It stores and reports the loss window of the first. The second must also cover unknown epochs, such as that of an isolated third site.
-3. Another promotion makes the site a sink. Its `status` falls back to the stored report, whose window starts too late for the second epoch.
+2. `promote` stores the loss window of the first. The second must also cover unknown epochs, such as that of an isolated third site.
+3. Another promotion makes the site a sink. Its `status` fell back to the stored report, whose window starts too late for the second epoch.
 
-The missing write was inside the windows that the same site had reported for epochs 11 and 13. The stored report should follow
-every epoch that the site enters as the source. The checker is unchanged.
+Only `promote` stored a report, so a switchover never replaced it, and it never became final either. Now an epoch of the site drops the
+stored report, and the metadata leader stores the current one as it changes. A partition enters a second epoch with the same number only
+after the metadata has, so a report cannot outlive its number. A script reproduces the stale report in three of four seeds without the fix.
+
+Rejected: showing no report at a sink, which hides the window when an operator reviews lost writes after a failback.

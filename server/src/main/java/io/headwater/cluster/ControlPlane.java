@@ -97,17 +97,21 @@ public final class ControlPlane {
     moves = new MoveExecutor(context, metadata, metadataClient, node);
     controller = new MembershipController(context, metadata, directory);
     gossip = new SiteGossip(context, metadata, directory, node);
+    lagReports = new LagReports(context, metadata, node);
+    server.registerProcedure(
+        LagReports.GET_REPORT, (_, _) -> CompletableFuture.completedFuture(lagReports.getReport()));
+    collector = new StatusCollector(context, metadata, directory, calls, lagReports);
     reconciler =
         new MetadataReconciler(
             context,
             metadata,
             metadataClient,
             directory,
-            List.of(moves::computeDocument, gossip::computeDocument, controller::computeDocument));
-    lagReports = new LagReports(context, metadata, node);
-    server.registerProcedure(
-        LagReports.GET_REPORT, (_, _) -> CompletableFuture.completedFuture(lagReports.getReport()));
-    collector = new StatusCollector(context, metadata, directory, calls, lagReports);
+            List.of(
+                moves::computeDocument,
+                gossip::computeDocument,
+                controller::computeDocument,
+                collector::computeDocument));
     scrubs = new ScrubScheduler(context, node);
     var procedures = new Procedures(context, metadata, scrubs, node);
     procedures.registerHandlers(server);

@@ -147,7 +147,7 @@ public record SiteMetadata(
 
   /**
    * Returns this document unless {@code newEpoch} is higher. A new epoch ends any drain, and a new
-   * source withdraws all resets.
+   * source withdraws all resets. An epoch of this site outdates the report of its last promotion.
    */
   SiteMetadata raiseEpoch(long newEpoch, String newSource) {
     if (newEpoch <= epoch) {
@@ -159,8 +159,9 @@ public record SiteMetadata(
             : remoteSites.stream()
                 .map(site -> new RemoteSite(site.name(), site.paused(), 0))
                 .toList();
+    PromotionReport report = findSite(newSource) == null ? null : promotion;
     return new SiteMetadata(
-        revision, siteId, layout, newEpoch, newSource, sites, settings, null, promotion);
+        revision, siteId, layout, newEpoch, newSource, sites, settings, null, report);
   }
 
   /** Adds or replaces {@code entry}. A removal ends the site's pause, reset and switchover. */

@@ -107,7 +107,8 @@ final class StatusAggregator {
         partitionCount,
         unavailable,
         nodes,
-        promotion == null ? storedPromotion : promotion);
+        // A document that lags the partitions may have missed a later promotion.
+        promotion == null && epoch == directive.epoch() ? storedPromotion : promotion);
   }
 
   private long sumOverPartitions(ToLongFunction<ReplicationStatus> getter) {

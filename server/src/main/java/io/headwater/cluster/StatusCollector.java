@@ -3,6 +3,7 @@ package io.headwater.cluster;
 import io.headwater.cluster.SiteStatus.NodeReport;
 import io.headwater.config.Address;
 import io.headwater.keyspace.Topology;
+import io.headwater.record.Epochs;
 import io.headwater.replication.ReplicationStatus;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Asks all partition leaders and nodes for their state, and remembers the last answers. */
 final class StatusCollector {
@@ -28,6 +30,7 @@ final class StatusCollector {
   private final LagReports lagReports;
   private final SortedMap<Integer, Report> lastReports = new TreeMap<>();
   private final LagForecaster forecaster = new LagForecaster();
+  private @Nullable SiteStatus lastStatus;
 
   StatusCollector(
       ControlContext context,
@@ -57,6 +60,18 @@ final class StatusCollector {
             () -> {
               var _ = getSiteStatus().thenAccept(status -> reportLag(status, period));
             });
+  }
+
+  /** Stores the current promotion report, which the partitions forget when they become sinks. */
+  SiteMetadata computeDocument(SiteMetadata current) {
+    SiteStatus status = lastStatus;
+    return metadata.isLeader()
+            && status != null
+            && status.role() == SiteStatus.Role.SOURCE
+            && status.promotion() != null
+            && status.epochId().equals(Epochs.formatEpoch(current.epoch()))
+        ? current.withPromotion(status.promotion())
+        : current;
   }
 
   private void reportLag(SiteStatus status, Duration period) {
@@ -137,15 +152,17 @@ final class StatusCollector {
               report != null,
               report));
     }
-    return new StatusAggregator(
-            context.getSiteName(),
-            metadata.getDirective(),
-            document.placement().replicas().size(),
-            samples,
-            nodes,
-            forecaster,
-            requestNanos,
-            context.clock().getWallTimeMillis())
-        .buildStatus(document.promotion());
+    lastStatus =
+        new StatusAggregator(
+                context.getSiteName(),
+                metadata.getDirective(),
+                document.placement().replicas().size(),
+                samples,
+                nodes,
+                forecaster,
+                requestNanos,
+                context.clock().getWallTimeMillis())
+            .buildStatus(document.promotion());
+    return lastStatus;
   }
 }

@@ -267,7 +267,12 @@ final class PartitionReplicator implements LeaderListener {
         && !state.history.isEmpty()
         && announce.epoch() > state.epoch
         && (state.seeded || !namesThisSite)) {
-      if (!namesThisSite || !state.restorePending) {
+      if (namesThisSite
+          && !state.restorePending
+          && Epochs.getNumber(announce.epoch()) == Epochs.getNumber(state.epoch)) {
+        // The site's metadata must first drop the promotion report that has this number.
+        context.site().epochListener().onEpochObserved(announce.epoch(), announce.sourceSite());
+      } else if (!namesThisSite || !state.restorePending) {
         changeEpoch(announce.epoch(), announce.sourceSite(), () -> {});
       } else if (context.leader().getState().role() == Role.SOURCE) {
         // This site wrote in that epoch after the backup was taken, so its versions are in use.

@@ -9,6 +9,8 @@ import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One script for each bug that the simulation has found; journal/simulation.md explains them. */
 final class TakeoverRegressionTest {
@@ -45,6 +47,26 @@ final class TakeoverRegressionTest {
     PromotionReport.LossWindow window = sites.promoteSite(sites.siteC, 0).lossWindow();
     assertThat(Duration.between(window.start(), window.end()))
         .isGreaterThan(Duration.ofSeconds(10));
+  }
+
+  /** The seed decides which of the two epochs with the number 2 is higher. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void keepsTheLastLossWindowWhenASwitchoverAndAPromotionOverlap(long seed) {
+    var sites = new ScriptedSites(seed, RunParameters.createDefault(1, 1, 12)).startNodes();
+    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SinkMessage.Announce;
+    var _ = sites.deployment.operator.switchSource(sites.siteA, sites.siteB);
+    sites.waitUntil(() -> Epochs.getNumber(sites.getLog(sites.siteA).replication.epoch()) == 2);
+    sites.promoteSite(sites.siteB, 0);
+    sites.runForSeconds(3);
+    sites.checkConvergence();
+    sites.runForSeconds(5);
+    PromotionReport expected = sites.getStatus(sites.siteB).promotion();
+
+    sites.promoteSite(sites.siteC, 0);
+    sites.checkConvergence();
+
+    assertThat(sites.getStatus(sites.siteB).promotion()).isNotNull().isEqualTo(expected);
   }
 
   @Test
