@@ -8,7 +8,8 @@ import java.util.List;
 
 /**
  * A message on the control channel. Format 1: a version byte, a type byte, then the record's
- * components in order, in the encodings of {@link ByteWriter}.
+ * components in order, in the encodings of {@link ByteWriter}. The last component of an
+ * announcement is optional.
  */
 sealed interface ControlMessage {
   int FORMAT_VERSION = 1;
@@ -20,8 +21,11 @@ sealed interface ControlMessage {
    * A node's whole leadership state. It also shows that the node is alive.
    *
    * @param acceptsLeadership false while the node is stopping, replays its log or has a full disk
+   * @param loaded whether the node has so many requests that it returns partitions to their
+   *     preferred leaders gradually
    */
-  record Announcement(boolean acceptsLeadership, List<Claim> claims) implements ControlMessage {}
+  record Announcement(boolean acceptsLeadership, List<Claim> claims, boolean loaded)
+      implements ControlMessage {}
 
   /** Starts a procedure for each of {@code targets}, or asks how far it is. */
   record Request(long callId, String procedure, byte[] argument, List<Integer> targets)
@@ -48,7 +52,7 @@ sealed interface ControlMessage {
   default byte[] encode() {
     var writer = new ByteWriter().writeByte(FORMAT_VERSION);
     switch (this) {
-      case Announcement(boolean acceptsLeadership, List<Claim> claims) ->
+      case Announcement(boolean acceptsLeadership, List<Claim> claims, boolean loaded) ->
           writer
               .writeByte(0)
               .writeBoolean(acceptsLeadership)
@@ -58,7 +62,8 @@ sealed interface ControlMessage {
                       output
                           .writeVarint(claim.groupId())
                           .writeVarint(claim.term())
-                          .writeBoolean(claim.serving()));
+                          .writeBoolean(claim.serving()))
+              .writeBoolean(loaded);
       case Request(long callId, String procedure, byte[] argument, List<Integer> targets) ->
           writer
               .writeByte(1)
@@ -91,7 +96,8 @@ sealed interface ControlMessage {
               reader.readBoolean(),
               reader.readList(
                   input ->
-                      new Claim(input.readVarintAsInt(), input.readVarint(), input.readBoolean())));
+                      new Claim(input.readVarintAsInt(), input.readVarint(), input.readBoolean())),
+              reader.getRemaining() > 0 && reader.readBoolean());
       case 1 ->
           new Request(
               reader.readLong(),

@@ -181,7 +181,8 @@ public final class ControlPlane {
 
   /**
    * Returns whether this node knows a serving leader for every partition. Just after the start it
-   * also waits for leader balancing, so that the first clients meet no leadership transfers.
+   * also waits for its replicas to catch up. At an idle site it then waits for leader balancing, so
+   * that the first clients meet no leadership transfers.
    */
   public boolean isReady() {
     return initiallyBalanced && hasServingLeaders() && !hasSiteConflict();
@@ -326,11 +327,20 @@ public final class ControlPlane {
       }
       initiallyBalanced =
           context.hasPassed(balanceDeadlineNanos)
-              || getPlacement().getPartitions().stream().allMatch(this::hasPreferredLeader);
+              || getPlacement().getPartitions().stream()
+                  .allMatch(partition -> !isCatchingUp(partition) && hasSettledLeader(partition));
     }
   }
 
-  private boolean hasPreferredLeader(int partition) {
-    return directory.findLeader(partition) == getPlacement().getPreferredLeader(partition);
+  private boolean isCatchingUp(int partition) {
+    LocalNode.HostedReplica replica = node.getReplicas().get(partition);
+    return getPlacement().replicas().get(partition).contains(context.getLocalNodeId())
+        && (replica == null || !replica.getRaftGroup().getStatus().current());
+  }
+
+  /** A loaded leader delays its transfers for much longer than readiness should wait. */
+  private boolean hasSettledLeader(int partition) {
+    int leader = directory.findLeader(partition);
+    return leader == getPlacement().getPreferredLeader(partition) || directory.isLoaded(leader);
   }
 }

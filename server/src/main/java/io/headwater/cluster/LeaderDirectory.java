@@ -68,6 +68,11 @@ final class LeaderDirectory {
     return peer != null && peer.announcement().acceptsLeadership();
   }
 
+  boolean isLoaded(int nodeId) {
+    Peer peer = livePeers.get(nodeId);
+    return peer != null && peer.announcement().loaded();
+  }
+
   /** Records {@code announcement} and returns whether {@link #publishChanges} has work to do. */
   boolean handleAnnouncement(int nodeId, Announcement announcement) {
     Peer previous =

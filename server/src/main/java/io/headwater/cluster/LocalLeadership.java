@@ -102,7 +102,7 @@ final class LocalLeadership {
           HostedReplica replica = node.getReplicas().get(groupId);
           claims.add(new Claim(groupId, term, replica == null || replica.isServing()));
         });
-    var announcement = new Announcement(!mustHandOver() && !isReplaying(), claims);
+    var announcement = new Announcement(!mustHandOver() && !isReplaying(), claims, loaded);
     if (announcement.equals(lastAnnouncement) && !context.hasPassed(nextAnnouncementNanos)) {
       return;
     }

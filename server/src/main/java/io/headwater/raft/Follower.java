@@ -34,6 +34,15 @@ final class Follower implements Role {
     return matchedIndex;
   }
 
+  long getLeaderCommitIndex() {
+    return leaderCommitIndex;
+  }
+
+  /** Returns whether an append has matched the log, and so has shown whether it missed entries. */
+  boolean hasAcceptedAppend() {
+    return acceptedAttempt != 0;
+  }
+
   void handleAppend(Append append) {
     LogPosition previous = append.previous();
     if (contradictsCommittedEntries(previous.term(), previous.index())) {
@@ -46,6 +55,12 @@ final class Follower implements Role {
           Math.max(log.getBaseIndex(), log.findLastIndex(previous.index(), previous.term()));
       sendResponse(append.attempt(), false, replica.getPositionAt(hintIndex));
       return;
+    }
+    // A learner's transfer is throttled, and must not keep its node from leading other groups.
+    if (append.attempt() != acceptedAttempt
+        && append.commitIndex() > log.getLastIndex()
+        && replica.isVoter()) {
+      replica.machine.noteMissedEntries();
     }
     for (LogEntry entry : append.entries()) {
       if (contradictsCommittedEntries(entry.term(), entry.index())) {

@@ -335,6 +335,10 @@ final class GroupReplica {
         };
     List<Integer> currentNodeIds =
         role instanceof Leader leader ? leader.getCurrentNodeIds() : List.of();
+    boolean recovering = isRecovering() || !machine.isValid();
+    boolean logMatched =
+        role instanceof Leader
+            || (role instanceof Follower follower && follower.hasAcceptedAppend());
     statusListener.accept(
         new RaftGroup.Status(
             getTerm(),
@@ -342,8 +346,9 @@ final class GroupReplica {
             membership,
             membershipIndex <= commitIndex,
             currentNodeIds,
-            isRecovering() || !machine.isValid(),
-            machine.isReplaying()));
+            recovering,
+            machine.isReplaying(),
+            logMatched && !recovering && !machine.isAheadOfLog() && !machine.isReplaying()));
   }
 
   @Override

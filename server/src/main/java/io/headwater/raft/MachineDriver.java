@@ -16,9 +16,6 @@ import java.util.function.Consumer;
 final class MachineDriver {
   private static final byte[] NO_PAYLOAD = new byte[0];
 
-  /** A replay has ended once so little is unapplied, which takes tens of milliseconds. */
-  private static final long MAX_REPLAYED_BACKLOG_BYTES = 64 << 10;
-
   /** A busy follower collects this much for one store batch (journal/node-cpu.md). */
   private static final int DEFERRED_ENTRY_COUNT = 12;
 
@@ -39,10 +36,10 @@ final class MachineDriver {
   private final LogPosition initialPosition;
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicBoolean awaitingWindow = new AtomicBoolean();
+  private final ReplayTracker replay = new ReplayTracker();
   private State state = State.AHEAD_OF_LOG;
   private long dispatchedIndex;
   private boolean reading;
-  private boolean replaying;
   private long commitIndexAtTick;
   private boolean busy;
 
@@ -50,6 +47,7 @@ final class MachineDriver {
   private int generation;
 
   private volatile boolean stopped;
+  private volatile long appliedIndex;
 
   MachineDriver(GroupReplica replica, GroupReplica.Definition definition) {
     this.replica = replica;
@@ -77,14 +75,14 @@ final class MachineDriver {
     return state == State.AHEAD_OF_LOG;
   }
 
-  /** Returns whether the machine had to read entries from disk and has not caught up since. */
+  /** Returns whether the machine fell far behind its group and has not caught up since. */
   boolean isReplaying() {
-    if (state != State.VALID
-        || (dispatchedIndex >= replica.getCommitIndex()
-            && queuedBytes.get() <= MAX_REPLAYED_BACKLOG_BYTES)) {
-      replaying = false;
-    }
-    return replaying;
+    return state == State.VALID && replay.isReplaying();
+  }
+
+  /** Called when the log lacks committed entries, which will arrive faster than they apply. */
+  void noteMissedEntries() {
+    replay.startReplay();
   }
 
   long getDispatchedIndex() {
@@ -126,6 +124,7 @@ final class MachineDriver {
   private void markValidAt(long index) {
     state = State.VALID;
     dispatchedIndex = index;
+    appliedIndex = index;
     replica.advanceCommitIndex(index);
     log.markApplied(index);
     replica.markChanged();
@@ -133,6 +132,7 @@ final class MachineDriver {
 
   void invalidate() {
     state = State.INVALID;
+    replay.cancelReplay();
     generation++;
     dispatchedIndex = log.getBaseIndex();
     log.resetAppliedIndex();
@@ -142,6 +142,9 @@ final class MachineDriver {
     long commitIndex = replica.getCommitIndex();
     busy = commitIndex - commitIndexAtTick >= DEFERRED_ENTRY_COUNT / 2;
     commitIndexAtTick = commitIndex;
+    long leaderCommitIndex =
+        replica.getRole() instanceof Follower follower ? follower.getLeaderCommitIndex() : 0;
+    replay.handleTick(appliedIndex, Math.max(commitIndex, leaderCommitIndex));
   }
 
   /** Nobody waits for a follower that serves no reads, and a larger batch costs less per entry. */
@@ -170,7 +173,7 @@ final class MachineDriver {
         dispatchEntries(entries);
       } else {
         reading = true;
-        replaying = true;
+        replay.startReplay();
         log.readEntries(
             dispatchedIndex + 1, commitIndex, windowBytes, this::dispatchEntriesFromDisk);
       }
@@ -218,6 +221,7 @@ final class MachineDriver {
           new StateMachine.Entry(position, entry.configuration() ? NO_PAYLOAD : entry.payload()));
     }
     machine.applyEntries(committed);
+    appliedIndex = entries.getLast().index();
     queuedBytes.addAndGet(-byteCount);
     if (awaitingWindow.getAndSet(false)) {
       replica.context.scheduler.execute(replica::markChanged);

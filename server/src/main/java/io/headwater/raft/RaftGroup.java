@@ -17,7 +17,8 @@ public interface RaftGroup {
    * @param currentNodeIds on the leader, the replicas that respond and have nearly all entries
    * @param recovering whether this replica must catch up before it counts toward a quorum, or needs
    *     a snapshot before it holds any data
-   * @param replaying whether the state machine is far behind the log, as after a crash
+   * @param replaying whether the state machine is far behind the group, as after a restart
+   * @param current whether this replica leads, or has caught up with its leader
    */
   record Status(
       long term,
@@ -26,7 +27,8 @@ public interface RaftGroup {
       boolean membershipCommitted,
       List<Integer> currentNodeIds,
       boolean recovering,
-      boolean replaying) {}
+      boolean replaying,
+      boolean current) {}
 
   /**
    * Appends the non-empty {@code payload} if this replica leads in {@code term}. Proposals of one

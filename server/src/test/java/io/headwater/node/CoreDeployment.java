@@ -14,6 +14,7 @@ import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.record.Slots;
 import io.headwater.replication.ReplicationStatus.State;
+import io.headwater.runtime.Scheduler;
 import io.headwater.simulation.MemoryEngine;
 import io.headwater.simulation.SimulatedDisk;
 import io.headwater.simulation.SimulatedHighWaterMark;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -64,6 +66,10 @@ final class CoreDeployment {
 
   /** Applied at each start of a node. */
   UnaryOperator<Network> networkDecorator = UnaryOperator.identity();
+
+  /** Creates each of a node's partition threads, at each start. */
+  Function<SimulatedProcess, Scheduler> partitionSchedulerFactory =
+      SimulatedProcess::createScheduler;
 
   private final UnaryOperator<String> configEditor;
   private final Consumer<SimulatedProcess> processConfigurer;
@@ -150,7 +156,9 @@ final class CoreDeployment {
                 networkDecorator.apply(network.attach(process)),
                 simulator.splitRandom(),
                 process.createScheduler(),
-                List.of(process.createScheduler(), process.createScheduler()),
+                List.of(
+                    partitionSchedulerFactory.apply(process),
+                    partitionSchedulerFactory.apply(process)),
                 _ -> process.createScheduler(),
                 process.createExecutor(),
                 process.createBackgroundExecutor()));

@@ -1,0 +1,21 @@
+package io.headwater.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.cluster.ControlMessage.Announcement;
+import io.headwater.cluster.ControlMessage.Claim;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ControlMessageTest {
+  @Test
+  void announcementWithoutItsOptionalFieldIsNotLoaded() {
+    List<Claim> claims = List.of(new Claim(3, 7, true));
+    byte[] message = new Announcement(true, claims, true).encode();
+
+    assertThat(ControlMessage.decode(message)).isEqualTo(new Announcement(true, claims, true));
+    assertThat(ControlMessage.decode(Arrays.copyOf(message, message.length - 1)))
+        .isEqualTo(new Announcement(true, claims, false));
+  }
+}
