@@ -40,7 +40,10 @@ public final class ThreadPriorities {
     EVENT_LOOP(true, 0, 0),
     /** Runs briefly, and clients wait for it. */
     REQUEST(true, 0, 0),
-    /** Clients wait for it, but it also runs long batches. */
+    /** Like {@link #REQUEST}, but its system calls are too long for a request CPU. */
+ DISK_SYNC(true, 0, 0),
+
+ /** Clients wait for it, but it also runs long batches. */
     BATCH(true, 0, 0.32),
     /** Keeps its weight on shared CPUs: a Java thread that waits for one delays every safepoint. */
     BACKGROUND(false, 0, 0.5),
@@ -95,9 +98,9 @@ public final class ThreadPriorities {
   private final @Nullable CpuAssignment cpus;
   private final boolean exclusive;
   private final long systemCallNumber;
-  private Set<String> adjustedThreadIds = new HashSet<>();
+  private final Set<String> adjustedThreadIds = new HashSet<>();
 
-  private int eventLoopCount;
+  private Set<String> scannedThreadIds = new HashSet<>(); private int eventLoopCount;
 
   private ThreadPriorities(
       Map<Level, String> namePatterns,
@@ -142,19 +145,14 @@ public final class ThreadPriorities {
 
   private void scanThreads() throws IOException {
     int processNice = parseNice(Files.readString(Path.of("/proc/self/stat")));
-    Set<String> threadIds = new HashSet<>();
-    try (DirectoryStream<Path> tasks = Files.newDirectoryStream(TASK_DIRECTORY)) {
+    Set<String> threadIds = new HashSet<>(); try (DirectoryStream<Path> tasks = Files.newDirectoryStream(TASK_DIRECTORY)) {
       for (Path task : tasks) {
         String threadId = String.valueOf(task.getFileName());
-        if (adjustedThreadIds.contains(threadId) || adjustThread(task, threadId, processNice)) {
-          threadIds.add(threadId);
-        }
-      }
-    }
-    adjustedThreadIds = threadIds;
+        threadIds.add(threadId);
+ if (!adjustedThreadIds.contains(threadId) && (adjustThread(task, threadId, processNice) || scannedThreadIds.contains(threadId))) { adjustedThreadIds.add(threadId); } } } adjustedThreadIds.retainAll(threadIds); scannedThreadIds = threadIds;
   }
 
-  /** Returns false if the thread matches no pattern; it may not have set its name yet. */
+  /** Returns false if the thread matches no pattern; a new one may not have set its name yet. */
   private boolean adjustThread(Path task, String threadId, int processNice) {
     String name;
     try {
@@ -204,7 +202,7 @@ public final class ThreadPriorities {
           List.of(cpus.requestCpus().get(eventLoopCount++ % cpus.requestCpus().size()));
       case REQUEST -> exclusive ? cpus.listAllCpus() : cpus.requestCpus();
       case COMPILER -> exclusive ? cpus.listAllCpus() : cpus.workerCpus();
-      case BATCH, BACKGROUND, NATIVE_BACKGROUND -> cpus.workerCpus();
+      case DISK_SYNC, BATCH, BACKGROUND, NATIVE_BACKGROUND -> cpus.workerCpus();
     };
   }
 
