@@ -65,6 +65,9 @@ public final class NodeJvmOptions {
     // too (journal/latency.md).
     options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
 
+    // Netty would record a stack trace for one buffer in 128, on the event loops.
+    options.add("-Dio.netty.leakDetection.level=disabled");
+
     // Sizes the collector's and the compiler's thread pools.
     options.add("-XX:ActiveProcessorCount=" + config.node().cores());
     String extraOptions = System.getenv(EXTRA_OPTIONS_VARIABLE);

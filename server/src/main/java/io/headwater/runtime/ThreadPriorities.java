@@ -41,9 +41,9 @@ public final class ThreadPriorities {
     /** Runs briefly, and clients wait for it. */
     REQUEST(true, 0, 0),
     /** Like {@link #REQUEST}, but its system calls are too long for a request CPU. */
- DISK_SYNC(true, 0, 0),
+    DISK_SYNC(true, 0, 0),
 
- /** Clients wait for it, but it also runs long batches. */
+    /** Clients wait for it, but it also runs long batches. */
     BATCH(true, 0, 0.32),
     /** Keeps its weight on shared CPUs: a Java thread that waits for one delays every safepoint. */
     BACKGROUND(false, 0, 0.5),
@@ -100,7 +100,8 @@ public final class ThreadPriorities {
   private final long systemCallNumber;
   private final Set<String> adjustedThreadIds = new HashSet<>();
 
-  private Set<String> scannedThreadIds = new HashSet<>(); private int eventLoopCount;
+  private Set<String> scannedThreadIds = new HashSet<>();
+  private int eventLoopCount;
 
   private ThreadPriorities(
       Map<Level, String> namePatterns,
@@ -145,11 +146,19 @@ public final class ThreadPriorities {
 
   private void scanThreads() throws IOException {
     int processNice = parseNice(Files.readString(Path.of("/proc/self/stat")));
-    Set<String> threadIds = new HashSet<>(); try (DirectoryStream<Path> tasks = Files.newDirectoryStream(TASK_DIRECTORY)) {
+    Set<String> threadIds = new HashSet<>();
+    try (DirectoryStream<Path> tasks = Files.newDirectoryStream(TASK_DIRECTORY)) {
       for (Path task : tasks) {
         String threadId = String.valueOf(task.getFileName());
         threadIds.add(threadId);
- if (!adjustedThreadIds.contains(threadId) && (adjustThread(task, threadId, processNice) || scannedThreadIds.contains(threadId))) { adjustedThreadIds.add(threadId); } } } adjustedThreadIds.retainAll(threadIds); scannedThreadIds = threadIds;
+        if (!adjustedThreadIds.contains(threadId)
+            && (adjustThread(task, threadId, processNice) || scannedThreadIds.contains(threadId))) {
+          adjustedThreadIds.add(threadId);
+        }
+      }
+    }
+    adjustedThreadIds.retainAll(threadIds);
+    scannedThreadIds = threadIds;
   }
 
   /** Returns false if the thread matches no pattern; a new one may not have set its name yet. */
@@ -174,7 +183,9 @@ public final class ThreadPriorities {
     }
     Level level = match.get();
     CoreAffinity.confineThread(Integer.parseInt(threadId), selectCpus(level));
-    int nice = Math.min(MAX_NICE, processNice + level.niceIncrement);
+    // On saturated shared CPUs, a compaction with a low weight would hold locks that reads need.
+    boolean shared = cpus != null && !exclusive;
+    int nice = Math.min(MAX_NICE, processNice + (shared ? 0 : level.niceIncrement));
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
       attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);

@@ -61,6 +61,12 @@ final class RocksOptions implements AutoCloseable {
   /** With fewer filter and index partitions, a lookup misses the CPU's caches less often. */
   private static final long METADATA_BLOCK_BYTES = 32 << 10;
 
+  /**
+   * The size ratio of the record levels. The last one compresses better, so RocksDB's default of 10
+   * would rewrite 16 of its records for each new one (journal/catch-up-cpu.md).
+   */
+  private static final double RECORD_LEVEL_MULTIPLIER = 4;
+
   private static final int BLOOM_BITS_PER_KEY = 10;
 
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
@@ -168,7 +174,8 @@ final class RocksOptions implements AutoCloseable {
       options.setOptimizeFiltersForHits(family == Family.RECORDS);
     }
     if (family == Family.RECORDS) {
-      // The last level has nine tenths of the bytes; the others have most of the rewrites.
+      options.setMaxBytesForLevelMultiplier(RECORD_LEVEL_MULTIPLIER);
+      // The last level has most of the bytes.
       options.setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
       options.setBottommostCompressionOptions(
           addResource(new CompressionOptions()).setEnabled(true).setLevel(1));
