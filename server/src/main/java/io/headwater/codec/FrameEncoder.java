@@ -67,7 +67,7 @@ public final class FrameEncoder implements AutoCloseable {
     model.codePackets(packets);
     coder.finishEncoding();
     ByteWriter frame = new ByteWriter().writeByte(FORMAT_VERSION).writeBoolean(size == Size.LARGE);
-    bulk.writeTo(frame, effort == Effort.FAST ? FAST_ZSTD_LEVEL : MAXIMUM_ZSTD_LEVEL);
+    bulk.writeTo(frame, effort == Effort.MAXIMUM ? MAXIMUM_ZSTD_LEVEL : FAST_ZSTD_LEVEL);
     frame.writeInt(PacketChecksum.computeChecksum(packets));
     return frame.writeBytes(modelled.getBuffer(), 0, modelled.getLength()).toByteArray();
   }

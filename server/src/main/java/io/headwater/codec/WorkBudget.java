@@ -20,7 +20,10 @@ final class WorkBudget {
 
   private long remainingWork = MAX_FAST_WORK;
 
+  private boolean modelsRecords;
+
   void startFrame(Effort effort) {
+    modelsRecords = effort != Effort.MINIMUM;
     remainingWork =
         effort == Effort.MAXIMUM
             ? MAX_FRAME_WORK
@@ -33,7 +36,7 @@ final class WorkBudget {
   }
 
   boolean allowsRecord() {
-    return remainingWork > 0;
+    return modelsRecords && remainingWork > 0;
   }
 
   boolean allowsDelta() {

@@ -5,7 +5,7 @@ import io.headwater.codec.Effort;
 /**
  * Chooses the effort and size of frames from the rates of the link and the encoder. {@link
  * Effort#MAXIMUM} gets only the time that the link needs anyway for frames already encoded, so a
- * slow encoder mixes both efforts and never leaves the link idle.
+ * slow encoder mixes efforts. One that is busy while the link is not uses {@link Effort#MINIMUM}.
  */
 final class FramePlanner {
   /** The next frame; {@code maxBytes} is uncompressed. */
@@ -23,6 +23,9 @@ final class FramePlanner {
   /** Makes a stale estimate, from a cold JIT compiler or a busy CPU, get measured again. */
   private static final double RECOVERY_PER_SKIPPED_FRAME = 1.02;
 
+  private static final double BUSY_FRAME_SECONDS = 2 * FRAME_SECONDS / 3;
+
+  private double meanFrameSeconds;
   private double fastBytesPerSecond = 100e6;
   private double maximumBytesPerSecond = 5e6;
 
@@ -30,10 +33,12 @@ final class FramePlanner {
    * Plans the next frame.
    *
    * @param linkBytesPerSecond the link's rate in uncompressed bytes
+   * @param linkLimited whether the link has recently held a frame back
    * @param spareSeconds how long the link is busy with encoded frames; 0 unless it is the
    *     bottleneck
    */
-  Plan planFrame(double linkBytesPerSecond, double spareSeconds, long firstPacketBytes) {
+  Plan planFrame(
+      double linkBytesPerSecond, boolean linkLimited, double spareSeconds, long firstPacketBytes) {
     if (spareSeconds >= FRAME_SECONDS / 2) {
       double affordableBytes = maximumBytesPerSecond * spareSeconds;
       if (affordableBytes >= Math.max(firstPacketBytes, MIN_FRAME_BYTES)) {
@@ -42,7 +47,9 @@ final class FramePlanner {
       }
       maximumBytesPerSecond *= RECOVERY_PER_SKIPPED_FRAME;
     }
-    return createPlan(Effort.FAST, limitToEncoder(linkBytesPerSecond) * FRAME_SECONDS);
+    Effort effort =
+        !linkLimited && meanFrameSeconds > BUSY_FRAME_SECONDS ? Effort.MINIMUM : Effort.FAST;
+    return createPlan(effort, limitToEncoder(linkBytesPerSecond) * FRAME_SECONDS);
   }
 
   /** Returns the lower of {@code linkBytesPerSecond} and the encoder's highest rate. */
@@ -52,11 +59,15 @@ final class FramePlanner {
 
   /** Records that the encoder took {@code elapsedNanos}, waits for the CPU included. */
   void recordFrame(Effort effort, long uncompressedBytes, long elapsedNanos) {
+    if (effort != Effort.MAXIMUM) {
+      // One pause of the process must not count as a busy encoder.
+      meanFrameSeconds += (Math.min(elapsedNanos / 1e9, 2 * FRAME_SECONDS) - meanFrameSeconds) / 8;
+    }
     if (uncompressedBytes < MIN_MEASURED_BYTES) {
       return;
     }
     double bytesPerSecond = uncompressedBytes * 1e9 / Math.max(1, elapsedNanos);
-    if (effort == Effort.FAST) {
+    if (effort != Effort.MAXIMUM) {
       fastBytesPerSecond += (bytesPerSecond - fastBytesPerSecond) / 8;
     } else {
       maximumBytesPerSecond += (bytesPerSecond - maximumBytesPerSecond) / 4;

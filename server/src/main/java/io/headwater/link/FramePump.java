@@ -100,7 +100,10 @@ final class FramePump {
     boolean needsMaximum = connection.isLinkLimited() && !isDecoderSlow();
     FramePlanner.Plan plan =
         planner.planFrame(
-            linkBytesPerSecond, needsMaximum ? unsentSeconds : 0, queue.getFirstPacketBytes());
+            linkBytesPerSecond,
+            connection.isLinkLimited(),
+            needsMaximum ? unsentSeconds : 0,
+            queue.getFirstPacketBytes());
     long nowNanos = node.clock().getNanoTime();
     long waitNanos = lastFrameNanos + BATCH_NANOS - nowNanos;
     if (queuedBytes < plan.maxBytes() && waitNanos > 0) {

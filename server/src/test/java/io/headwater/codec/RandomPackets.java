@@ -27,7 +27,7 @@ final class RandomPackets {
   }
 
   Effort selectEffort() {
-    return random.nextBoolean() ? Effort.FAST : Effort.MAXIMUM;
+    return Effort.values()[random.nextInt(Effort.values().length)];
   }
 
   List<Packet> createPackets() {

@@ -15,7 +15,8 @@ class FramePlannerTest {
   private final FramePlanner planner = new FramePlanner();
 
   private FramePlanner.Plan planFrame(double spareSeconds, long firstPacketBytes) {
-    return planner.planFrame(LINK_BYTES_PER_SECOND, spareSeconds, firstPacketBytes);
+    return planner.planFrame(
+        LINK_BYTES_PER_SECOND, spareSeconds > 0, spareSeconds, firstPacketBytes);
   }
 
   private void measureMaximumAtOneMegabytePerSecond() {
@@ -30,6 +31,23 @@ class FramePlannerTest {
     assertThat(planFrame(0, 1000)).isEqualTo(new FramePlanner.Plan(Effort.FAST, 300_000));
     assertThat(planFrame(0.035, 1000)).isEqualTo(new FramePlanner.Plan(Effort.MAXIMUM, 35_000));
     assertThat(planFrame(0.035, 64_000).effort()).isEqualTo(Effort.FAST);
+  }
+
+  @Test
+  void usesMinimumOnlyWhileTheEncoderIsBusyAndTheLinkIsNot() {
+    planner.recordFrame(Effort.FAST, 100_000, 5_000_000_000L);
+    assertThat(planFrame(0, 1000).effort()).isEqualTo(Effort.FAST);
+
+    for (int frame = 0; frame < 20; frame++) {
+      planner.recordFrame(Effort.FAST, 100_000, 30_000_000);
+    }
+    assertThat(planFrame(0, 1000).effort()).isEqualTo(Effort.MINIMUM);
+    assertThat(planFrame(0.001, 1000).effort()).isEqualTo(Effort.FAST);
+
+    for (int frame = 0; frame < 20; frame++) {
+      planner.recordFrame(Effort.MINIMUM, 1000, 1_000_000);
+    }
+    assertThat(planFrame(0, 1000).effort()).isEqualTo(Effort.FAST);
   }
 
   @Test
