@@ -91,6 +91,7 @@ public final class Node implements AutoCloseable {
         RespServer.start(
             new InetSocketAddress(address.host(), address.port()),
             threads.getClientThreadCount(),
+            threads.findSharedClientLoop(),
             config.clients(),
             security,
             metrics,
@@ -293,7 +294,7 @@ public final class Node implements AutoCloseable {
             new FileDisk(directory.getLogDirectory()),
             MappedHighWaterMark.openForDirectory(directory.getLogDirectory()),
             new SystemClock(),
-            threads.createEventLoop("consensus"),
+            threads.getConsensusLoop(),
             threads.createScheduler("log-sync"),
             threads.createLogIoPool()),
         opened.store(),

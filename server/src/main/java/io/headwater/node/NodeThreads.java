@@ -16,6 +16,7 @@ import io.headwater.runtime.ThrottledBackgroundExecutor.Limits;
 import io.headwater.security.NodeSecurity;
 import io.headwater.transport.NettyNetwork;
 import io.headwater.transport.Network;
+import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -36,6 +37,7 @@ final class NodeThreads implements AutoCloseable {
   private final @Nullable CpuAssignment cpus;
   private final Consumer<Throwable> fatalErrorHandler;
   private final NettyNetwork network;
+  private final Scheduler consensusLoop;
   private final ThrottledBackgroundExecutor backgroundExecutor;
   private final List<Runnable> stopSteps = new CopyOnWriteArrayList<>();
 
@@ -48,6 +50,7 @@ final class NodeThreads implements AutoCloseable {
     this.cpus = config.node().cpus();
     this.fatalErrorHandler = fatalErrorHandler;
     network = new NettyNetwork(fatalErrorHandler, security);
+    consensusLoop = network.createScheduler("consensus");
     if (security != null) {
       createScheduler("security-reload")
           .scheduleRepeatedly(NodeSecurity.RELOAD_PERIOD, security::reloadFiles);
@@ -57,7 +60,7 @@ final class NodeThreads implements AutoCloseable {
     long maxRate = config.storage().backgroundMaxBytesPerSecond();
     backgroundExecutor =
         new ThrottledBackgroundExecutor(
-            Math.clamp(cores / 2, 1, 4),
+            Math.clamp(cores - 1L, 1, 4),
             new Limits(
                 Math.min(config.storage().backgroundMinBytesPerSecond(), maxRate),
                 maxRate,
@@ -79,7 +82,9 @@ final class NodeThreads implements AutoCloseable {
             Level.EVENT_LOOP,
             "client|consensus",
             Level.REQUEST,
-            "read-|VM Thread|ZDriver", Level.DISK_SYNC, "log-sync",
+            "read-|VM Thread|ZDriver",
+            Level.DISK_SYNC,
+            "log-sync",
             Level.BATCH,
             "partition|link-decode|ZWorker",
             Level.BACKGROUND,
@@ -98,6 +103,20 @@ final class NodeThreads implements AutoCloseable {
 
   BackgroundExecutor getBackgroundExecutor() {
     return backgroundExecutor;
+  }
+
+  Scheduler getConsensusLoop() {
+    return consensusLoop;
+  }
+
+  /**
+   * Returns null unless there is one request CPU, on which two event loops would only wake each
+   * other.
+   */
+  @Nullable EventLoop findSharedClientLoop() {
+    return cpus != null && cpus.requestCpus().size() == 1
+        ? NettyNetwork.getEventLoop(consensusLoop)
+        : null;
   }
 
   /** Of several request CPUs, one is for the consensus thread. */

@@ -9,16 +9,20 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -42,10 +46,14 @@ public final class RespServer implements AutoCloseable {
   private final Map<EventExecutor, Dispatcher> dispatchers = new HashMap<>();
   private final ConnectionDrainer drainer;
   private final Channel listener;
+  private final boolean ownsEventLoops;
+  private final ChannelGroup channels =
+      new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, /* stayClosed= */ true);
 
   /**
    * Listens on {@code address} and serves clients on {@code threadCount} event loops.
    *
+   * @param sharedLoop if not null, it serves the clients instead, and the caller stops it
    * @param topology called on event loops for every batch of requests, so it must be cheap
    * @param security null for plaintext connections without authentication
    * @param metrics a new instance, which the caller may already have given to its readers
@@ -54,13 +62,17 @@ public final class RespServer implements AutoCloseable {
   public static RespServer start(
       InetSocketAddress address,
       int threadCount,
+      @Nullable EventLoop sharedLoop,
       ClientLimits limits,
       @Nullable NodeSecurity security,
       ClientMetrics metrics,
       KeyValueService service,
       Supplier<Topology> topology) {
     return new RespServer(
-        address, threadCount, new ServerState(service, topology, limits, security, metrics));
+        address,
+        threadCount,
+        sharedLoop,
+        new ServerState(service, topology, limits, security, metrics));
   }
 
   /** Starts a server with default limits and its own metrics. */
@@ -72,6 +84,7 @@ public final class RespServer implements AutoCloseable {
     return start(
         address,
         threadCount,
+        null,
         ClientLimits.createDefault(),
         null,
         new ClientMetrics(),
@@ -80,14 +93,21 @@ public final class RespServer implements AutoCloseable {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Sampling ends with the event loops.
-  private RespServer(InetSocketAddress address, int threadCount, ServerState state) {
+  private RespServer(
+      InetSocketAddress address,
+      int threadCount,
+      @Nullable EventLoop sharedLoop,
+      ServerState state) {
+    ownsEventLoops = sharedLoop == null;
     this.state = state;
     drainer = new ConnectionDrainer(state.metrics);
     eventLoops =
-        new MultiThreadIoEventLoopGroup(
-            threadCount,
-            new DefaultThreadFactory("client"),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        sharedLoop != null
+            ? sharedLoop
+            : new MultiThreadIoEventLoopGroup(
+                threadCount,
+                new DefaultThreadFactory("client"),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     eventLoops.forEach(loop -> dispatchers.put(loop, new Dispatcher(loop, state)));
     ChannelFuture bound =
         new ServerBootstrap()
@@ -143,9 +163,14 @@ public final class RespServer implements AutoCloseable {
   /** Closes the port and all connections. The outcome of unanswered writes is unknown. */
   @Override
   public void close() {
-    eventLoops
-        .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .awaitUninterruptibly();
+    if (ownsEventLoops) {
+      eventLoops
+          .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          .awaitUninterruptibly();
+    } else {
+      channels.add(listener);
+      channels.close().awaitUninterruptibly();
+    }
   }
 
   /** Builds the pipeline of a new connection. */
@@ -158,6 +183,7 @@ public final class RespServer implements AutoCloseable {
             channel, Objects.requireNonNull(dispatchers.get(channel.eventLoop())), state);
     channel.pipeline().addLast(connection);
     drainer.addConnection(connection);
+    channels.add(channel);
     channel.closeFuture().addListener(_ -> state.metrics.connectionCount.decrementAndGet());
     if (state.metrics.connectionCount.incrementAndGet() > state.limits.maxConnections()) {
       state.metrics.addCount(Counter.CONNECTIONS_REJECTED, 1);

@@ -176,6 +176,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return scheduler;
   }
 
+  /** Returns the event loop behind a result of {@link #createScheduler}. */
+  public static EventLoop getEventLoop(Scheduler scheduler) {
+    return requireEventLoop(scheduler).eventLoop;
+  }
+
   private static EventLoopScheduler requireEventLoop(Scheduler scheduler) {
     if (scheduler instanceof EventLoopScheduler eventLoopScheduler) {
       return eventLoopScheduler;

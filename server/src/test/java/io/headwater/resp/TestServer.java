@@ -30,7 +30,7 @@ final class TestServer implements AutoCloseable {
 
   TestServer(ClientLimits limits) {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server = RespServer.start(address, 2, limits, null, metrics, service, () -> topology);
+    server = RespServer.start(address, 2, null, limits, null, metrics, service, () -> topology);
     setLeaders(false, _ -> 0);
   }
 
