@@ -27,7 +27,7 @@ final class RandomPackets {
   }
 
   Effort selectEffort() {
-    return Effort.values()[random.nextInt(Effort.values().length)];
+    return List.of(Effort.values()).get(random.nextInt(Effort.values().length));
   }
 
   List<Packet> createPackets() {

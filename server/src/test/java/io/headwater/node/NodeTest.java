@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +98,24 @@ class NodeTest {
       assertThat(files.filter(file -> file.getFileName().toString().startsWith("store")))
           .hasSize(2);
     }
+  }
+
+  @Test
+  void singleRequestCpuServesClientsOnTheConsensusThread() throws IOException {
+    Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
+    Node node =
+        startNode(
+            "a-1",
+            text -> text.replace("cores = 2", "cores = 2, request_cpus = [0], worker_cpus = [1]"));
+
+    await().atMost(TIMEOUT).until(() -> sendCommand("SET key value").startsWith("+OK"));
+    assertThat(Thread.getAllStackTraces().keySet())
+        .filteredOn(thread -> !earlierThreads.contains(thread))
+        .noneMatch(thread -> thread.getName().startsWith("client"));
+
+    node.close();
+    startReadyNode();
+    assertThat(sendCommand("GET key")).contains("value");
   }
 
   @Test
