@@ -49,6 +49,9 @@ final class LocalLeadership {
    */
   private static final Duration WARM_UP_PERIOD = Duration.ofSeconds(40);
 
+  /** Under load, a stopping node spreads its transfers over this time (journal/node-failure.md). */
+  private static final Duration HANDOVER_PERIOD = Duration.ofSeconds(1);
+
   private static final Duration LOAD_SAMPLE_PERIOD = Duration.ofSeconds(1);
   private static final long MIN_LOADED_OPERATIONS_PER_SAMPLE = 5000;
 
@@ -149,6 +152,7 @@ final class LocalLeadership {
   CompletableFuture<Boolean> handOverLeadership() {
     stopping = true;
     backoffs.clear();
+    transferTimesNanos.clear();
     announceState();
     List<Integer> groupIds = new ArrayList<>();
     for (int groupId : termsByGroup.keySet()) {
@@ -237,7 +241,9 @@ final class LocalLeadership {
 
   private Duration computeTransferDelay(int groupId) {
     double fraction = loaded ? (groupId * GOLDEN_RATIO) % 1 : 0;
-    return MIN_CURRENT_TIME.plusMillis((long) (fraction * WARM_UP_PERIOD.toMillis()));
+    return stopping
+        ? Duration.ofMillis((long) (fraction * HANDOVER_PERIOD.toMillis()))
+        : MIN_CURRENT_TIME.plusMillis((long) (fraction * WARM_UP_PERIOD.toMillis()));
   }
 
   private boolean isTransferDue(int groupId) {
@@ -245,7 +251,7 @@ final class LocalLeadership {
         transferTimesNanos.computeIfAbsent(
             groupId, _ -> context.computeDeadline(computeTransferDelay(groupId)));
     Backoff backoff = backoffs.get(groupId);
-    return (mustHandOver() || context.hasPassed(transferTimeNanos))
+    return (node.isDiskFull() || context.hasPassed(transferTimeNanos))
         && (backoff == null || context.hasPassed(backoff.endNanos()));
   }
 
