@@ -36,9 +36,7 @@ class RestartTest {
 
   @Test
   void nodeOfLoadedSiteIsReadyOnceItHasTheMissedWrites() {
-    var client = new SimulatedProcess(deployment.simulator, "client");
-    client.createScheduler().scheduleRepeatedly(Duration.ofMillis(5), this::submitReads);
-    deployment.simulator.runFor(Duration.ofSeconds(2));
+    startReadLoad();
 
     deployment.startNode("a-1");
     deployment.simulator.runUntil(deployment.getCore("a-1")::isReady, Duration.ofSeconds(2));
@@ -66,6 +64,27 @@ class RestartTest {
     deployment.waitUntilReady();
 
     assertThat(countLeaders("a-1")).isEqualTo(PARTITION_COUNT / 3);
+  }
+
+  @Test
+  void nextLoadedNodeHandsItsPartitionsOverGradually() {
+    startReadLoad();
+    deployment.startNode("a-1");
+    deployment.waitUntilReady();
+    long leaderCount = countLeaders("a-2");
+
+    CompletableFuture<Boolean> handover = deployment.getCore("a-2").handOverLeadership();
+    deployment.simulator.runFor(Duration.ofMillis(500));
+
+    assertThat(countLeaders("a-2")).isStrictlyBetween(0L, leaderCount);
+    assertThat(deployment.awaitResult(handover)).isTrue();
+    assertThat(countLeaders("a-2")).isZero();
+  }
+
+  private void startReadLoad() {
+    var client = new SimulatedProcess(deployment.simulator, "client");
+    client.createScheduler().scheduleRepeatedly(Duration.ofMillis(5), this::submitReads);
+    deployment.simulator.runFor(Duration.ofSeconds(2));
   }
 
   private void submitReads() {
