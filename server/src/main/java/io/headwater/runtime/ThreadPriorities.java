@@ -183,9 +183,9 @@ public final class ThreadPriorities {
     }
     Level level = match.get();
     CoreAffinity.confineThread(Integer.parseInt(threadId), selectCpus(level));
-    // On saturated shared CPUs, a compaction with a low weight would hold locks that reads need.
+    // On saturated shared CPUs, a starved compaction would hold locks that reads need.
     boolean shared = cpus != null && !exclusive;
-    int nice = Math.min(MAX_NICE, processNice + (shared ? 0 : level.niceIncrement));
+    int nice = Math.min(MAX_NICE, processNice + level.niceIncrement / (shared ? 2 : 1));
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
       attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);

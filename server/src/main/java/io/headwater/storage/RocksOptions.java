@@ -62,10 +62,13 @@ final class RocksOptions implements AutoCloseable {
   private static final long METADATA_BLOCK_BYTES = 32 << 10;
 
   /**
-   * The size ratio of the record levels. The last one compresses better, so RocksDB's default of 10
-   * would rewrite 16 of its records for each new one (journal/catch-up-cpu.md).
+   * The size ratio of the record levels. With RocksDB's default of 10, each merge of level 0
+   * rewrites most of the last level (journal/catch-up-cpu.md).
    */
   private static final double RECORD_LEVEL_MULTIPLIER = 4;
+
+  private static final int RECORD_SLOWDOWN_FILE_COUNT = 40;
+  private static final int RECORD_STOP_FILE_COUNT = 56;
 
   private static final int BLOOM_BITS_PER_KEY = 10;
 
@@ -174,7 +177,13 @@ final class RocksOptions implements AutoCloseable {
       options.setOptimizeFiltersForHits(family == Family.RECORDS);
     }
     if (family == Family.RECORDS) {
-      options.setMaxBytesForLevelMultiplier(RECORD_LEVEL_MULTIPLIER);
+      // Only a cache miss probes these files, so twice as many may wait for one merge.
+      options
+          .setLevel0FileNumCompactionTrigger(2 * options.level0FileNumCompactionTrigger())
+          .setLevel0SlowdownWritesTrigger(RECORD_SLOWDOWN_FILE_COUNT)
+          .setLevel0StopWritesTrigger(RECORD_STOP_FILE_COUNT)
+          .setMaxBytesForLevelBase(4 * options.maxBytesForLevelBase())
+          .setMaxBytesForLevelMultiplier(RECORD_LEVEL_MULTIPLIER);
       // The last level has most of the bytes.
       options.setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
       options.setBottommostCompressionOptions(
