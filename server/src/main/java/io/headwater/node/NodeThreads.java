@@ -33,6 +33,9 @@ final class NodeThreads implements AutoCloseable {
   /** One thread reads old entries or snapshots while the other prepares a log segment. */
   private static final int LOG_IO_THREAD_COUNT = 2;
 
+  /** A write p99 of 20 ms slows background work as a read p99 of 4 ms does. */
+  private static final int WRITE_LATENCY_DIVISOR = 5;
+
   private final int cores;
   private final @Nullable CpuAssignment cpus;
   private final Consumer<Throwable> fatalErrorHandler;
@@ -65,8 +68,15 @@ final class NodeThreads implements AutoCloseable {
                 Math.min(config.storage().backgroundMinBytesPerSecond(), maxRate),
                 maxRate,
                 Limits.TARGET_READ_LATENCY),
-            () -> TimeUnit.MICROSECONDS.toNanos(metrics.getReadLatencies().getRecentP99Micros()),
+            () -> computeForegroundLatencyNanos(metrics),
             fatalErrorHandler);
+  }
+
+  private static long computeForegroundLatencyNanos(ClientMetrics metrics) {
+    return TimeUnit.MICROSECONDS.toNanos(
+        Math.max(
+            metrics.getReadLatencies().getRecentP99Micros(),
+            metrics.getWriteLatencies().getRecentP99Micros() / WRITE_LATENCY_DIVISOR));
   }
 
   /** Call this only in a process that runs nothing but one node. */

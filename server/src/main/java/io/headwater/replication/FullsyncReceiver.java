@@ -24,6 +24,9 @@ final class FullsyncReceiver {
   /** The keys of an {@code Ask} and, once it is answered, what the sink reported for them. */
   private record Question(List<Key> keys, List<SinkMessage.Holding> holdings) {}
 
+  /** What a repair is charged to the background rate limit. Most write a whole record. */
+  private static final long THROTTLED_BYTES_PER_REPAIR = 4096;
+
   private final LeaderContext context;
   private final SessionChannel channel;
   private final SessionScope scope;
@@ -94,7 +97,7 @@ final class FullsyncReceiver {
     // The source sends no repair before this answer, so the background rate limit also paces
     // repairs.
     scope.readInBackground(
-        keys.size() * StatementApplier.THROTTLED_BYTES_PER_KEY,
+        keys.size() * THROTTLED_BYTES_PER_REPAIR,
         view -> RepairReader.readHoldings(view, keys, ask, coverage, position),
         holdings -> {
           questions.put(ask.requestId(), new Question(keys, holdings));

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class StatementApplier {
   private static final Logger LOGGER = LoggerFactory.getLogger(StatementApplier.class);
 
-  /** What a repaired or replayed key is charged to the background rate limit of a sink's leader. */
+  /** What a replayed key is charged to the background rate limit of a sink's leader. */
   static final long THROTTLED_BYTES_PER_KEY = 1024;
 
   private static final int PAGE_SIZE = 1024;
