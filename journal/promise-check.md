@@ -62,3 +62,19 @@ Both were reviewed by someone who did not write them.
   only the reset site. Accepted.
 - The switchover test repeats the command while it is refused because the target is not streaming. That
   refusal changes nothing, and any other error still fails the test. Accepted.
+
+## Ports in the ephemeral range
+
+At `e8d4155`, seeds 901 and 902 ran with `--base-port` 33000 and 34000. They failed after 85 and 14 s, because a
+stopped node's port was in use. Seed 901 also had 100 violations in four checkers of answers.
+
+Its wrong replies all came from the port of a killed node. Each was the request itself: `corrupt-11336` is the hash
+of `GET`, and `corrupt-14042` that of `SET`. The kernel had given a reconnecting client that port as its source port,
+so the socket connected to itself. Without the 114 successful replies from that port after the kill, the 100 violations
+disappear. Seed 902 had no wrong answer; the owner of its port had gone before it could be identified.
+
+Both seeds ran once more with the same options, while another process kept the ports bound without listening. Too
+little machine time remained, so both were stopped before their final reads. The client still accepts a connection
+to itself, and `--base-port` still accepts an ephemeral port.
+
+In the second run of seed 902, a reset sink stayed `disconnected` for about a minute after all partitions had leaders again.
