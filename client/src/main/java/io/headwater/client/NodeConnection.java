@@ -173,11 +173,9 @@ final class NodeConnection {
     openChannels.add(channel);
     connection.addListener(
         result -> {
-          if (result.isSuccess()) {
-            flushCommands();
-          } else {
-            failConnection(String.valueOf(result.cause().getMessage()));
-          }
+          if (!result.isSuccess()) { failConnection(String.valueOf(result.cause().getMessage())); } else if (connection.channel().localAddress().equals(connection.channel().remoteAddress())) {
+ // TCP allows this when nothing listens on a local port in the ephemeral range.
+ failConnection("nothing listens there, and the socket connected to itself"); } else { flushCommands(); }
         });
   }
 
