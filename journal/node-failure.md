@@ -73,5 +73,40 @@ With default placement, `c1af521` was ready after 11.1 s; two more such runs wer
 - **Pinning was not the only cause**, as first guessed: default placement is 4 s slower too. Readiness waits until every partition
   has its preferred leader, or for 5 s after the replay. Leaders now return over 40 s, so that timeout always expires. This follows
   from the code and was not isolated.
-- **The stall is older than both changes**, and was not diagnosed. In two runs it began in the window of the first stop, mainly at
+- **The stall is older than both changes**. In two runs it began in the window of the first stop, mainly at
   the second node.
+
+## A node led before it had applied the writes that it missed
+
+A replica counted as replaying only after it had read entries from disk. A graceful stop flushes the store, and 5 s of
+missed writes are 22 MB, which fit in the log's 32 MiB cache. So the restarted node accepted leadership at once, with more than a
+second of work queued. Partition 0 has the shortest transfer delay, prefers the first node, and is handed to the second. The
+second node held its requests until the new leader served, which blocked the pipelined connections.
+
+With a log line added to `df3a4a0`, the one run of three that stalled showed group 0 serving 1,423 ms after its election. No other
+election exceeded 150 ms. `RestartTest` reproduces it. Two guesses were wrong: a quorum that waits for the previous
+node, and a connection timeout.
+
+`b1d0ded` starts a replay also when a voter's log lacks committed entries, and ends it by time (`ReplayTracker`). The former limit of
+64 KiB per group could hide most of a second of this load. A rule for every backlog was rejected on paper: a busy
+sink would keep leaving the replica lists. Readiness now waits for the replay, and not for leaders that a loaded peer holds.
+
+Earlier readiness made read p99 worse, probably because the next stop moved a third of the site's load to a colder JVM at once.
+`1bd170a` spreads a loaded node's handover over 1 s, and the stop takes that much longer. No other period was tried.
+
+Each pair of rows alternated. No completed run had a wrong answer.
+
+| Rolling restart | Wait | Slowest write, ms | Ready after, s | Worst node's read p99, ms |
+|---|---|---|---|---|
+| `df3a4a0` with that log line | 386, 4, 4 | 122, 125, **1,737** | 9.7 to 14.8 | 52, 63, **1,401** |
+| `df3a4a0` with the change of `b1d0ded` | 90, 1, 1 | 213, 230, 236 | 6.9 to 9.9 | 110, 79, 101 |
+| `b1d0ded` | 19, 0, 2 | 301, 184, 206 | 6.3 to 12.6 | 174, 67, 68 |
+| `1bd170a` | 1, 1, 63 | 115, 96, 92 | 7.4 to 9.7 | 23, 19, 17 |
+
+| SIGKILL, pinned, `--settle 40s` | Wait | Slowest write, ms | Ready after, s | Other nodes' worst read p99, ms |
+|---|---|---|---|---|
+| `df3a4a0` | 394, 237, 2 | Run timed out, 272, 169 | 16.0, 14.1 | 93, 9.0 |
+| `f99dc05` | 227, 145, 208 | 231, 303, 283 | 12.7, 10.5, 12.0 | 52, 124, 34 |
+
+`LocalLeadership` keeps its two ways to pace transfers. The restart's delay per partition would add up to 40 s to a move. The
+rebalance's rate per node would not pace a restart in a large site, where each peer returns about one partition.

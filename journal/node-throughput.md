@@ -75,6 +75,19 @@ More threads raised the node's run-queue wait from 3.7 to 6 s per second. Neithe
 A rebuild is bound by its one thread, at 107 MB/s. That, more than the throttle, is what isolates reads from it.
 The read pool takes 3.5 cores at this miss rate, nearly half of it in the kernel; asynchronous reads were not tried.
 
+**Rerun with the small nodes' allocator settings and 32 KiB index partitions.** Read p99 in ms. The commits did not alternate,
+because the older one cannot read the newer log. Resident memory peaked at 749 MiB of the 1 GiB budget under load.
+
+| Commit | Wait | Before the heal | Fullsync and rebuild | Rebuild alone | Rebuild, s |
+|---|---|---|---|---|---|
+| `0f5a1f3` | | 4.7 to 6.4 | 7.3 | 6.0 to 6.9 | 127 |
+| `0f5a1f3`, no throttle | | 4.5 to 6.8 | 7.6 | 5.9 to 7.8, once 51 | 121 |
+| `f99dc05`, directly after the preload | Not recorded | 6.5 to 14.3 | 10.6 | 5.8 to 7.4 | 130 |
+| `f99dc05` | 15 | 5.0 to 6.7 | 7.6 | 6.1 to 6.9 | 126 |
+| `f99dc05` | 5 | 4.9 to 6.2 | 7.8 | 6.3 to 7.4 | 127 |
+
+In the slow run, the generator's own delay and the sink's reads were slow too, which suggests the host.
+
 ## Wrong answers under overload were the generator's
 
 An overload run counted 20 wrong answers. The generator closes a connection after 30 s without a reply and retries on a new
