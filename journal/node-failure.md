@@ -107,6 +107,7 @@ Each pair of rows alternated. No completed run had a wrong answer.
 |---|---|---|---|---|
 | `df3a4a0` | 394, 237, 2 | Run timed out, 272, 169 | 16.0, 14.1 | 93, 9.0 |
 | `f99dc05` | 227, 145, 208 | 231, 303, 283 | 12.7, 10.5, 12.0 | 52, 124, 34 |
+| `f99dc05` alone, repeated because the host had been busy; `--settle 3s` | 84, 17, 73 | 175, 213, 184 | 7.1, 7.1, 6.8 | 9.9, 6.0, 10.6 |
 
 `LocalLeadership` keeps its two ways to pace transfers. The restart's delay per partition would add up to 40 s to a move. The
 rebalance's rate per node would not pace a restart in a large site, where each peer returns about one partition.
