@@ -125,3 +125,13 @@ stored report, and the metadata leader stores the current one as it changes. A p
 after the metadata has, so a report cannot outlive its number. A script reproduces the stale report in three of four seeds without the fix.
 
 Rejected: showing no report at a sink, which hides the window when an operator reviews lost writes after a failback.
+
+## A reset that a new epoch interrupts
+
+The promise check at `e8d4155` had one `sink reset` that took 89 s. The logs showed one partition that had begun its reset in epoch 2,
+before other partitions made the source raise the epoch to 3. The next session was an ordinary one across an epoch change, so the
+half-reset sink offered the records that it had not yet discarded. The source refused it again, until clients had overwritten those keys.
+
+A script then showed the worse case: with its tombstones intact, the source **adopts** the discarded write. The simulation had missed
+both, because its operator repeats a reset, and because adopting a real write breaks no promise. By reading, the records could also be
+another deployment's. A sink now offers nothing until its reset has finished; it answers no read meanwhile.

@@ -173,9 +173,17 @@ final class NodeConnection {
     openChannels.add(channel);
     connection.addListener(
         result -> {
-          if (!result.isSuccess()) { failConnection(String.valueOf(result.cause().getMessage())); } else if (connection.channel().localAddress().equals(connection.channel().remoteAddress())) {
- // TCP allows this when nothing listens on a local port in the ephemeral range.
- failConnection("nothing listens there, and the socket connected to itself"); } else { flushCommands(); }
+          if (!result.isSuccess()) {
+            failConnection(String.valueOf(result.cause().getMessage()));
+          } else if (connection
+              .channel()
+              .localAddress()
+              .equals(connection.channel().remoteAddress())) {
+            // TCP allows this when nothing listens on a local port in the ephemeral range.
+            failConnection("nothing listens there, and the socket connected to itself");
+          } else {
+            flushCommands();
+          }
         });
   }
 

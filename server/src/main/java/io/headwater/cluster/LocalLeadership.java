@@ -132,7 +132,11 @@ final class LocalLeadership {
       HostedReplica replica = node.getReplicas().get(groupId);
       RaftGroup group = replica == null ? metadata.getRaftGroup() : replica.getRaftGroup();
       Optional<Integer> successor = chooseSuccessor(groupId, group);
-      if (successor.isEmpty()) { if (!stopping) { transferTimesNanos.remove(groupId); } } else if ((stopping || transferCount < MAX_TRANSFERS_PER_TICK)
+      if (successor.isEmpty()) {
+        if (!stopping) {
+          transferTimesNanos.remove(groupId);
+        }
+      } else if ((stopping || transferCount < MAX_TRANSFERS_PER_TICK)
           && isTransferDue(groupId)
           && tryReserveTransfer()) {
         transferCount++;

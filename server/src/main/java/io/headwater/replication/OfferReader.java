@@ -40,8 +40,12 @@ final class OfferReader {
     this.state = ReplicationState.decodeState(context.getReplica().getAppliedReplicationState());
     this.sourceHistory = sourceHistory;
     this.commonPrefix = state.history.findCommonPrefix(sourceHistory);
-    boolean changesEpoch =
+    // An unfinished reset leaves data that the operator has discarded, perhaps another
+    // deployment's.
+    boolean resetting = state.resetId != 0 && !state.seeded;
+    boolean mayOffer =
         !state.history.isEmpty()
+            && !resetting
             && !state.restorePending
             && state.history.getLastEpoch() != sourceHistory.getLastEpoch();
     PartitionState applied = context.getAppliedState();
@@ -53,13 +57,13 @@ final class OfferReader {
     // A restored source has keys whose deletes this sink learned only as absences.
     Version inherited = state.limitToForeignDeletes(state.inheritedHorizon, applied.position());
     boolean deletesUnknown = purgedUnknownDelete || inherited.isAfter(commonPrefix);
-    this.listsKeys = changesEpoch && state.seeded && deletesUnknown;
+    this.listsKeys = mayOffer && state.seeded && deletesUnknown;
     // A key list shows every purged delete as an absence, a former source's own deletes too.
     this.tombstoneHorizon =
         listsKeys
             ? context.getTombstoneHorizon()
             : state.limitToForeignDeletes(context.getTombstoneHorizon(), applied.position());
-    for (int leaf = 0; changesEpoch && leaf < Key.LEAF_COUNT; leaf++) {
+    for (int leaf = 0; mayOffer && leaf < Key.LEAF_COUNT; leaf++) {
       candidateLeaves.set(
           leaf,
           listsKeys

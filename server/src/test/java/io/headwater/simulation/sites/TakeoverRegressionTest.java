@@ -137,6 +137,29 @@ final class TakeoverRegressionTest {
   }
 
   @Test
+  void adoptsNothingFromASinkWhoseResetIsInterruptedByANewEpoch() {
+    var sites = ScriptedSites.startSites(1);
+    sites.isolateSite(sites.siteB);
+    int discardedWrite = sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(1);
+    assertThat(sites.readKey(sites.siteC, sites.getKey(0))).isEqualTo(discardedWrite);
+    sites.isolateAllSites();
+    sites.promoteSite(sites.siteB, 0);
+    sites.deployment.operator.awaitResult(
+        sites.deployment.operator.resetSink(sites.siteB, sites.siteC));
+    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SourceMessage.Sketch;
+    sites.connectOnly(sites.siteB, sites.siteC);
+    sites.waitUntil(() -> Epochs.getNumber(sites.getLog(sites.siteC).position.epoch()) == 2);
+
+    sites.promoteSite(sites.siteB, 2);
+    sites.deployment.packets.filter = (_, _, _, _) -> false;
+    sites.runForSeconds(10);
+
+    assertThat(sites.readKey(sites.siteB, sites.getKey(0))).isEqualTo(-1);
+    assertThat(sites.readKey(sites.siteC, sites.getKey(0))).isEqualTo(-1);
+  }
+
+  @Test
   void keepsADeleteOfAKeyThatARejoiningSiteStillHolds() {
     var sites = ScriptedSites.startSites(1);
     fenceSourceWithUnreplicatedWrite(sites);

@@ -1,0 +1,62 @@
+# What a catch-up costs, and how fast it may go
+
+## Problem
+
+With [pinned threads](cpu-assignment.md), the full `default` run took 363 s at 45% of the link, and failed the read limit after the heal.
+The question was whether less work per repair gives both a shorter catch-up and lower latency.
+
+## Method
+
+The full profile on one 32-core machine, with the link cut and healed by hand after 6 to 7 minutes. Variants ran on different nodes
+of one run, or were switched inside it. Every figure is one interval of 4 to 20 s. Steal time, which the host takes from the
+virtual machine, varied between 0 and 3 cores at constant load.
+
+## Profile of a catch-up
+
+Percent of a core per node, at `df3a4a0`.
+
+| | Source, 4 CPUs | Sink, 1 CPU and a sixth of 10 shared ones |
+|---|---|---|
+| Client and consensus threads | 70 | 53 |
+| Read threads | 22 | 7, later 20 |
+| Partition threads | 117 | 53, later 75 |
+| Link encoding or decoding | 50, of which 29 for whole records | 21 |
+| Repair reads | 33 | 2 |
+| Flushes and compaction | 15 to 30 | 5, later 35 |
+
+Both sides are saturated. At a sink, the later figures begin with its first large compaction, about 80 s after the heal.
+
+## Changes
+
+| Change | Effect by itself | Kept |
+|---|---|---|
+| Whole records go through zstd while the encoder is busy and the link is not | Encoding 53 to 61 became 37 to 45, decoding 21 became 13. Progress was 0.99 and 1.15%/s against 0.97, 0.99 and 1.05. In the full run, repair bytes per missed write rose from 18.4 to 27.6. | Yes, because it uses only an idle link |
+| One event loop for clients and consensus on a single request CPU | At a sink, 44 instead of 46 to 48, and half the context switches; the node's median p99 was 3.1 ms against 3.3. A source used 64 to 66 instead of 70 to 76, in another run. | Yes |
+| Two repair threads on three cores | The single one was always runnable. Repair reads rose from 37 to 45, in another run. | Yes |
+| A full record cache admits one missed read in eight | Misses of writes fell from 19 to 13 at the source, but its read threads rose from 22 to 27, and a sink's from 8 to 17. | No |
+| `SCHED_BATCH` for read threads; one CPU per link encoder | No change | No |
+| Netty's leak detection off | About 0.1, from a profile | Yes |
+
+Wrong guess: the zstd row gained little because the encoder was not the limit. The throttle was. It stood at its minimum of
+16 MiB/s, and a node is charged about 3.9 GB for this catch-up, which takes 245 s at that rate.
+
+## Compaction of records
+
+A catch-up writes 3 GB of records at every sink node. `StorageBenchmark` loaded 2 million keys on a saturated machine, the three variants
+side by side, and then compacted them:
+
+| Level-0 files per merge; base level; level ratio | Compaction CPU | Written |
+|---|---|---|
+| 6 to 10; 256 MiB; 10 | 102 s | 7.3 GB |
+| 6 to 10; 256 MiB; 4 | 98 s | 7.2 GB |
+| **12 to 20; 1 GiB; 4** | 77 s | 3.1 GB |
+
+Wrong guess: the ratio alone would halve the work. A level-0 merge was larger than the level that received it, so a lower ratio
+only added a level. With a ratio of 4, the upper levels add up to a third of the last one instead of a ninth.
+
+## Stalls of sink reads
+
+While sinks compacted, their slowest read in 4 s took 165 to 500 ms; safepoints took at most 46. A wall-clock profile found read threads
+waiting for an allocator arena while they evicted cache blocks (33 samples), and for RocksDB's mutex (10). The holders were not
+traced. Compaction, at nice 12 on saturated shared CPUs, is the likely one. Nice 0 did not help: the full run below had windows of 63 to
+790 ms. It now has nice 6 there.
