@@ -41,6 +41,13 @@ public record Operator(
         path + " at " + site.name(), timeout, () -> client.postJson(path, options, timeout));
   }
 
+  JsonNode readStatus(Site site) throws IOException, InterruptedException {
+    return Polling.retryUntilSuccess(
+        "the status of " + site.name(),
+        timeout,
+        () -> monitor.recordStatus(site.adminClients().getFirst()));
+  }
+
   void awaitRecovery(Site source) throws IOException, InterruptedException {
     monitor.awaitRecovery(sites, source.name(), timeout);
   }
@@ -57,7 +64,10 @@ public record Operator(
 
   void runSwitchover(Site from, Site to) throws IOException, InterruptedException {
     long startMicros = recorder.getTimeMicros();
-    JsonNode report = runCommand(from, "/v1/switchover", Map.of("to", to.name(), "yes", true));
+    AdminClient client = shuffleList(from.adminClients()).getFirst();
+    JsonNode report =
+        Polling.retryUntilSuccess(
+            "/v1/switchover at " + from.name(), timeout, () -> requestSwitchover(client, to));
     recorder.recordEvent(
         new Event.SourceChange(
             to.name(),
@@ -69,6 +79,16 @@ public record Operator(
             startMicros,
             true));
     awaitRecovery(to);
+  }
+
+  /**
+   * Returns the report, or the node's status if a call whose reply was lost has switched already.
+   */
+  private JsonNode requestSwitchover(AdminClient client, Site to) throws IOException {
+    JsonNode status = monitor.recordStatus(client);
+    return status.required("source").asText().equals(to.name())
+        ? status
+        : client.postJson("/v1/switchover", Map.of("to", to.name(), "yes", true), timeout);
   }
 
   void promoteSite(Site target, long sourceLossMicros, boolean steadyState)
