@@ -74,7 +74,64 @@ so the socket connected to itself. Without the 114 successful replies from that 
 disappear. Seed 902 had no wrong answer; the owner of its port had gone before it could be identified.
 
 Both seeds ran once more with the same options, while another process kept the ports bound without listening. Too
-little machine time remained, so both were stopped before their final reads. The client still accepts a connection
-to itself, and `--base-port` still accepts an ephemeral port.
+little machine time remained, so both were stopped before their final reads. Since `5721ac2` the client refuses a connection
+to itself. `--base-port` still accepts an ephemeral port.
 
 In the second run of seed 902, a reset sink stayed `disconnected` for about a minute after all partitions had leaders again.
+
+## Runs of `d5db984` and `e8d4155`
+
+All used `check --duration 5m`, two at a time, in tmpfs on an overloaded 32-core virtual machine. None gave a wrong answer.
+
+The runs of `e8d4155` are incomplete: they were stopped early, and their histories were checked with
+`--history`. They lack the final reads, so `Convergence` fails for them; the other ten checkers pass.
+In run 901, each node had one [request CPU](../docs/configuration.md#pinning-threads).
+
+| Commit | Options | Seconds | Successful operations | Not applied | Unknown outcome | Faults of 19 | Promotions |
+|---|---|---|---|---|---|---|---|
+| `e8d4155` | `--seed 901` | 278 | 338,511 | 48,558 | 2,903 | 14 | 4 |
+| `e8d4155` | `--seed 902 --nodes 5 --small-bounds` | 438 | 419,546 | 61,211 | 2,406 | 15 | 3 |
+| `d5db984` | `--seed 801` | 398 | 503,619 | 69,654 | 4,017 | 19 | 4 |
+| `d5db984` | `--seed 802 --nodes 5 --small-bounds` | 503 | 570,803 | 80,499 | 3,377 | 19 | 4 |
+
+In the two steady-state promotions at `e8d4155`, the loss window started 1.0 and 1.1 s before the loss, and
+`promote` took 2.5 s. In the other five, it started 4.6 to 14.1 s before the loss, and `promote` took 0.3 to 2.7 s.
+In run 902, two of the three promotions needed a `sink reset`, and one reset took 89 s.
+
+## Two failures at `9024151`
+
+Seeds 901 and 902 ran once each, with base ports 21000 and 22000, at a load average of 60 to 70. Neither was repeated.
+[The guarantees](../docs/guarantees.md#results) have their figures. Both defects of the check are open.
+
+### Seed 902: `verify` during a fullsync
+
+| Second | Event, after the fault `empty-disk` |
+|---|---|
+| 52.67 | All sites stream, and the check records the recovery. |
+| 52.74 | The refilled sink node takes back partition 7. |
+| 53.02 | The source reports the sink `disconnected`. Neither site reports it `streaming` again. |
+| 53.19 | The partition's share of the 128 KiB queue overflows. |
+| 53.61 | The source reports `fullsync`. |
+| 54.52 | `verify` reports that partition 7 differs, and the check stops. |
+
+That sink had been reset twice, so the change to `OfferReader` was a suspect. Both sites were then started without a link.
+Of 3,735 keys, 15 differed, each with a write in the run's last 0.4 s. With the link, `verify` found no difference.
+The fullsync could have repaired an older difference, but `verify` had passed after each of the ten earlier faults.
+
+`FaultInjector` must count a difference only if the partition had no known gap at the compared position. Repeating `verify`
+until it passes would be weaker, because the periodic fullsync would hide a real difference.
+
+### Seed 901: a switchover that the history lacks
+
+After `corrupt-data`, neither `tree rebuild` made site-a-1 log its corrupt block. The next fault, a switchover, committed its epoch
+at second 7.08. At 8.41 that node's store failed on the block, and the process restarted, as documented. The command failed.
+The check keeps only the last error, so it is an inference that this node had the request. Retries were refused for 120 s:
+"site-a is a sink".
+
+`Operator.runSwitchover` records only a successful reply, so the checkers took site-a for the source from then on. They reported
+17,260 violations of `Durability`, 2,178 of `SourceLinearizability`, 23,952 of `SinksRefuseWrites`, 45,996 of `MonotonicSinkReads`,
+15,215 of `LossWithinReportedWindow` and 66,336 of `LagNeverUnderstated`. One `SourceChange` was appended to a copy of the history:
+to site-b, from the fault's start to the node's exit, without a loss window. All six counts became 0. That event permits no loss,
+so linearizability across the switchover was still checked.
+
+After a failed attempt, the check must ask `status` whether the switchover has committed.
