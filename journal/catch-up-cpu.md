@@ -37,8 +37,8 @@ Both sides are saturated. At a sink, the later figures begin with its first larg
 | `SCHED_BATCH` for read threads; one CPU per link encoder | No change | No |
 | Netty's leak detection off | About 0.1, from a profile | Yes |
 
-Wrong guess: the zstd row gained little because the encoder was not the limit. The throttle was. It stood at its minimum of
-16 MiB/s, and a node is charged about 3.9 GB for this catch-up, which takes 245 s at that rate.
+Wrong guess: the encoder was the limit. Progress hardly depended on it, which suggests that the throttle stood at its minimum of
+16 MiB/s. A node is charged about 3.9 GB for the full catch-up, which takes 245 s at that rate.
 
 ## Compaction of records
 
@@ -60,3 +60,30 @@ While sinks compacted, their slowest read in 4 s took 165 to 500 ms; safepoints 
 waiting for an allocator arena while they evicted cache blocks (33 samples), and for RocksDB's mutex (10). The holders were not
 traced. Compaction, at nice 12 on saturated shared CPUs, is the likely one. Nice 0 did not help: the full run below had windows of 63 to
 790 ms. It now has nice 6 there.
+
+## The full runs
+
+Both are `--profile full` with `default` recovery, one run each.
+
+| Commit | Catch-up | Link use | Write p99 | Windows over 10 ms | Worst | Device writes in the catch-up | Steal, cores |
+|---|---|---|---|---|---|---|---|
+| `053cf5f`: the changes above, level ratio 4, nice 0 | 294 s | 71% | 27.8 ms | 19 of 168 | 790 ms | 367 MB/s | Up to 2.8 |
+| `bde3d4c`: + larger merges, nice 6, the throttle below | 261 s | 81% | 19.1 ms | 2 of 165 | 15.7 ms | 286 MB/s | Up to 1.3 |
+
+The host was quieter in the second run, so its gain is not isolated.
+
+**The throttle had no range**: its minimum was the rate at which these nodes saturate, and a sink's charge of 1 KiB per repair never
+limited anything. The minimum is now 10 MiB/s. At the target's load per node, 1.5 times this one, that would take 590 s, just within
+the required 10 minutes. A sink charges 4 KiB, and write latency also lowers the rate.
+
+Wrong guess: that would lengthen the catch-up to about 400 s. It was as fast, so either the throttle was mostly above its minimum,
+or the 3.9 GB, which come from one older run, are too high. The throttle's rate is not exported, so neither was confirmed.
+
+Both late windows of the second run came 10 to 30 s **after** the catch-up, without steal time. The first was late at all three sites,
+with a generator delay of 3 ms instead of 2. During the second, a monitoring script was reading `/proc` on the same machine. The sinks
+then purge 900,000 tombstones, compact, and serve reads from a cache that the repairs have filled.
+
+## Not tried
+
+- Reading and encoding a repair once for both sinks, which would save up to 40% of a source's core.
+- Keeping the bases of repairs out of a sink's record cache, and pacing the purge.
