@@ -100,8 +100,17 @@ In run 902, two of the three promotions needed a `sink reset`, and one reset too
 
 ## Two failures at `9024151`
 
-Seeds 901 and 902 ran once each, with base ports 21000 and 22000, at a load average of 60 to 70. Neither was repeated.
-[The guarantees](../docs/guarantees.md#results) have their figures. Both defects of the check are open.
+Seeds 901 and 902 ran once each, with base ports 21000 and 22000, at a load average of 60 to 70. Both ended before their
+final reads, and failed `Recovery` and `Convergence`. Each hit a defect of the check, which `6cbf1c0` then changed.
+
+| Options | Seconds | Successful operations | Not applied | Unknown outcome | Faults of 19 | Promotions |
+|---|---|---|---|---|---|---|
+| `--seed 901` | 450 | 544,797 | 70,454 | 3,199 | 15 | 4 |
+| `--seed 902 --nodes 5 --small-bounds` | 199 | 254,979 | 37,091 | 2,639 | 11 | 3 |
+
+In the two steady-state promotions, the loss window started 0.9 and 1.2 s before the loss, and `promote` took 0.8 and 1.0 s.
+In the other five, it started 4.6 to 14.2 s before the loss, and `promote` took 0.3 to 1.5 s.
+In run 902, two promotions needed a `sink reset`; each took under 10 s.
 
 ### Seed 902: `verify` during a fullsync
 
@@ -135,3 +144,45 @@ to site-b, from the fault's start to the node's exit, without a loss window. All
 so linearizability across the switchover was still checked.
 
 After a failed attempt, the check must ask `status` whether the switchover has committed.
+
+## Review of `6cbf1c0`
+
+The review was independent of the change, and by reading only. The 11 checkers, the final reads, the timeouts and the workload are
+unchanged. **The two changed steps are less strict than before**, and neither has a test of its own.
+
+**`verify` can miss a real difference.** It is repeated if the sink's new overflows are at least as many as its differing partitions.
+That is not the rule proposed above:
+
+- It compares counts, so an overflow of one partition excuses a difference in another. With `--small-bounds`, the periodic
+  fullsync can repair that one before the next attempt.
+- The first count is read before `awaitRecovery`, so an overflow that was repaired before `verify` began also counts.
+- `queue_overflow_count` sums only the partitions that answered. If one is missing from the first status, its old overflows look new.
+- A second `awaitRecovery` precedes even the first attempt, so a fullsync that starts after the recovery can finish unreported.
+- A repetition appears only in the progress output, not in the history or `report.json`.
+
+A difference that persists still fails, as does one that a client reads after `complete_through` has passed the write.
+For the strict rule, `verify` would have to report per partition whether the sink had a gap at the compared position.
+
+**A switchover can fail its caller unnoticed.** One that never commits still times out. One that commits must still end with all sites
+following the new source, and its event permits no loss. But any error reply after the commit is now discarded, not only a lost
+connection. The strict rule would accept only a transport error, and record it.
+
+## All attempts with seeds 901 and 902
+
+| Commit | Base ports | Seed 901 | Seed 902 |
+|---|---|---|---|
+| `e8d4155` | 33000, 34000 | Failed after 85 s: a client connected to itself | Failed after 14 s: port in use |
+| `e8d4155` | The same, kept bound | Stopped after 14 faults | Stopped after 15 faults |
+| `9024151` | 21000, 22000 | Failed in fault 16: unrecorded switchover | Failed after fault 11: `verify` during a fullsync |
+| `f52ea32` | 23000, 24000 | Passed | Passed |
+
+[The guarantees](../docs/guarantees.md#results) have the figures of `f52ea32`, whose server is that of `9024151`.
+
+Neither run repeated `verify` for an overflow. All seven switchovers took at most 2.2 s, and none ended within 10 ms of a status
+of the former source with the new epoch, so by inference each got a successful reply. Neither new retry path was therefore exercised.
+
+The second `awaitRecovery` may have mattered. After the recorded recovery from `empty-disk`, run 902 again reported `disconnected`
+and then `fullsync`, from 0.2 to 2.3 s. Run 901 reported `disconnected` from 1.3 to 2.7 s, and for 0.5 s after a switchover.
+The likely cause after `empty-disk` is the leader change seen at `9024151`; a passing run keeps no node logs to confirm it.
+
+After `corrupt-data`, all six first tree rebuilds found no damaged replica, so these runs did not exercise repair by `tree rebuild`.
