@@ -8,12 +8,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 
 /** Runs faults one after another, and waits for all sites to recover from each. */
 public final class FaultInjector {
-  private static final int MAX_VERIFY_ATTEMPTS = 3;
-
   private final FaultContext context;
   private final Operator operator;
   private Site source;
@@ -53,46 +50,12 @@ public final class FaultInjector {
           .workload()
           .readAllKeys(
               operator.shuffleList(operator.sites()).getFirst(), false, operator.timeout());
-      verifySinks();
+      JsonNode report = operator.runCommand(source, "/v1/verify", Map.of());
+      if (report.required("differing_partitions").asInt() > 0) {
+        throw new IOException("verify found differences between streaming sites: " + report);
+      }
     }
     return source;
-  }
-
-  /**
-   * Compares the sites, and again only if each differing partition may have overflowed its queue
-   * meanwhile.
-   */
-  private void verifySinks() throws IOException, InterruptedException {
-    for (int attempt = 1; ; attempt++) {
-      Map<String, Long> earlierCounts = readOverflowCounts();
-      operator.awaitRecovery(source);
-      JsonNode report = operator.runCommand(source, "/v1/verify", Map.of());
-      if (report.required("differing_partitions").asInt() == 0) {
-        return;
-      }
-      Map<String, Long> counts = readOverflowCounts();
-      for (JsonNode sink : report.required("sinks")) {
-        String name = sink.required("name").asText();
-        long overflowCount =
-            Math.max(0, counts.getOrDefault(name, 0L) - earlierCounts.getOrDefault(name, 0L));
-        if (attempt == MAX_VERIFY_ATTEMPTS
-            || sink.required("differing_partitions").asInt() > overflowCount) {
-          throw new IOException("verify found differences between streaming sites: " + report);
-        }
-      }
-      operator.printProgress("  a queue overflowed during verify: " + report);
-    }
-  }
-
-  private Map<String, Long> readOverflowCounts() throws IOException, InterruptedException {
-    return operator
-        .readStatus(source)
-        .required("sinks")
-        .valueStream()
-        .collect(
-            Collectors.toMap(
-                sink -> sink.required("name").asText(),
-                sink -> sink.required("queue_overflow_count").asLong()));
   }
 
   private void injectFault(FaultKind kind) throws IOException, InterruptedException {

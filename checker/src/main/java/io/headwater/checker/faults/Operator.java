@@ -12,6 +12,7 @@ import io.headwater.checker.load.Workload;
 import io.headwater.client.AdminClient;
 import io.headwater.client.Reply.Outcome;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -19,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
@@ -41,13 +43,6 @@ public record Operator(
         path + " at " + site.name(), timeout, () -> client.postJson(path, options, timeout));
   }
 
-  JsonNode readStatus(Site site) throws IOException, InterruptedException {
-    return Polling.retryUntilSuccess(
-        "the status of " + site.name(),
-        timeout,
-        () -> monitor.recordStatus(site.adminClients().getFirst()));
-  }
-
   void awaitRecovery(Site source) throws IOException, InterruptedException {
     monitor.awaitRecovery(sites, source.name(), timeout);
   }
@@ -65,9 +60,12 @@ public record Operator(
   void runSwitchover(Site from, Site to) throws IOException, InterruptedException {
     long startMicros = recorder.getTimeMicros();
     AdminClient client = shuffleList(from.adminClients()).getFirst();
+    var replyLost = new AtomicBoolean();
     JsonNode report =
         Polling.retryUntilSuccess(
-            "/v1/switchover at " + from.name(), timeout, () -> requestSwitchover(client, to));
+            "/v1/switchover at " + from.name(),
+            timeout,
+            () -> requestSwitchover(client, to, replyLost));
     recorder.recordEvent(
         new Event.SourceChange(
             to.name(),
@@ -82,13 +80,27 @@ public record Operator(
   }
 
   /**
-   * Returns the report, or the node's status if a call whose reply was lost has switched already.
+   * Returns the report, or the node's status if a call that got no reply has switched already. An
+   * error reply to a committed switchover still fails the check.
    */
-  private JsonNode requestSwitchover(AdminClient client, Site to) throws IOException {
-    JsonNode status = monitor.recordStatus(client);
-    return status.required("source").asText().equals(to.name())
-        ? status
-        : client.postJson("/v1/switchover", Map.of("to", to.name(), "yes", true), timeout);
+  private JsonNode requestSwitchover(AdminClient client, Site to, AtomicBoolean replyLost)
+      throws IOException {
+    if (replyLost.get()) {
+      JsonNode status = monitor.recordStatus(client);
+      if (status.required("source").asText().equals(to.name())) {
+        printProgress("  the switchover took effect, but its reply was lost");
+        return status;
+      }
+    }
+    try {
+      return client.postJson("/v1/switchover", Map.of("to", to.name(), "yes", true), timeout);
+    } catch (IOException e) {
+      if (!(e instanceof AdminClient.RejectedException
+          || e.getCause() instanceof ConnectException)) {
+        replyLost.set(true);
+      }
+      throw e;
+    }
   }
 
   void promoteSite(Site target, long sourceLossMicros, boolean steadyState)
