@@ -174,9 +174,17 @@ connection. The strict rule would accept only a transport error, and record it.
 | `e8d4155` | 33000, 34000 | Failed after 85 s: a client connected to itself | Failed after 14 s: port in use |
 | `e8d4155` | The same, kept bound | Stopped after 14 faults | Stopped after 15 faults |
 | `9024151` | 21000, 22000 | Failed in fault 16: unrecorded switchover | Failed after fault 11: `verify` during a fullsync |
-| `f52ea32` | 23000, 24000 | Passed | Passed |
+| `f52ea32` | 23000, 24000 | Passed the weaker check | Passed the weaker check |
+| `d8095f3` | 21000, 22000 | Passed | Failed after fault 11: `verify` during a fullsync |
 
-[The guarantees](../docs/guarantees.md#results) have the figures of `f52ea32`, whose server is that of `9024151`.
+The last three commits have the same server. [The guarantees](../docs/guarantees.md#results) have the figures of `d8095f3`.
+
+## Two passes at `f52ea32`
+
+| Options | Seconds | Successful operations | Not applied | Unknown outcome | Faults | Promotions | Switchovers |
+|---|---|---|---|---|---|---|---|
+| `--seed 901` | 311 | 485,540 | 54,839 | 2,779 | 20 | 4 | 5 |
+| `--seed 902 --nodes 5 --small-bounds` | 364 | 566,472 | 71,785 | 3,341 | 19 | 4 | 2 |
 
 Neither run repeated `verify` for an overflow. All seven switchovers took at most 2.2 s, and none ended within 10 ms of a status
 of the former source with the new epoch, so by inference each got a successful reply. Neither new retry path was therefore exercised.
@@ -186,3 +194,39 @@ and then `fullsync`, from 0.2 to 2.3 s. Run 901 reported `disconnected` from 1.3
 The likely cause after `empty-disk` is the leader change seen at `9024151`; a passing run keeps no node logs to confirm it.
 
 After `corrupt-data`, all six first tree rebuilds found no damaged replica, so these runs did not exercise repair by `tree rebuild`.
+
+## Review of `d8095f3`
+
+The review was independent of the change, and by reading only. `verify`, the 11 checkers, the final reads, the timeouts and the
+workload equal those of `9024151`. **The check is as strict as then about data and client answers, and slightly less strict about
+the `switchover` command.** By design, a node may now drop that command's connection. A switchover that hangs or never commits
+still fails, and one that commits may lose nothing. The exception has no test, no run has used it, and it is wider than its comment:
+
+- `replyLost` is never cleared. After one lost reply, an error reply to a later attempt that committed is excused too.
+- A successful reply that is not JSON, and a connect timeout, count as lost replies.
+- Its use appears only in the progress output, not in the history or `report.json`.
+
+## One pass and one failure at `d8095f3`
+
+Each seed ran once, at a load average of 55 to 175. **Seed 902 has never passed the strict check.** Both strict runs that
+reached its fault 11 since `9024151` failed there, so the false failure is common on an overloaded machine.
+
+| Second | Event in run 902, after the fault `empty-disk` |
+|---|---|
+| 25.93 | Site-a reports `streaming`. |
+| 26.80 | Its two refilled nodes start to take back partitions 0 to 15. From 27.14 it never reports `streaming` again. |
+| 27.52 to 29.65 | The source drops its backlog for site-a in partitions 0, 12, 14 and 8. |
+| 28.96 | The check records the recovery. |
+| 32.58 | `verify` reports that partitions 8, 12 and 14 of site-a differ, while both sites report `fullsync`. |
+
+`StatusMonitor.awaitRecovery` accepts each site once, in turn, so all sites need not stream at the same time. Here it returned
+1.8 s after site-a had stopped streaming. Closing that gap would not suffice: at `9024151` the overflow followed a true recovery.
+
+Both sites were then started without a link. One of 3,698 keys differed, last written at second 31.69. With the link, `verify` found
+no difference. The fullsync ran until the nodes stopped and could have repaired an older difference, but each reported partition had
+a logged overflow, and `verify` had passed after each of the ten earlier faults.
+
+In run 901, the first `tree rebuild` again found no damage at any site. After the next switchover, site-b-1, which had a corrupt file,
+refused connections three times: from 2 to 7.5 s, 12 to 22 s, and 26.5 to 30 s. The site acknowledged writes in every second.
+A passing run keeps no node logs, so the causes are inferred: a compaction reached the file, the node's turn to replace its store
+ended during the drain (`Node.replaceStore`), and the next turn succeeded.
