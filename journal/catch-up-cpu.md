@@ -87,3 +87,12 @@ then purge 900,000 tombstones, compact, and serve reads from a cache that the re
 
 - Reading and encoding a repair once for both sinks, which would save up to 40% of a source's core.
 - Keeping the bases of repairs out of a sink's record cache, and pacing the purge.
+
+## Open: `zipf` writers
+
+The first pinned quick runs of `zipf`, at `792f293`, took 0.466 and 0.313 of the cut; separate machines had needed 0.243 and 0.284, with a fifth
+of the reads. No earlier commit was run this way, so it is not known whether the changes above contribute.
+
+With `default` recovery, sink read p99 was 26 to 1,663 ms in every window of the catch-up, while the source's stayed near 10 or below. For the last
+20 s the link was a fifth used, and the sinks were `streaming` with up to 60 s of lag, so some partitions were replayed. Suspects: reads of hot keys
+with many unapplied changes, and a replay at the throttle's lower minimum.

@@ -135,3 +135,5 @@ half-reset sink offered the records that it had not yet discarded. The source re
 A script then showed the worse case: with its tombstones intact, the source **adopts** the discarded write. The simulation had missed
 both, because its operator repeats a reset, and because adopting a real write breaks no promise. By reading, the records could also be
 another deployment's. A sink now offers nothing until its reset has finished; it answers no read meanwhile.
+
+With both fixes, seeds 1 to 100,000 pass.
