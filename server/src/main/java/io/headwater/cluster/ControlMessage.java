@@ -7,12 +7,11 @@ import io.headwater.transport.PeerNetwork;
 import java.util.List;
 
 /**
- * A message on the control channel. Format 1: a version byte, a type byte, then the record's
- * components in order, in the encodings of {@link ByteWriter}. The last component of an
- * announcement is optional.
+ * A message on the control channel. Format 2: a version byte, a type byte, then the record's
+ * components in order, in the encodings of {@link ByteWriter}.
  */
 sealed interface ControlMessage {
-  int FORMAT_VERSION = 1;
+  int FORMAT_VERSION = 2;
 
   /** The sender leads {@code groupId} in {@code term}. */
   record Claim(int groupId, long term, boolean serving) {}
@@ -97,7 +96,7 @@ sealed interface ControlMessage {
               reader.readList(
                   input ->
                       new Claim(input.readVarintAsInt(), input.readVarint(), input.readBoolean())),
-              reader.getRemaining() > 0 && reader.readBoolean());
+              reader.readBoolean());
       case 1 ->
           new Request(
               reader.readLong(),

@@ -1,7 +1,9 @@
 package io.headwater.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.headwater.binary.MalformedDataException;
 import io.headwater.cluster.ControlMessage.Announcement;
 import io.headwater.cluster.ControlMessage.Claim;
 import java.util.Arrays;
@@ -10,12 +12,12 @@ import org.junit.jupiter.api.Test;
 
 class ControlMessageTest {
   @Test
-  void announcementWithoutItsOptionalFieldIsNotLoaded() {
+  void rejectsAnnouncementWithoutLoadedField() {
     List<Claim> claims = List.of(new Claim(3, 7, true));
     byte[] message = new Announcement(true, claims, true).encode();
 
     assertThat(ControlMessage.decode(message)).isEqualTo(new Announcement(true, claims, true));
-    assertThat(ControlMessage.decode(Arrays.copyOf(message, message.length - 1)))
-        .isEqualTo(new Announcement(true, claims, false));
+    assertThatThrownBy(() -> ControlMessage.decode(Arrays.copyOf(message, message.length - 1)))
+        .isInstanceOf(MalformedDataException.class);
   }
 }
