@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.keyspace.Failure;
 import io.headwater.simulation.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,6 +82,38 @@ class RestartTest {
     assertThat(countLeaders("a-2")).isStrictlyBetween(0L, leaderCount);
     assertThat(deployment.awaitResult(handover)).isTrue();
     assertThat(countLeaders("a-2")).isZero();
+  }
+
+  @Test
+  void loadedNodeSpreadsItsHandoverOverOneSecond() {
+    startReadLoad();
+    deployment.startNode("a-1");
+    deployment.waitUntilReady();
+
+    List<Long> leaderCounts = sampleLeaderCountsDuringHandover("a-2");
+
+    assertThat(leaderCounts).isSortedAccordingTo(Comparator.reverseOrder()).endsWith(0L);
+    assertThat(Set.copyOf(leaderCounts)).hasSizeGreaterThan(3);
+  }
+
+  @Test
+  void idleNodeHandsItsPartitionsOverAtOnce() {
+    deployment.startNode("a-1");
+    deployment.waitUntilReady();
+    assertThat(countLeaders("a-2")).isPositive();
+
+    assertThat(sampleLeaderCountsDuringHandover("a-2")).containsOnly(0L);
+  }
+
+  /** Returns a sample for every 100 ms from 0.1 to 1.2 s after the start of the handover. */
+  private List<Long> sampleLeaderCountsDuringHandover(String name) {
+    var _ = deployment.getCore(name).handOverLeadership();
+    List<Long> leaderCounts = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      deployment.simulator.runFor(Duration.ofMillis(100));
+      leaderCounts.add(countLeaders(name));
+    }
+    return leaderCounts;
   }
 
   private void startReadLoad() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.PromotionReport;
 import io.headwater.cluster.SiteStatus;
+import io.headwater.record.Epochs;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.time.Duration;
 import java.util.List;
@@ -66,6 +67,15 @@ final class ScriptedSites {
     assertThat(deployment.tryRunUntil(condition, TIMEOUT))
         .as("the condition after %s", TIMEOUT)
         .isTrue();
+  }
+
+  /** Waits until {@code site} has committed the epoch; its stream need not have started. */
+  void waitUntilEpochEntered(Site site, int epochNumber) {
+    waitUntil(() -> Epochs.getNumber(getLog(site).replication.epoch()) == epochNumber);
+  }
+
+  void waitUntilPositionInEpoch(Site site, int epochNumber) {
+    waitUntil(() -> Epochs.getNumber(getLog(site).position.epoch()) == epochNumber);
   }
 
   void waitUntilStreaming() {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.PromotionReport;
 import io.headwater.partition.Role;
-import io.headwater.record.Epochs;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import java.time.Duration;
@@ -40,7 +39,7 @@ final class TakeoverRegressionTest {
     sites.runForSeconds(10);
     sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SourceMessage.Start;
     sites.connectOnly(sites.siteB, sites.siteC);
-    sites.waitUntil(() -> Epochs.getNumber(sites.getLog(sites.siteC).replication.epoch()) == 2);
+    sites.waitUntilEpochEntered(sites.siteC, 2);
     sites.isolateAllSites();
 
     assertThat(sites.getStatus(sites.siteC).upstream().lagSeconds()).isBetween(10.0, 30.0);
@@ -56,7 +55,7 @@ final class TakeoverRegressionTest {
     var sites = new ScriptedSites(seed, RunParameters.createDefault(1, 1, 12)).startNodes();
     sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SinkMessage.Announce;
     var _ = sites.deployment.operator.switchSource(sites.siteA, sites.siteB);
-    sites.waitUntil(() -> Epochs.getNumber(sites.getLog(sites.siteA).replication.epoch()) == 2);
+    sites.waitUntilEpochEntered(sites.siteA, 2);
     sites.promoteSite(sites.siteB, 0);
     sites.runForSeconds(3);
     sites.checkConvergence();
@@ -149,7 +148,7 @@ final class TakeoverRegressionTest {
         sites.deployment.operator.resetSink(sites.siteB, sites.siteC));
     sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SourceMessage.Sketch;
     sites.connectOnly(sites.siteB, sites.siteC);
-    sites.waitUntil(() -> Epochs.getNumber(sites.getLog(sites.siteC).position.epoch()) == 2);
+    sites.waitUntilPositionInEpoch(sites.siteC, 2);
 
     sites.promoteSite(sites.siteB, 2);
     sites.deployment.packets.filter = (_, _, _, _) -> false;
@@ -358,7 +357,7 @@ final class TakeoverRegressionTest {
         (_, toSite, _, message) ->
             toSite.equals(sites.siteA) && message instanceof SourceMessage.Sketch;
     sites.deployment.reconnectSite(sites.siteA);
-    sites.waitUntil(() -> Epochs.getNumber(sites.getLog(sites.siteA).position.epoch()) == 2);
+    sites.waitUntilPositionInEpoch(sites.siteA, 2);
     return lostWrite;
   }
 }
