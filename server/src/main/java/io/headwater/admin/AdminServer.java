@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,7 @@ public final class AdminServer implements AutoCloseable {
       SiteOperations operations,
       BooleanSupplier readiness,
       ClientMetrics clientMetrics,
+      LongSupplier backgroundBytesPerSecond,
       @Nullable NodeSecurity security) {
     Address address = config.node().listenAddresses().admin();
     Address advertised = config.getLocalNode().addresses().admin();
@@ -78,7 +80,8 @@ public final class AdminServer implements AutoCloseable {
         new AdminApi(
             operations,
             readiness,
-            new MetricsExporter(config.node().name(), clientMetrics, security));
+            new MetricsExporter(
+                config.node().name(), clientMetrics, backgroundBytesPerSecond, security));
     api.addDashboard(operations, eventLoop);
     authentication = new AdminAuthentication(security);
     guard =

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +34,18 @@ import org.jspecify.annotations.Nullable;
 final class MetricsExporter {
   private final String nodeName;
   private final ClientMetrics clientMetrics;
+  private final LongSupplier backgroundBytesPerSecond;
   private final @Nullable NodeSecurity security;
   private final PrometheusRegistry processRegistry = new PrometheusRegistry();
 
-  MetricsExporter(String nodeName, ClientMetrics clientMetrics, @Nullable NodeSecurity security) {
+  MetricsExporter(
+      String nodeName,
+      ClientMetrics clientMetrics,
+      LongSupplier backgroundBytesPerSecond,
+      @Nullable NodeSecurity security) {
     this.security = security;
     this.clientMetrics = clientMetrics;
+    this.backgroundBytesPerSecond = backgroundBytesPerSecond;
     this.nodeName = nodeName;
     ProcessMetrics.builder().register(processRegistry);
     JvmMemoryMetrics.builder().register(processRegistry);
@@ -59,6 +66,11 @@ final class MetricsExporter {
       }
     }
     addClients(samples, site.add("node", nodeName));
+    samples.addGauge(
+        "node_background_limit_bytes_per_second",
+        "Current rate limit of background work",
+        site.add("node", nodeName),
+        (double) backgroundBytesPerSecond.getAsLong());
     if (security != null) {
       addSecurity(samples, site.add("node", nodeName), security);
     }

@@ -90,8 +90,7 @@ public final class Node implements AutoCloseable {
     clientServer =
         RespServer.start(
             new InetSocketAddress(address.host(), address.port()),
-            threads.getClientThreadCount(),
-            threads.findSharedClientLoop(),
+            threads.createClientEventLoops(),
             config.clients(),
             security,
             metrics,
@@ -99,7 +98,13 @@ public final class Node implements AutoCloseable {
             started::getTopology);
     stopSteps.push(clientServer::close);
     stopSteps.push(
-        new AdminServer(config, started.getOperations(), started::isReady, metrics, security)
+        new AdminServer(
+                config,
+                started.getOperations(),
+                started::isReady,
+                metrics,
+                threads.getBackgroundExecutor()::getBytesPerSecond,
+                security)
             ::close);
     stopSteps.push(clientServer::drainConnections);
     stopSteps.push(() -> awaitStep(started.handOverLeadership()));

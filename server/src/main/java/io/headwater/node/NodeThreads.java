@@ -3,7 +3,6 @@ package io.headwater.node;
 import io.headwater.config.ConfigException;
 import io.headwater.config.NodeConfig;
 import io.headwater.resp.ClientMetrics;
-import io.headwater.runtime.BackgroundExecutor;
 import io.headwater.runtime.CoreAffinity;
 import io.headwater.runtime.CpuAssignment;
 import io.headwater.runtime.NativeHeapTrimmer;
@@ -16,7 +15,7 @@ import io.headwater.runtime.ThrottledBackgroundExecutor.Limits;
 import io.headwater.security.NodeSecurity;
 import io.headwater.transport.NettyNetwork;
 import io.headwater.transport.Network;
-import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -36,6 +35,8 @@ final class NodeThreads implements AutoCloseable {
   /** A write p99 of 20 ms slows background work as a read p99 of 4 ms does. */
   private static final int WRITE_LATENCY_DIVISOR = 5;
 
+  private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+
   private final int cores;
   private final @Nullable CpuAssignment cpus;
   private final Consumer<Throwable> fatalErrorHandler;
@@ -53,7 +54,7 @@ final class NodeThreads implements AutoCloseable {
     this.cpus = config.node().cpus();
     this.fatalErrorHandler = fatalErrorHandler;
     network = new NettyNetwork(fatalErrorHandler, security);
-    consensusLoop = network.createScheduler("consensus");
+    consensusLoop = createEventLoop("consensus");
     if (security != null) {
       createScheduler("security-reload")
           .scheduleRepeatedly(NodeSecurity.RELOAD_PERIOD, security::reloadFiles);
@@ -72,7 +73,7 @@ final class NodeThreads implements AutoCloseable {
             fatalErrorHandler);
   }
 
-  private static long computeForegroundLatencyNanos(ClientMetrics metrics) {
+  static long computeForegroundLatencyNanos(ClientMetrics metrics) {
     return TimeUnit.MICROSECONDS.toNanos(
         Math.max(
             metrics.getReadLatencies().getRecentP99Micros(),
@@ -111,7 +112,7 @@ final class NodeThreads implements AutoCloseable {
     return network;
   }
 
-  BackgroundExecutor getBackgroundExecutor() {
+  ThrottledBackgroundExecutor getBackgroundExecutor() {
     return backgroundExecutor;
   }
 
@@ -120,18 +121,22 @@ final class NodeThreads implements AutoCloseable {
   }
 
   /**
-   * Returns null unless there is one request CPU, on which two event loops would only wake each
-   * other.
+   * With one request CPU, returns the consensus loop, because two event loops would only wake each
+   * other. Of several request CPUs, one is left to the consensus thread.
    */
-  @Nullable EventLoop findSharedClientLoop() {
-    return cpus != null && cpus.requestCpus().size() == 1
-        ? NettyNetwork.getEventLoop(consensusLoop)
-        : null;
-  }
-
-  /** Of several request CPUs, one is for the consensus thread. */
-  int getClientThreadCount() {
-    return Math.clamp(cpus == null ? cores / 2 : cpus.requestCpus().size() - 1, 1, 16);
+  EventLoopGroup createClientEventLoops() {
+    if (cpus != null && cpus.requestCpus().size() == 1) {
+      return NettyNetwork.getEventLoop(consensusLoop);
+    }
+    EventLoopGroup eventLoops =
+        NettyNetwork.createEventLoopGroup(
+            "client", Math.clamp(cpus == null ? cores / 2 : cpus.requestCpus().size() - 1, 1, 16));
+    stopSteps.addFirst(
+        () ->
+            eventLoops
+                .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .awaitUninterruptibly());
+    return eventLoops;
   }
 
   /** Returns a scheduler that can own connections of {@link #getNetwork}. */

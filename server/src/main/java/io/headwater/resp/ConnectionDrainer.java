@@ -1,7 +1,9 @@
 package io.headwater.resp;
 
 import io.headwater.resp.ClientMetrics.Counter;
+import io.netty.channel.ChannelFuture;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -17,15 +19,27 @@ final class ConnectionDrainer {
 
   private final ClientMetrics metrics;
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+  private volatile boolean closed;
 
   ConnectionDrainer(ClientMetrics metrics) {
     this.metrics = metrics;
   }
 
-  /** Thread-safe. */
+  /** Thread-safe. After {@link #closeConnections}, it closes {@code connection}. */
   void addConnection(Connection connection) {
     connections.add(connection);
     connection.channel.closeFuture().addListener(_ -> connections.remove(connection));
+    if (closed) {
+      var _ = connection.channel.close();
+    }
+  }
+
+  /** Closes all connections without waiting for replies. It must not run on an event loop. */
+  void closeConnections() {
+    closed = true;
+    List<ChannelFuture> closeFutures =
+        connections.stream().map(connection -> connection.channel.close()).toList();
+    closeFutures.forEach(ChannelFuture::awaitUninterruptibly);
   }
 
   /** Blocks, so it must not run on an event loop. */

@@ -10,6 +10,8 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
@@ -174,6 +176,14 @@ public final class NettyNetwork implements Network, AutoCloseable {
     var scheduler = new EventLoopScheduler(eventLoop, fatalErrorHandler);
     schedulers.add(scheduler);
     return scheduler;
+  }
+
+  /** Returns event loops that use epoll where it is available. The caller stops them. */
+  public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount,
+        new DefaultThreadFactory(threadName),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   /** Returns the event loop behind a result of {@link #createScheduler}. */

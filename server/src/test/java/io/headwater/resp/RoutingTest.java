@@ -235,7 +235,16 @@ class RoutingTest {
   @Test
   void namesTheAddressOfAPortInUse() {
     InetSocketAddress address = server.server.getAddress();
-    assertThatThrownBy(() -> RespServer.start(address, 1, server.service, () -> server.topology))
+    assertThatThrownBy(
+            () ->
+                RespServer.start(
+                    address,
+                    server.eventLoops,
+                    ClientLimits.createDefault(),
+                    null,
+                    new ClientMetrics(),
+                    server.service,
+                    () -> server.topology))
         .isInstanceOf(UncheckedIOException.class)
         .hasMessageContaining(address.getHostString() + ":" + address.getPort());
   }

@@ -3,12 +3,15 @@ package io.headwater.resp;
 import io.headwater.keyspace.Topology;
 import io.headwater.keyspace.Topology.Node;
 import io.headwater.keyspace.Topology.Partition;
+import io.headwater.transport.NettyNetwork;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
@@ -19,6 +22,7 @@ final class TestServer implements AutoCloseable {
 
   final MemoryService service = new MemoryService();
   final ClientMetrics metrics = new ClientMetrics();
+  final EventLoopGroup eventLoops = NettyNetwork.createEventLoopGroup("client", 2);
   final RespServer server;
   volatile Topology topology;
 
@@ -30,7 +34,7 @@ final class TestServer implements AutoCloseable {
 
   TestServer(ClientLimits limits) {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server = RespServer.start(address, 2, null, limits, null, metrics, service, () -> topology);
+    server = RespServer.start(address, eventLoops, limits, null, metrics, service, () -> topology);
     setLeaders(false, _ -> 0);
   }
 
@@ -62,5 +66,6 @@ final class TestServer implements AutoCloseable {
       client.close();
     }
     server.close();
+    eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 }
