@@ -2,7 +2,9 @@ package io.headwater.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -22,7 +24,7 @@ final class VerifyCommand extends AdminCommand {
     return report.required("differing_partitions").asInt() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  private static String formatReport(JsonNode report) {
+  static String formatReport(JsonNode report) {
     var text = new StringBuilder();
     for (JsonNode result : report.path("sinks")) {
       JsonNode partitions = result.path("partitions");
@@ -34,7 +36,23 @@ final class VerifyCommand extends AdminCommand {
               partitions.size(),
               report.path("partition_count").asInt(),
               partitions.isEmpty() ? "" : ": " + partitions));
+      List<JsonNode> gapPartitions = result.path("gap_partitions").valueStream().toList();
+      // A node of an older release does not report gaps.
+      if (result.has("gap_partitions")) {
+        text.append(
+            formatPartitions(
+                "with a known gap, awaiting fullsync", partitions, gapPartitions::contains));
+        text.append(
+            formatPartitions(
+                "without a known gap", partitions, Predicate.not(gapPartitions::contains)));
+      }
     }
     return text.toString();
+  }
+
+  private static String formatPartitions(
+      String label, JsonNode partitions, Predicate<JsonNode> filter) {
+    List<String> selected = partitions.valueStream().filter(filter).map(JsonNode::asText).toList();
+    return selected.isEmpty() ? "" : "  %s: [%s]%n".formatted(label, String.join(",", selected));
   }
 }

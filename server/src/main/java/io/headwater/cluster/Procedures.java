@@ -7,6 +7,7 @@ import io.headwater.raft.RaftGroup;
 import io.headwater.replication.ReplicationControl;
 import io.headwater.replication.ReplicationControl.FullsyncResult;
 import io.headwater.replication.ReplicationControl.NotLeaderException;
+import io.headwater.replication.ReplicationControl.VerifyResult;
 import io.headwater.replication.ReplicationStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,8 +23,8 @@ final class Procedures {
       new Procedure<>("get_confirmed_status", String.class, ReplicationStatus.class);
   static final Procedure<String, FullsyncResult> RUN_FULLSYNC =
       new Procedure<>("run_fullsync", String.class, FullsyncResult.class);
-  static final Procedure<String, Boolean> VERIFY_SINK =
-      new Procedure<>("verify_sink", String.class, Boolean.class);
+  static final Procedure<String, VerifyResult> VERIFY_SINK =
+      new Procedure<>("verify_sink_v2", String.class, VerifyResult.class);
   static final Procedure<Long, Boolean> RECORD_DRAIN =
       new Procedure<>("record_drain", Long.class, Boolean.class);
   static final Procedure<String, NodeReport> GET_NODE_REPORT =

@@ -6,6 +6,7 @@ import static io.headwater.cluster.OperationException.Kind.REFUSED;
 import io.headwater.cluster.LocalNode.ScrubTotals;
 import io.headwater.replication.ReplicationControl.ApplyResult;
 import io.headwater.replication.ReplicationControl.FullsyncResult;
+import io.headwater.replication.ReplicationControl.VerifyResult;
 import io.headwater.replication.ReplicationStatus.State;
 import io.headwater.replication.SiteDirective.RemoteSite;
 import java.time.Duration;
@@ -34,8 +35,18 @@ public final class SiteOperations {
   public record VerifyReport(
       int differingPartitions, int partitionCount, List<VerifiedSink> sinks) {}
 
-  /** The partitions in which the sink {@code name} differs from the source. */
-  public record VerifiedSink(String name, int differingPartitions, List<Integer> partitions) {}
+  /**
+   * The comparison with the sink {@code name}.
+   *
+   * @param partitions those that differ from the source
+   * @param gapPartitions those with a known gap at the compared position, whether they differ or
+   *     not
+   */
+  public record VerifiedSink(
+      String name,
+      int differingPartitions,
+      List<Integer> partitions,
+      List<Integer> gapPartitions) {}
 
   /** The result of a tree rebuild on all nodes. */
   public record RebuildReport(
@@ -307,10 +318,16 @@ public final class SiteOperations {
         .awaitLeaders(Procedures.VERIFY_SINK, sink, getPartitions())
         .thenApply(
             results -> {
-              List<Boolean> equal = results.requireAll();
+              List<VerifyResult> comparisons = results.requireAll();
               List<Integer> differing =
-                  getPartitions().stream().filter(partition -> !equal.get(partition)).toList();
-              return new VerifiedSink(sink, differing.size(), differing);
+                  getPartitions().stream()
+                      .filter(partition -> !comparisons.get(partition).equal())
+                      .toList();
+              List<Integer> gapPartitions =
+                  getPartitions().stream()
+                      .filter(partition -> comparisons.get(partition).knownGap())
+                      .toList();
+              return new VerifiedSink(sink, differing.size(), differing, gapPartitions);
             });
   }
 

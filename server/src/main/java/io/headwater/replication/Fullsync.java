@@ -16,7 +16,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The source's side of fullsync in one session. For each range of leaves with a gap it
@@ -39,6 +41,9 @@ final class Fullsync {
   private static final int TREE_FANOUT = 16;
   private static final int MAX_CHECKS_IN_FLIGHT = 64;
 
+  /** The known gaps, and {@link GapTracker#getSkipCount}, at the position of a verification. */
+  private record VerifiedGaps(Coverage coverage, int skipCount) {}
+
   private final LeaderContext context;
   private final SendWindow window;
   private final StreamSender stream;
@@ -57,6 +62,12 @@ final class Fullsync {
   private boolean rootCheckNeeded = true;
   private boolean rootCheckInFlight;
   private boolean verificationInFlight;
+
+  /** Non-null from the time a verification is sent until its reply. */
+  private @Nullable VerifiedGaps verifiedGaps;
+
+  /** Whether the current gap was opened by roots that differed although nothing was skipped. */
+  private boolean repairingDivergence;
 
   Fullsync(
       LeaderContext context, SendWindow window, StreamSender stream, FullsyncRequests requests) {
@@ -128,20 +139,35 @@ final class Fullsync {
   private void verifyRoot() {
     verificationInFlight = true;
     long requestNumber = requests.getLastRequestNumber();
-    insertAction(
+    Runnable sendCheck =
         prepareCheck(
             LeafRange.ALL,
             1,
             false,
             differingParts -> {
+              boolean knownGap = Objects.requireNonNull(verifiedGaps).coverage.hasGap();
+              verifiedGaps = null;
               verificationInFlight = false;
-              requests.completeVerification(requestNumber, differingParts.isEmpty());
-            }));
+              requests.completeVerification(
+                  requestNumber,
+                  new ReplicationControl.VerifyResult(differingParts.isEmpty(), knownGap));
+            });
+    insertAction(
+        () -> {
+          // The stream is at the compared position, so exactly the skips before it are recorded.
+          Coverage coverage = gaps.getCoverage().createCopy();
+          if (repairingDivergence) {
+            coverage.closeGap(LeafRange.ALL);
+          }
+          verifiedGaps = new VerifiedGaps(coverage, gaps.getSkipCount());
+          sendCheck.run();
+        });
   }
 
   private void checkRoot() {
     rootCheckInFlight = true;
     rootCheckNeeded = false;
+    repairingDivergence = false;
     gaps.clearWithheldKeys();
     long requestNumber = requests.getLastRequestNumber();
     int skipCount = gaps.getSkipCount();
@@ -154,6 +180,7 @@ final class Fullsync {
             true,
             differingParts -> {
               rootCheckInFlight = false;
+              repairingDivergence = !differingParts.isEmpty() && skipCount == gaps.getSkipCount();
               recordComparison(LeafRange.ALL, differingParts.isEmpty(), position, 0, skipCount);
               if (differingParts.isEmpty()) {
                 requests.completeFullsync(requestNumber);
@@ -213,6 +240,10 @@ final class Fullsync {
       LeafRange range, boolean equal, Version position, int attemptCount, int skipCount) {
     if (equal) {
       gaps.getCoverage().closeGap(range);
+      // Replies arrive in order, so this comparison precedes the position of the verification.
+      if (verifiedGaps != null && verifiedGaps.skipCount == skipCount) {
+        verifiedGaps.coverage.closeGap(range);
+      }
     }
     boolean skipped = skipCount != gaps.getSkipCount();
     if (!equal || skipped) {

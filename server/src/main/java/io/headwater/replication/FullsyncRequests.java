@@ -16,7 +16,8 @@ final class FullsyncRequests {
       double initialBytesSent,
       CompletableFuture<ReplicationControl.FullsyncResult> result) {}
 
-  private record Verification(long number, CompletableFuture<Boolean> result) {}
+  private record Verification(
+      long number, CompletableFuture<ReplicationControl.VerifyResult> result) {}
 
   private final LeaderContext context;
   private final SinkRecord record;
@@ -39,7 +40,7 @@ final class FullsyncRequests {
     fullsyncs.add(new Fullsync(++lastRequestNumber, record.fullsyncKeysSent, bytesSent, result));
   }
 
-  void addVerification(CompletableFuture<Boolean> result) {
+  void addVerification(CompletableFuture<ReplicationControl.VerifyResult> result) {
     verifications.add(new Verification(++lastRequestNumber, result));
   }
 
@@ -82,9 +83,9 @@ final class FullsyncRequests {
     }
   }
 
-  void completeVerification(long requestNumber, boolean equal) {
+  void completeVerification(long requestNumber, ReplicationControl.VerifyResult result) {
     while (!verifications.isEmpty() && verifications.getFirst().number <= requestNumber) {
-      verifications.removeFirst().result.complete(equal);
+      verifications.removeFirst().result.complete(result);
     }
   }
 

@@ -71,7 +71,7 @@ public final class ReplicatedPartition implements ReplicationControl {
   }
 
   @Override
-  public CompletableFuture<Boolean> verifySink(String sink) {
+  public CompletableFuture<VerifyResult> verifySink(String sink) {
     return submitRequest((leading, result) -> leading.getSink(sink).requestVerification(result));
   }
 

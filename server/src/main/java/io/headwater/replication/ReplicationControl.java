@@ -23,6 +23,14 @@ public interface ReplicationControl {
   record FullsyncResult(long keysSent, long bytesSent) {}
 
   /**
+   * One comparison of a partition with a sink.
+   *
+   * @param knownGap whether the sink was known to lack changes at the compared position. A
+   *     divergence that a fullsync of the current session has found is not a known gap.
+   */
+  record VerifyResult(boolean equal, boolean knownGap) {}
+
+  /**
    * The last write to a key that a former source acknowledged and did not replicate.
    *
    * @param record null for a delete
@@ -67,8 +75,8 @@ public interface ReplicationControl {
 
   CompletableFuture<KeyVersion> getKeyVersion(byte[] key);
 
-  /** Returns whether {@code sink} equals the source at one stream position. Repairs nothing. */
-  CompletableFuture<Boolean> verifySink(String sink);
+  /** Compares {@code sink} with the source at one stream position. Repairs nothing. */
+  CompletableFuture<VerifyResult> verifySink(String sink);
 
   /**
    * Commits to the partition's log that a drain began in the directive of {@code revision}. In this

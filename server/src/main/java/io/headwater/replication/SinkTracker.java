@@ -261,7 +261,7 @@ final class SinkTracker {
     requests.addFullsync(result);
   }
 
-  void requestVerification(CompletableFuture<Boolean> result) {
+  void requestVerification(CompletableFuture<ReplicationControl.VerifyResult> result) {
     requireReachable();
     requests.addVerification(result);
   }

@@ -155,6 +155,9 @@ class FullsyncTest {
     assertThat(verification.exitCode()).as("%s", verification).isEqualTo(1);
     assertThat(verification.output()).as("%s", verification).isNotEmpty();
     assertThat(verification.parseOutput().required("differing_partitions").asInt()).isPositive();
+    JsonNode verifiedSink = verification.parseOutput().required("sinks").required(0);
+    assertThat(verifiedSink.required("gap_partitions"))
+        .containsAll(verifiedSink.required("partitions"));
     deployment.runLocal("link", "set", "--link-mbps=100");
     deployment.awaitSinkState("site-b", "streaming");
 
