@@ -13,9 +13,11 @@ import java.net.ConnectException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,20 @@ public final class AdminClient {
 
     public int getStatusCode() {
       return statusCode;
+    }
+  }
+
+  /** The connection was established, but no reply arrived. The operation may have taken effect. */
+  public static final class ReplyLostException extends IOException {
+    ReplyLostException(String message, IOException cause) {
+      super(message, cause);
+    }
+  }
+
+  /** The node answered with a 2xx status and a body that is not JSON. */
+  public static final class MalformedReplyException extends IOException {
+    MalformedReplyException(String message, IOException cause) {
+      super(message, cause);
     }
   }
 
@@ -159,16 +175,24 @@ public final class AdminClient {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("the request to " + address + " was interrupted");
-    } catch (ConnectException e) {
-      throw new IOException("cannot connect to the admin address " + address, e);
     } catch (IOException e) {
-      throw new IOException(
-          "the request to the admin address " + address + " failed: " + e.getMessage(), e);
+      throw convertTransportError(e);
     }
     if (response.statusCode() / 100 != 2) {
       throw new RejectedException(response.statusCode(), extractError(response));
     }
     return response.body();
+  }
+
+  IOException convertTransportError(IOException error) {
+    if (error instanceof ConnectException) {
+      return new IOException("cannot connect to the admin address " + address, error);
+    }
+    String message =
+        "the request to the admin address " + address + " failed: " + error.getMessage();
+    return error instanceof HttpConnectTimeoutException || error instanceof SSLHandshakeException
+        ? new IOException(message, error)
+        : new ReplyLostException(message, error);
   }
 
   private String extractError(HttpResponse<byte[]> response) {
@@ -186,7 +210,8 @@ public final class AdminClient {
     try {
       return MAPPER.readTree(body);
     } catch (JsonProcessingException e) {
-      throw new IOException(address + " answered " + path + " with a body that is not JSON", e);
+      throw new MalformedReplyException(
+          address + " answered " + path + " with a body that is not JSON", e);
     }
   }
 
