@@ -230,3 +230,43 @@ In run 901, the first `tree rebuild` again found no damage at any site. After th
 refused connections three times: from 2 to 7.5 s, 12 to 22 s, and 26.5 to 30 s. The site acknowledged writes in every second.
 A passing run keeps no node logs, so the causes are inferred: a compaction reached the file, the node's turn to replace its store
 ended during the drain (`Node.replaceStore`), and the next turn succeeded.
+
+## Known gaps in `verify`
+
+`verify` now reports `gap_partitions`, so the check can apply the rule proposed at `9024151`. The open question was when the
+source reads its coverage. The first four options were each built as a mutation, and fail a test of `VerifyTest`.
+
+| Coverage read | Result |
+|---|---|
+| At the request | Misses a skip between the stream's position and the compared one: a false divergence. |
+| At the reply | Includes a skip after the compared position, which hides a divergence. |
+| When the comparison is sent | Includes a gap that an earlier comparison in flight closes. |
+| The same, less the ranges that earlier comparisons close | A divergence becomes a known gap once a root comparison finds it. With `--small-bounds` one runs every 10 s. |
+| The same, and no gap while that divergence is repaired | Chosen. |
+
+The sink could report its own coverage in `CheckReply` instead. That was not built: it changes the format between sites, and the
+sink's coverage does not record why a gap opened either.
+
+The check repeats `verify` until one whole report has no gap. Collecting one equal comparison per partition would end sooner,
+but would leave unchecked a gap that opens in a later attempt. The node is selected once, because each selection draws from the
+seed's random numbers. The check had no `verify` after the load; it now has one, for local sites.
+
+**Two divergences can still pass as known gaps**: one in a partition that also has a real gap, and one for which the sink rejects
+a change or whose repair outlasts a session. Fullsync then repairs it before a gap-free comparison. The former check failed on these
+only if `verify` ran during the repair. The checkers of client reads are unchanged.
+
+### Lost switchover replies
+
+`AdminClient` now has exception types for a lost and a malformed reply. A connect timeout and a failed TLS handshake are neither.
+Any reply clears `replyLost`, except the refusal "is a sink". That refusal precedes all work, so the lost call must have committed,
+just after the status that the check read. Clearing the flag there would fail a correct run.
+
+### Recovery in one pass
+
+`awaitRecovery` requires all sites in one pass, within one timeout instead of one per site. Each such pass also satisfies the former
+rule. It cannot livelock: the timeout bounds it, and `complete_through` is compared with the time of the call, not of the pass.
+
+### The self-connection test
+
+`NodeConnectionTest` binds the client's socket to its destination port before it connects, so Linux always connects it to itself.
+Without the refusal, the test reads its own `GET` as the reply.

@@ -157,6 +157,12 @@ public final class CheckCommand implements Callable<Integer> {
               takeover.windowLeadSeconds(),
               takeover.commandSeconds()));
     }
+    text.append(
+        String.format(
+            Locale.ROOT,
+            "Faults after which verify reported known gaps: %d; lost switchover replies: %d%n",
+            report.verifyGaps().faultCount(),
+            report.lostSwitchoverReplyCount()));
     return text.append(
             String.format(
                 Locale.ROOT,

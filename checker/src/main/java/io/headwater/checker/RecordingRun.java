@@ -4,6 +4,7 @@ import io.headwater.checker.faults.FailoverRunbook;
 import io.headwater.checker.faults.FaultContext;
 import io.headwater.checker.faults.FaultInjector;
 import io.headwater.checker.faults.Operator;
+import io.headwater.checker.faults.SinkVerifier;
 import io.headwater.checker.history.Event;
 import io.headwater.checker.history.Operation;
 import io.headwater.checker.history.Recorder;
@@ -52,12 +53,24 @@ final class RecordingRun {
         var monitor = new StatusMonitor(sites, recorder)) {
       monitor.awaitRecovery(sites, sites.getFirst().name(), timeout);
       try (var workload = new Workload(sites, recorder, options.seed, options.rate)) {
+        var operator =
+            new Operator(
+                sites,
+                recorder,
+                monitor,
+                new SplittableRandom(options.seed),
+                timeout,
+                progressListener);
         progressListener.accept("Load started");
         try {
-          Site source = runFaults(recorder, workload, monitor);
+          Site source = runFaults(operator, workload);
           workload.stopLoad();
           progressListener.accept("Load stopped; reading every key at every replica");
           readFinalState(source, recorder, workload, monitor);
+          // Running sites can have other clients, whose load does not stop.
+          if (deployment != null) {
+            new SinkVerifier(operator).verifyFinalState(source);
+          }
         } catch (IOException e) {
           recorder.recordEvent(
               new Event.Failure(recorder.getTimeMicros(), String.valueOf(e.getMessage())));
@@ -67,17 +80,9 @@ final class RecordingRun {
     }
   }
 
-  private Site runFaults(Recorder recorder, Workload workload, StatusMonitor monitor)
+  private Site runFaults(Operator operator, Workload workload)
       throws IOException, InterruptedException {
     Duration duration = Units.parseDuration(options.duration);
-    var operator =
-        new Operator(
-            sites,
-            recorder,
-            monitor,
-            new SplittableRandom(options.seed),
-            timeout,
-            progressListener);
     if (deployment == null) {
       if (options.failover) {
         new FailoverRunbook(operator, workload).watchSource(duration);

@@ -1,13 +1,11 @@
 package io.headwater.checker.faults;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.checker.history.Event;
 import io.headwater.checker.load.Site;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /** Runs faults one after another, and waits for all sites to recover from each. */
 public final class FaultInjector {
@@ -50,10 +48,7 @@ public final class FaultInjector {
           .workload()
           .readAllKeys(
               operator.shuffleList(operator.sites()).getFirst(), false, operator.timeout());
-      JsonNode report = operator.runCommand(source, "/v1/verify", Map.of());
-      if (report.required("differing_partitions").asInt() > 0) {
-        throw new IOException("verify found differences between streaming sites: " + report);
-      }
+      new SinkVerifier(operator).verifyUnderLoad(source);
     }
     return source;
   }

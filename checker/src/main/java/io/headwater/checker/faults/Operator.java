@@ -12,7 +12,6 @@ import io.headwater.checker.load.Workload;
 import io.headwater.client.AdminClient;
 import io.headwater.client.Reply.Outcome;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -38,7 +37,12 @@ public record Operator(
   /** Runs a command at a random node of {@code site}, and repeats it while it fails. */
   JsonNode runCommand(Site site, String path, Map<String, Object> options)
       throws IOException, InterruptedException {
-    AdminClient client = shuffleList(site.adminClients()).getFirst();
+    return runCommand(site, shuffleList(site.adminClients()).getFirst(), path, options);
+  }
+
+  /** Runs a command at the node of {@code client}, and repeats it while it fails. */
+  JsonNode runCommand(Site site, AdminClient client, String path, Map<String, Object> options)
+      throws IOException, InterruptedException {
     return Polling.retryUntilSuccess(
         path + " at " + site.name(), timeout, () -> client.postJson(path, options, timeout));
   }
@@ -65,7 +69,7 @@ public record Operator(
         Polling.retryUntilSuccess(
             "/v1/switchover at " + from.name(),
             timeout,
-            () -> requestSwitchover(client, to, replyLost));
+            () -> requestSwitchover(client, from, to, replyLost));
     recorder.recordEvent(
         new Event.SourceChange(
             to.name(),
@@ -82,22 +86,28 @@ public record Operator(
   /**
    * Returns the report, or the node's status if a call that got no reply has switched already. An
    * error reply to a committed switchover still fails the check.
+   *
+   * @param replyLost whether the last call that can have committed got no reply
    */
-  private JsonNode requestSwitchover(AdminClient client, Site to, AtomicBoolean replyLost)
-      throws IOException {
+  private JsonNode requestSwitchover(
+      AdminClient client, Site from, Site to, AtomicBoolean replyLost) throws IOException {
     if (replyLost.get()) {
       JsonNode status = monitor.recordStatus(client);
       if (status.required("source").asText().equals(to.name())) {
         printProgress("  the switchover took effect, but its reply was lost");
+        recorder.recordEvent(new Event.LostSwitchoverReply(to.name(), recorder.getTimeMicros()));
         return status;
       }
     }
     try {
       return client.postJson("/v1/switchover", Map.of("to", to.name(), "yes", true), timeout);
-    } catch (IOException e) {
-      if (!(e instanceof AdminClient.RejectedException
-          || e.getCause() instanceof ConnectException)) {
-        replyLost.set(true);
+    } catch (AdminClient.ReplyLostException e) {
+      replyLost.set(true);
+      throw e;
+    } catch (AdminClient.RejectedException | AdminClient.MalformedReplyException e) {
+      // A sink refuses the call before it starts, so an earlier call committed after the status.
+      if (!String.valueOf(e.getMessage()).startsWith(from.name() + " is a sink")) {
+        replyLost.set(false);
       }
       throw e;
     }

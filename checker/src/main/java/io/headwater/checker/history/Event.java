@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.SourceChange.class),
   @JsonSubTypes.Type(Event.Rejoin.class),
   @JsonSubTypes.Type(Event.SinkReset.class),
+  @JsonSubTypes.Type(Event.LostSwitchoverReply.class),
+  @JsonSubTypes.Type(Event.VerifyWithGaps.class),
   @JsonSubTypes.Type(Event.FinalPhase.class),
   @JsonSubTypes.Type(Event.KeyListing.class),
   @JsonSubTypes.Type(Event.Failure.class)
@@ -88,6 +90,19 @@ public interface Event {
    * streamed again.
    */
   record SinkReset(String site, long startMicros, long endMicros) implements Event {}
+
+  /** A switchover to {@code site} got no reply, and {@code status} showed that it had committed. */
+  record LostSwitchoverReply(String site, long timeMicros) implements Event {}
+
+  /**
+   * A {@code verify} that reported known gaps, and no difference without one.
+   *
+   * @param attemptNumber 1 for the first {@code verify} after a fault
+   */
+  record VerifyWithGaps(long timeMicros, int attemptNumber, List<KnownGap> gaps) implements Event {}
+
+  /** A partition of {@code sink} that awaited fullsync at the compared position. */
+  record KnownGap(String sink, int partition, boolean differing) {}
 
   /** Writes have ended and all sinks have reported completeness; later reads must be equal. */
   record FinalPhase(long startMicros) implements Event {}

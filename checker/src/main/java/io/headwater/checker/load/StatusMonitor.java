@@ -48,24 +48,25 @@ public final class StatusMonitor implements AutoCloseable {
 
   /**
    * Waits until all nodes of {@code sites} are up, current and follow {@code source}, and each sink
-   * among them streams and reports that it has all writes acknowledged before this call.
+   * among them streams and reports that it has all writes acknowledged before this call. All sites
+   * must report that in one pass.
    */
   public void awaitRecovery(List<Site> sites, String source, Duration timeout)
       throws IOException, InterruptedException {
     long startMicros = recorder.getTimeMicros();
-    for (Site site : sites) {
-      Polling.retryUntilSuccess(
-          "the recovery of " + site.name(),
-          timeout,
-          () -> {
+    Polling.retryUntilSuccess(
+        "the recovery of all sites",
+        timeout,
+        () -> {
+          for (Site site : sites) {
             JsonNode status = recordStatus(site.adminClients().getFirst());
             if (!status.path("source").asText().equals(source)
                 || !isRecovered(status, startMicros)) {
-              throw new IOException(status.toString());
+              throw new IOException(site.name() + " reports " + status);
             }
-            return status;
-          });
-    }
+          }
+          return sites;
+        });
   }
 
   /** Returns the status that the node of {@code client} reports now. */

@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
  * @param durationSeconds from the start of the recording to the last reply
  * @param operations the number of operations by outcome
  * @param faults the number of completed faults by kind
+ * @param lostSwitchoverReplyCount the switchovers that only {@code status} confirmed
  */
 public record CheckReport(
     boolean valid,
@@ -25,6 +26,8 @@ public record CheckReport(
     Map<Outcome, Long> operations,
     Map<String, Long> faults,
     List<Takeover> takeovers,
+    VerifyGaps verifyGaps,
+    int lostSwitchoverReplyCount,
     List<CheckerResult> checkers) {
   private static final List<Checker> CHECKERS =
       List.of(
@@ -53,6 +56,15 @@ public record CheckReport(
   public record Takeover(
       String site, boolean steadyState, double windowLeadSeconds, double commandSeconds) {}
 
+  /**
+   * How often {@code verify} reported known gaps.
+   *
+   * @param faultCount the faults after which it did
+   * @param verifyCount the {@code verify} commands that did
+   * @param differingPartitionCount the partitions that differed, summed over those commands
+   */
+  public record VerifyGaps(long faultCount, long verifyCount, long differingPartitionCount) {}
+
   /** Runs all checkers on {@code history}. */
   public static CheckReport checkHistory(History history) {
     IndexedHistory indexed = IndexedHistory.indexHistory(history);
@@ -80,7 +92,19 @@ public record CheckReport(
         history.listEvents(Event.Fault.class).stream()
             .collect(Collectors.groupingBy(Event.Fault::kind, TreeMap::new, Collectors.counting())),
         indexed.timeline().getPromotions().stream().map(CheckReport::measureTakeover).toList(),
+        countVerifyGaps(history.listEvents(Event.VerifyWithGaps.class)),
+        history.listEvents(Event.LostSwitchoverReply.class).size(),
         results);
+  }
+
+  private static VerifyGaps countVerifyGaps(List<Event.VerifyWithGaps> events) {
+    return new VerifyGaps(
+        events.stream().filter(event -> event.attemptNumber() == 1).count(),
+        events.size(),
+        events.stream()
+            .flatMap(event -> event.gaps().stream())
+            .filter(Event.KnownGap::differing)
+            .count());
   }
 
   private static Takeover measureTakeover(Event.SourceChange promotion) {
