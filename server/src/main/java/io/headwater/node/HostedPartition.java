@@ -28,7 +28,7 @@ record HostedPartition(ReplicatedPartition partition) implements LocalNode.Hoste
 
   @Override
   public void transferLeadership(int nodeId) {
-    partition.getReplica().transferLeadership(nodeId);
+    partition.transferLeadership(nodeId);
   }
 
   @Override

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OutboundSession {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
+  private static final Duration FIRST_HANDSHAKE_HEARTBEAT_INTERVAL = Duration.ofMillis(50);
 
   private final LeaderContext context;
   private final SinkTracker sink;
@@ -31,6 +32,7 @@ final class OutboundSession {
   private long startOffset;
   private long lastReceiveNanos;
   private long probeMillis = -1;
+  private Duration handshakeHeartbeatInterval = FIRST_HANDSHAKE_HEARTBEAT_INTERVAL;
 
   OutboundSession(LeaderContext context, SinkTracker sink, long resetId) {
     this.context = context;
@@ -83,7 +85,22 @@ final class OutboundSession {
       stream.sendStream(false);
       fullsync.advanceFullsync();
     }
-    if (hello != null && window.isIdleFor(HEARTBEAT_INTERVAL)) {
+    if (hello == null) {
+      sendHandshakeHeartbeat();
+    } else if (window.isIdleFor(HEARTBEAT_INTERVAL)) {
+      window.sendMessage(SourceMessage.Stream.HEARTBEAT);
+    }
+  }
+
+  /**
+   * A leader change drops packets. If it dropped Open or Hello, the reply to a heartbeat ends this
+   * session before the open timeout does (journal/leader-change.md). A sink that has not entered
+   * this epoch gets none, because it would answer Reset while it commits the epoch.
+   */
+  private void sendHandshakeHeartbeat() {
+    if (sink.getRecord().completePosition.epoch() == context.state().epoch
+        && window.isIdleFor(handshakeHeartbeatInterval)) {
+      handshakeHeartbeatInterval = handshakeHeartbeatInterval.multipliedBy(2);
       window.sendMessage(SourceMessage.Stream.HEARTBEAT);
     }
   }

@@ -84,6 +84,13 @@ final class PartitionReplicator implements LeaderListener {
     onStopped.run();
   }
 
+  /** The next leader reports lag from the last checkpoint until its sessions have started. */
+  void prepareLeadershipTransfer() {
+    if (role instanceof SourceRole source) {
+      context.leader().runTask(source::commitSinkProgress);
+    }
+  }
+
   LeaderContext getContext() {
     return context;
   }

@@ -48,6 +48,19 @@ public final class ReplicatedPartition implements ReplicationControl {
     return replica;
   }
 
+  /** Like {@link Replica#transferLeadership}, but a source first stores its sinks' progress. */
+  public void transferLeadership(int nodeId) {
+    replica
+        .getScheduler()
+        .execute(
+            () -> {
+              if (replicator != null) {
+                replicator.prepareLeadershipTransfer();
+              }
+            });
+    replica.transferLeadership(nodeId);
+  }
+
   /** Hands over a packet from {@code remoteSite}. It is dropped unless this replica leads. */
   public void onPacket(String remoteSite, Packet packet) {
     replica

@@ -65,7 +65,7 @@ final class SourceRole implements SiteRole {
       requestMark();
     }
     if (context.hasElapsed(CHECKPOINT_INTERVAL, lastCheckpointNanos)) {
-      commitCheckpoint(findQueueCursor(findOldestNeededPosition()));
+      commitSinkProgress();
     }
     purger.purgeTombstones(getReleasedTombstonePosition(), position);
   }
@@ -88,6 +88,10 @@ final class SourceRole implements SiteRole {
   public void stopRole() {
     stopped = true;
     sinks.values().forEach(sink -> sink.stopTracking("the epoch or the leader has changed"));
+  }
+
+  void commitSinkProgress() {
+    commitCheckpoint(findQueueCursor(findOldestNeededPosition()));
   }
 
   boolean isAcceptingWrites() {
