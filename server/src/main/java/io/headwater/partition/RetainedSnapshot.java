@@ -44,7 +44,7 @@ public final class RetainedSnapshot {
   private long changeCount;
   private long rewriteCount;
 
-  /** The snapshot may take half of {@code maxBytes}, and all of it together with the queue. */
+  /** {@code maxBytes} bounds the snapshot and the queue together. */
   RetainedSnapshot(PartitionStore store, LongSupplier maxBytes) {
     this.store = store;
     this.maxBytes = maxBytes;
@@ -89,7 +89,6 @@ public final class RetainedSnapshot {
    */
   void updateSnapshot(PartitionState state) {
     if (state.role() != Role.SOURCE
-        || 2 * retainedBytes > maxBytes.getAsLong()
         || retainedBytes + state.getQueueBytes() > maxBytes.getAsLong()) {
       discardSnapshot();
     } else if (!position.isAfter(state.confirmedPosition()) && state.position().isAfter(position)) {

@@ -32,15 +32,17 @@ final class CatchUpPolicy {
   private CatchUpPolicy() {}
 
   /**
-   * Returns the part of the queue's bound that the retained snapshot may take from the queue. If a
-   * replay would be chosen, that is none, and the snapshot goes when the two no longer fit.
+   * Returns the part of the queue's bound that the retained snapshot may take from the queue: up to
+   * half, or none if a replay would be chosen. The snapshot goes when the two no longer fit.
    */
   static long getReservedBytes(LeaderContext context) {
     RetainedSnapshot snapshot = context.getReplica().getRetainedSnapshot();
     boolean repairs =
         context.getConfig().catchUp() == ReplicationConfig.CatchUp.AUTO
             && snapshot.getRewriteShare() > MIN_REWRITE_SHARE_WITH_SNAPSHOT;
-    return repairs ? snapshot.getRetainedBytes() : 0;
+    return repairs
+        ? Math.min(snapshot.getRetainedBytes(), context.getConfig().queueMaxBytes() / 2)
+        : 0;
   }
 
   /**

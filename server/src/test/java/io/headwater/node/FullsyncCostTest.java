@@ -127,6 +127,26 @@ class FullsyncCostTest {
     assertThat(sites.readAtSink(2_499)).isEqualTo(createValue(2_499));
   }
 
+  @Test
+  void retainedSnapshotMayUseWhatTheQueueLeavesOfTheBound() {
+    // Per partition, the snapshot keeps 55% of the smaller bound, and the queue takes about 15%.
+    assertThat((double) measureTwoEditsPerKey("3MiB"))
+        .isLessThan(1.1 * measureTwoEditsPerKey("1GiB"));
+  }
+
+  private static long measureTwoEditsPerKey(String queueBound) {
+    int keyCount = 4_300;
+    Sites sites = new Sites("queue_max_bytes = \"" + queueBound + "\"\n", keyCount);
+    sites.runCut(
+        () -> {
+          sites.writeKeys(0, keyCount, index -> editValue(index, 1));
+          sites.writeKeys(0, keyCount, index -> editValue(index, 2));
+        });
+    long byteCount = sites.measureCatchUp();
+    assertThat(sites.readAtSink(0)).isEqualTo(editValue(0, 2));
+    return byteCount;
+  }
+
   /** Returns the bytes, in both directions, that repair 500 edits, 500 deletes and 500 new keys. */
   private static long measureRepair(int keyCount, String tombstoneBound) {
     Sites sites =
