@@ -8,6 +8,7 @@ import io.headwater.record.LeafRange;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
 import io.headwater.storage.PartitionView;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ final class ReadKeyspace implements Keyspace {
   private final PartitionView view;
   private final RemovedKeys removedKeys;
   private final byte @Nullable [] cachedRecord;
-  private final @Nullable KeyState committedState;
+  private final Map<Key, KeyState> committedStates;
   private final long keyCount;
   private final PartitionState state;
   private final long timeMillis;
@@ -31,18 +32,18 @@ final class ReadKeyspace implements Keyspace {
 
   /**
    * If {@code cachedRecord} is not null, it is the record of the only key that the operation reads.
-   * {@code committedState} is that key's state if {@code view} may not hold it yet.
+   * {@code committedStates} has the states that {@code view} may not hold yet.
    */
   ReadKeyspace(
       PartitionView view,
       RemovedKeys removedKeys,
       byte @Nullable [] cachedRecord,
-      @Nullable KeyState committedState,
+      Map<Key, KeyState> committedStates,
       long keyCount,
       PartitionState state,
       long timeMillis) {
     this.cachedRecord = cachedRecord;
-    this.committedState = committedState;
+    this.committedStates = committedStates;
     this.view = view;
     this.removedKeys = removedKeys;
     this.keyCount = keyCount;
@@ -60,13 +61,14 @@ final class ReadKeyspace implements Keyspace {
   }
 
   boolean hasCommittedState() {
-    return committedState != null;
+    return !committedStates.isEmpty();
   }
 
   @Override
   public byte @Nullable [] getRecord(Key key) {
     byte[] record = cachedRecord;
     if (record == null) {
+      KeyState committedState = committedStates.get(key);
       record = committedState != null ? committedState.record() : readRecord(key);
     }
     if (record != null) {
@@ -99,6 +101,7 @@ final class ReadKeyspace implements Keyspace {
   }
 
   private @Nullable KeyMetadata readMetadata(Key key) {
+    KeyState committedState = committedStates.get(key);
     KeyMetadata metadata =
         committedState != null ? committedState.metadata() : view.getMetadata(key);
     if (metadata != null) {

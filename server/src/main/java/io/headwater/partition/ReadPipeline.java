@@ -4,12 +4,15 @@ import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Operation;
 import io.headwater.raft.RaftGroup;
 import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionSnapshot;
 import io.headwater.storage.PartitionStore;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +29,24 @@ final class ReadPipeline {
     EXPIRED_KEY_READ,
     NOT_READABLE,
     FAILED
+  }
+
+  /** The states at a log {@code index} of the keys whose changes up to it were not yet applied. */
+  private record Overlay(long index, Map<Key, KeyState> states) {
+    static final Overlay EMPTY = new Overlay(0, Map.of());
+
+    /**
+     * Returns the states to read instead of those of {@code snapshot}, which was opened after they
+     * were collected. A snapshot past {@code index} is read alone, because its other keys are
+     * newer.
+     */
+    Map<Key, KeyState> selectStates(@Nullable PartitionSnapshot snapshot) {
+      boolean superseded =
+          snapshot != null
+              && !states.isEmpty()
+              && StoreHeader.decodeHeader(snapshot.readHeader()).applied().index() >= index;
+      return superseded ? Map.of() : states;
+    }
   }
 
   private final Replica replica;
@@ -86,7 +107,7 @@ final class ReadPipeline {
       boolean finished =
           record != null
               && record.length <= MAX_INLINE_RECORD_BYTES
-              && executeOperation(operation, record, null, initialAccessNumber)
+              && executeOperation(operation, record, Overlay.EMPTY, initialAccessNumber)
                   == Outcome.SUCCEEDED;
       (finished ? executed : deferred).add(operation);
     }
@@ -116,23 +137,28 @@ final class ReadPipeline {
 
   /** Runs {@code operation} on a state that includes its keys' changes through {@code index}. */
   private void runAtIndex(Leader leader, Operation operation, long index) {
-    List<Key> keys = operation.getKeys();
-    for (Key key : keys) {
+    Map<Key, KeyState> committedStates = new HashMap<>();
+    for (Key key : operation.getKeys()) {
       UnappliedChanges.Node node = leader.getUnappliedChanges().findCommittedNode(key, index);
       if (node == null) {
         continue;
       }
-      // Only a snapshot of the store shows several keys at one index.
-      if (keys.size() == 1
-          && node.mutation.next() != null
-          && node.entry.role == replica.getAppliedState().role()) {
-        runOperation(operation, node.mutation.next());
-      } else {
+      KeyState state = findVisibleState(node.mutation);
+      if (state == null || node.entry.role != replica.getAppliedState().role()) {
         submitOperations(List.of(operation));
+        return;
       }
-      return;
+      committedStates.put(key, state);
     }
-    runOperation(operation, null);
+    runOperation(operation, new Overlay(index, committedStates));
+  }
+
+  /** A purge changes nothing that a client sees, so its key is read as the purged tombstone. */
+  private static @Nullable KeyState findVisibleState(Mutation mutation) {
+    KeyMetadata previous = mutation.previous();
+    return mutation.next() == null && previous != null && previous.isTombstone()
+        ? new KeyState(previous, null)
+        : mutation.next();
   }
 
   private static boolean isReadable(int accessNumber) {
@@ -144,12 +170,12 @@ final class ReadPipeline {
       replica
           .getContext()
           .readExecutor()
-          .execute(() -> operations.forEach(operation -> runOperation(operation, null)));
+          .execute(() -> operations.forEach(operation -> runOperation(operation, Overlay.EMPTY)));
     }
   }
 
-  private void runOperation(Operation operation, @Nullable KeyState committedState) {
-    switch (executeOperation(operation, null, committedState, accessNumber)) {
+  private void runOperation(Operation operation, Overlay overlay) {
+    switch (executeOperation(operation, null, overlay, accessNumber)) {
       case SUCCEEDED -> operation.onSuccess();
       case EXPIRED_KEY_READ -> replica.submitWrites(List.of(operation));
       case NOT_READABLE -> operation.onFailure(Failure.LOADING);
@@ -160,7 +186,7 @@ final class ReadPipeline {
   private Outcome executeOperation(
       Operation operation,
       byte @Nullable [] cachedRecord,
-      @Nullable KeyState committedState,
+      Overlay overlay,
       int initialAccessNumber) {
     if (!isReadable(initialAccessNumber)) {
       return Outcome.NOT_READABLE;
@@ -173,7 +199,7 @@ final class ReadPipeline {
               snapshot != null ? snapshot : store,
               replica.getRemovedKeys(),
               cachedRecord,
-              committedState,
+              overlay.selectStates(snapshot),
               store.getKeyCount(),
               replica.getAppliedState(),
               replica.getContext().clock().getWallTimeMillis());

@@ -4,6 +4,7 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.raft.LogPosition;
 import io.headwater.storage.PartitionStore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a partition stores with every batch. The format is one version byte and then the components.
@@ -17,7 +18,10 @@ record StoreHeader(LogPosition applied, PartitionState state, byte[] replication
   private static final int FORMAT_VERSION = 1;
 
   static StoreHeader loadHeader(PartitionStore store) {
-    byte[] bytes = store.getHeader();
+    return decodeHeader(store.getHeader());
+  }
+
+  static StoreHeader decodeHeader(byte @Nullable [] bytes) {
     if (bytes == null) {
       return EMPTY;
     }

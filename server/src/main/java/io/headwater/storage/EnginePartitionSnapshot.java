@@ -1,5 +1,6 @@
 package io.headwater.storage;
 
+import io.headwater.binary.ByteReader;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -50,14 +51,28 @@ final class EnginePartitionSnapshot extends AbstractPartitionView implements Par
   }
 
   @Override
+  public byte @Nullable [] readHeader() {
+    ByteReader reader = readStateRow(new QueueBounds(rowKeys));
+    return reader == null ? null : reader.readNullable(ByteReader::readSizedBytes);
+  }
+
+  @Override
   QueueBounds.Range getQueueRange() {
     QueueBounds bounds = new QueueBounds(rowKeys);
+    readStateRow(bounds);
+    return bounds.getRange();
+  }
+
+  /** Reads the first field of the state row into {@code bounds}, and returns the other fields. */
+  private @Nullable ByteReader readStateRow(QueueBounds bounds) {
     byte[] stateKey = rowKeys.getSectionStart(Section.STATE);
     byte[] stateRow = snapshot.getValue(Family.STATE, stateKey);
-    if (stateRow != null) {
-      bounds.readFrom(RowChecksums.verifyChecksum(stateKey, stateRow));
+    if (stateRow == null) {
+      return null;
     }
-    return bounds.getRange();
+    ByteReader reader = RowChecksums.verifyChecksum(stateKey, stateRow);
+    bounds.readFrom(reader);
+    return reader;
   }
 
   @Override

@@ -306,13 +306,20 @@ final class CoreDeployment {
 
   CompletableFuture<Failure> submitOperation(
       String entryNode, String key, boolean write, Consumer<Keyspace> action) {
-    int partition = getPartition(key);
+    return submitOperation(entryNode, List.of(key), write, action);
+  }
+
+  /** {@code names} must be keys of one partition. */
+  CompletableFuture<Failure> submitOperation(
+      String entryNode, List<String> names, boolean write, Consumer<Keyspace> action) {
+    int partition = getPartition(names.getFirst());
     Topology.Node leader = getCore(entryNode).getTopology().partitions().get(partition).leader();
     if (leader == null) {
       return CompletableFuture.completedFuture(Failure.NOT_LEADER);
     }
     var result = new CompletableFuture<Failure>();
-    var operations = List.of(new KeyOperation(new Key(key.getBytes(UTF_8)), action, result));
+    List<Key> keys = names.stream().map(name -> new Key(name.getBytes(UTF_8))).toList();
+    var operations = List.of(new KeyOperation(keys, action, result));
     if (write) {
       getCore(leader.name()).submitWrites(partition, operations);
     } else {
@@ -325,11 +332,12 @@ final class CoreDeployment {
     return nodeName.substring(0, nodeName.lastIndexOf('-'));
   }
 
-  private record KeyOperation(Key key, Consumer<Keyspace> action, CompletableFuture<Failure> result)
+  private record KeyOperation(
+      List<Key> keys, Consumer<Keyspace> action, CompletableFuture<Failure> result)
       implements Operation {
     @Override
     public List<Key> getKeys() {
-      return List.of(key);
+      return keys;
     }
 
     @Override
