@@ -129,21 +129,22 @@ class FullsyncCostTest {
 
   @Test
   void retainedSnapshotMayUseWhatTheQueueLeavesOfTheBound() {
-    // Per partition, the snapshot keeps 55% of the smaller bound, and the queue takes about 15%.
-    assertThat((double) measureTwoEditsPerKey("3MiB"))
-        .isLessThan(1.1 * measureTwoEditsPerKey("1GiB"));
+    // Per partition, the snapshot keeps 55% of the smaller bound.
+    assertThat((double) measureFourEditsPerKey("3MiB"))
+        .isLessThan(1.1 * measureFourEditsPerKey("1GiB"));
   }
 
-  private static long measureTwoEditsPerKey(String queueBound) {
+  private static long measureFourEditsPerKey(String queueBound) {
     int keyCount = 4_300;
     Sites sites = new Sites("queue_max_bytes = \"" + queueBound + "\"\n", keyCount);
     sites.runCut(
         () -> {
-          sites.writeKeys(0, keyCount, index -> editValue(index, 1));
-          sites.writeKeys(0, keyCount, index -> editValue(index, 2));
+          for (int editNumber : List.of(1, 2, 3, 4)) {
+            sites.writeKeys(0, keyCount, index -> editValue(index, editNumber));
+          }
         });
     long byteCount = sites.measureCatchUp();
-    assertThat(sites.readAtSink(0)).isEqualTo(editValue(0, 2));
+    assertThat(sites.readAtSink(0)).isEqualTo(editValue(0, 4));
     return byteCount;
   }
 
