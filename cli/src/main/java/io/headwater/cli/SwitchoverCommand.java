@@ -35,9 +35,7 @@ final class SwitchoverCommand extends AdminCommand {
         report ->
             String.format(
                 Locale.ROOT,
-                report.path("already_source").asBoolean()
-                    ? "%s is already the source in epoch %d; confirmed in %.2f s."
-                    : "%s is the source in epoch %d; the switchover took %.2f s.",
+                "%s is the source in epoch %d; the switchover took %.2f s.",
                 report.path("source").asText(),
                 report.path("epoch").asInt(),
                 report.path("duration_seconds").asDouble()));

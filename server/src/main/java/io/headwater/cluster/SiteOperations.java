@@ -52,14 +52,8 @@ public final class SiteOperations {
   public record RebuildReport(
       int replicaCount, int damagedReplicaCount, long keysRead, double durationSeconds) {}
 
-  /**
-   * The result of a switchover.
-   *
-   * @param alreadySource whether {@code source} had that role before the request, which changed
-   *     nothing
-   */
-  public record SwitchoverReport(
-      int epoch, String source, boolean alreadySource, double durationSeconds) {}
+  /** The result of a switchover. */
+  public record SwitchoverReport(int epoch, String source, double durationSeconds) {}
 
   /** The work that an operation has started without waiting for it. */
   public record StartReport(boolean started) {}
@@ -216,7 +210,6 @@ public final class SiteOperations {
   /**
    * Makes {@code target} the source without losing a write, and completes once this site streams
    * from it. If it takes more than {@code drainTimeout} to drain, this site accepts writes again.
-   * Repeating a committed switchover only waits and reports.
    */
   public CompletableFuture<SwitchoverReport> switchSource(String target, Duration drainTimeout) {
     return context.runOperation(
@@ -224,14 +217,10 @@ public final class SiteOperations {
             metadata
                 .readDocument()
                 .thenCompose(
-                    document -> {
-                      var coordinator =
-                          new SwitchoverCoordinator(context, metadata, collector, calls);
-                      return coordinator.isCommitted(document, target)
-                          ? coordinator.confirmSwitchover(document, takeoverRecords)
-                          : coordinator.switchSource(
-                              document, selectSinks(document, target).getFirst(), drainTimeout);
-                    }));
+                    document ->
+                        new SwitchoverCoordinator(context, metadata, collector, calls)
+                            .switchSource(
+                                document, selectSinks(document, target).getFirst(), drainTimeout)));
   }
 
   /** At a former source, returns the page of lost writes at {@code cursor}; null is the first. */

@@ -62,41 +62,7 @@ final class SwitchoverCoordinator {
                 new SwitchoverReport(
                     Epochs.getNumber(newEpoch),
                     target,
-                    /* alreadySource= */ false,
                     context.getElapsedMillis(startNanos) / 1000.0));
-  }
-
-  /** Returns whether the source role has already moved to the remote site {@code target}. */
-  boolean isCommitted(SiteMetadata document, String target) {
-    return document.sourceSite().equals(target)
-        && !target.equals(context.getSiteName())
-        && Epochs.getNumber(document.epoch()) > 1;
-  }
-
-  /**
-   * Waits until this site streams from the source of {@code document}. That site may have been
-   * promoted instead, so this fails if there are lost writes: success must mean that none was lost.
-   */
-  CompletableFuture<SwitchoverReport> confirmSwitchover(
-      SiteMetadata document, TakeoverRecords takeoverRecords) {
-    long startNanos = context.clock().getNanoTime();
-    String source = document.sourceSite();
-    return awaitNewSource(document.epoch(), source)
-        .thenCompose(_ -> takeoverRecords.listLostWrites(null))
-        .thenApply(
-            page -> {
-              if (!page.writes().isEmpty()) {
-                throw new OperationException(
-                    REFUSED,
-                    "%s is already the source, but %s has lost writes from a promotion; see `lost-writes list`"
-                        .formatted(source, context.getSiteName()));
-              }
-              return new SwitchoverReport(
-                  Epochs.getNumber(document.epoch()),
-                  source,
-                  /* alreadySource= */ true,
-                  context.getElapsedMillis(startNanos) / 1000.0);
-            });
   }
 
   private CompletableFuture<Void> requireStreaming(String target) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.headwater.cluster.PromotionReport;
-import io.headwater.cluster.SiteOperations.SwitchoverReport;
 import io.headwater.cluster.SiteStatus;
 import io.headwater.cluster.TakeoverRecords.LostWritePage;
 import io.headwater.keyspace.Failure;
@@ -210,35 +209,6 @@ class RoleChangeTest {
   }
 
   @Test
-  void repeatedSwitchoverSucceedsWithoutANewEpoch() {
-    var deployment = CoreDeployment.startThreeSites(9);
-    assertThatThrownBy(() -> switchSource(deployment, "b-1", "a"))
-        .hasMessageContaining("b is a sink");
-    assertThat(switchSource(deployment, "a-1", "b").alreadySource()).isFalse();
-
-    SwitchoverReport report = switchSource(deployment, "a-2", "b");
-
-    assertThat(report).isEqualTo(new SwitchoverReport(2, "b", true, report.durationSeconds()));
-    assertThat(deployment.getStatus("b-1").epoch()).isEqualTo(2);
-    assertThatThrownBy(() -> switchSource(deployment, "a-1", "c"))
-        .hasMessageContaining("a is a sink");
-  }
-
-  @Test
-  void switchoverToAPromotedSiteFailsIfWritesWereLost() {
-    var deployment = CoreDeployment.startThreeSites(10);
-    deployment.cutSite("a");
-    deployment.simulator.runFor(Duration.ofSeconds(15));
-    deployment.writeKey("a-1", "lost");
-    promoteSite(deployment, "b-1", false, 0);
-    deployment.network.healAll();
-    deployment.waitForStatus("a-1", status -> status.epoch() == 2 && status.upstream() != null);
-
-    assertThatThrownBy(() -> switchSource(deployment, "a-1", "b"))
-        .hasMessageContaining("b is already the source, but a has lost writes");
-  }
-
-  @Test
   void leaderThatMissedTheDrainRefusesWrites() {
     var deployment = CoreDeployment.startThreeSites(8);
     int partition = deployment.getPartition("key");
@@ -284,12 +254,6 @@ class RoleChangeTest {
     var switchover = deployment.getOperations("a-1").switchSource("b", DRAIN_TIMEOUT);
     deployment.waitForStatus("a-2", status -> status.draining() && !status.acceptingWrites());
     return switchover;
-  }
-
-  private static SwitchoverReport switchSource(
-      CoreDeployment deployment, String node, String target) {
-    return deployment.awaitResult(
-        deployment.getOperations(node).switchSource(target, DRAIN_TIMEOUT));
   }
 
   private static PromotionReport promoteSite(
