@@ -181,6 +181,11 @@ final class Fullsync {
             differingParts -> {
               rootCheckInFlight = false;
               repairingDivergence = !differingParts.isEmpty() && skipCount == gaps.getSkipCount();
+              if (repairingDivergence) {
+                DivergenceLog.logDivergence(
+                    context.getReplica().getPartition(),
+                    "a sink has another root hash at position=" + position);
+              }
               recordComparison(LeafRange.ALL, differingParts.isEmpty(), position, 0, skipCount);
               if (differingParts.isEmpty()) {
                 requests.completeFullsync(requestNumber);

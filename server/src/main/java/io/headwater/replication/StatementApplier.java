@@ -17,12 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** At a sink, turns the statements of one session into changes of the leader's entry. */
 final class StatementApplier {
-  private static final Logger LOGGER = LoggerFactory.getLogger(StatementApplier.class);
 
   /** What a replayed key is charged to the background rate limit of a sink's leader. */
   static final long THROTTLED_BYTES_PER_KEY = 1024;
@@ -260,11 +257,9 @@ final class StatementApplier {
   }
 
   private void openGap(LeafRange range, Version completePosition) {
-    LOGGER.warn(
-        "partition={} cannot apply a change after position={}; fullsync will repair {}",
+    DivergenceLog.logDivergence(
         leader.getReplica().getPartition(),
-        completePosition,
-        range);
+        "cannot apply a change in %s after position=%s".formatted(range, completePosition));
     context.state().coverage.openGap(range, completePosition);
   }
 

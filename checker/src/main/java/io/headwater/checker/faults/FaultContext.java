@@ -5,14 +5,16 @@ import io.headwater.checker.load.Workload;
 import io.headwater.local.LocalDeployment;
 import io.headwater.local.LocalNode;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * What all faults act on.
  *
  * @param faultDuration the mean time for which a fault lasts
- * @param resetPermitted whether the tombstone bound is small enough that a promotion may need a
+ * @param smallBounds whether a queue may overflow without a fault, and a promotion may need a
  *     {@code sink reset}
  */
 public record FaultContext(
@@ -20,7 +22,7 @@ public record FaultContext(
     Operator operator,
     Workload workload,
     Duration faultDuration,
-    boolean resetPermitted) {
+    boolean smallBounds) {
   /** The link's normal cap, and one that makes a catch-up last for several seconds. */
   public static final double LINK_MBPS = 1000;
 
@@ -36,6 +38,14 @@ public record FaultContext(
   List<Site> shuffleSinks(Site source) {
     return operator.shuffleList(
         operator.sites().stream().filter(site -> !site.equals(source)).toList());
+  }
+
+  GapPolicy createGapPolicy() throws IOException {
+    List<Path> logFiles = new ArrayList<>();
+    for (Site site : operator.sites()) {
+      deployment.getNodes(site.name()).forEach(node -> logFiles.add(node.getLogFile()));
+    }
+    return new GapPolicy(smallBounds, logFiles);
   }
 
   List<String> listNodeNames(Site site) throws IOException {

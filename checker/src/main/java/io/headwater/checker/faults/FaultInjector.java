@@ -48,7 +48,7 @@ public final class FaultInjector {
           .workload()
           .readAllKeys(
               operator.shuffleList(operator.sites()).getFirst(), false, operator.timeout());
-      new SinkVerifier(operator).verifyUnderLoad(source);
+      new SinkVerifier(operator).verifyUnderLoad(source, context.createGapPolicy());
     }
     return source;
   }

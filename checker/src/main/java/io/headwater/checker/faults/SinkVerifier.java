@@ -30,18 +30,18 @@ public final class SinkVerifier {
   }
 
   /**
-   * Throws at once on a difference without a known gap. A queue can overflow at any time under
-   * load, so a report with known gaps is repeated. Within the operator's timeout after the first,
-   * one report must have neither a gap nor a difference.
+   * Throws at once on a difference without a known gap that {@code policy} accepts. A report with
+   * known gaps is repeated. Within the operator's timeout after the first, one report must have
+   * neither a gap nor a difference.
    */
-  void verifyUnderLoad(Site source) throws IOException, InterruptedException {
+  void verifyUnderLoad(Site source, GapPolicy policy) throws IOException, InterruptedException {
     // Selected once, so that the number of attempts does not change the seed's later faults.
     AdminClient client = operator.shuffleList(source.adminClients()).getFirst();
-    List<Event.KnownGap> gaps = runVerify(source, client, 1);
+    List<Event.KnownGap> gaps = runVerify(source, client, policy, 1);
     long startNanos = System.nanoTime();
     for (int attemptNumber = 2; !gaps.isEmpty(); attemptNumber++) {
       Thread.sleep(RETRY_INTERVAL);
-      List<Event.KnownGap> nextGaps = runVerify(source, client, attemptNumber);
+      List<Event.KnownGap> nextGaps = runVerify(source, client, policy, attemptNumber);
       if (System.nanoTime() - startNanos > operator.timeout().toNanos()) {
         throw new IOException(
             "verify gave no gap-free comparison within %d ms: %s"
@@ -52,13 +52,19 @@ public final class SinkVerifier {
   }
 
   /** Records and returns the known gaps of one report. */
-  private List<Event.KnownGap> runVerify(Site source, AdminClient client, int attemptNumber)
+  private List<Event.KnownGap> runVerify(
+      Site source, AdminClient client, GapPolicy policy, int attemptNumber)
       throws IOException, InterruptedException {
     JsonNode report = operator.runCommand(source, client, VERIFY_PATH, Map.of());
     List<Event.KnownGap> gaps = parseGaps(report);
     if (report.required("differing_partitions").asInt()
         > gaps.stream().filter(Event.KnownGap::differing).count()) {
       throw new IOException("verify found differences without a known gap: " + report);
+    }
+    for (Event.KnownGap gap : gaps) {
+      if (gap.differing()) {
+        policy.requireOverflow(gap.partition());
+      }
     }
     if (!gaps.isEmpty()) {
       operator.printProgress("  verify attempt " + attemptNumber + " reported known gaps: " + gaps);

@@ -114,7 +114,7 @@ final class SourceFaults {
     deployment.healAllLinks();
     Map<String, Long> resetStarts = new TreeMap<>();
     try {
-      if (context.resetPermitted()) {
+      if (context.smallBounds()) {
         Polling.retryUntilSuccess(
             "streaming from " + target.name(),
             operator.timeout(),

@@ -7,7 +7,9 @@ import io.headwater.checker.faults.ScriptedSites.Response;
 import io.headwater.checker.history.History;
 import io.headwater.checker.promises.CheckReport;
 import io.headwater.checker.promises.CheckReport.VerifyGaps;
+import io.headwater.replication.DivergenceLog;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -33,6 +35,8 @@ class SinkVerifierTest {
       createReport(new Sink("site-b", List.of(7), List.of(7)));
   private static final Response EQUAL_GAP = createReport(new Sink("site-b", List.of(), List.of(7)));
 
+  private static final GapPolicy SMALL_BOUNDS = new GapPolicy(true, List.of());
+
   private ScriptedSites sites;
   private SinkVerifier verifier;
 
@@ -51,7 +55,7 @@ class SinkVerifierTest {
   void equalSinksPassAtOnce() throws Exception {
     AtomicInteger requestCount = setReports(EQUAL);
 
-    verifier.verifyUnderLoad(sites.siteA);
+    verifier.verifyUnderLoad(sites.siteA, SMALL_BOUNDS);
 
     assertThat(requestCount).hasValue(1);
     assertThat(readVerifyGaps()).isEqualTo(new VerifyGaps(0, 0, 0));
@@ -74,7 +78,7 @@ class SinkVerifierTest {
     AtomicInteger requestCount = setReports(report, EQUAL);
 
     assertThatIOException()
-        .isThrownBy(() -> verifier.verifyUnderLoad(sites.siteA))
+        .isThrownBy(() -> verifier.verifyUnderLoad(sites.siteA, SMALL_BOUNDS))
         .withMessageContaining("without a known gap");
     assertThat(requestCount).hasValue(1);
   }
@@ -83,7 +87,7 @@ class SinkVerifierTest {
   void knownGapNeedsALaterGapFreeEqualComparison() throws Exception {
     AtomicInteger requestCount = setReports(DIFFERING_GAP, DIFFERING_GAP, EQUAL_GAP, EQUAL);
 
-    verifier.verifyUnderLoad(sites.siteA);
+    verifier.verifyUnderLoad(sites.siteA, SMALL_BOUNDS);
 
     assertThat(requestCount).hasValue(4);
     assertThat(readVerifyGaps()).isEqualTo(new VerifyGaps(1, 3, 2));
@@ -93,11 +97,36 @@ class SinkVerifierTest {
   }
 
   @Test
+  void differingGapFailsWithDefaultBounds() {
+    setReports(DIFFERING_GAP, EQUAL);
+
+    assertThatIOException()
+        .isThrownBy(() -> verifier.verifyUnderLoad(sites.siteA, new GapPolicy(false, List.of())))
+        .withMessageContaining("partition=7 after the recovery");
+  }
+
+  @Test
+  void differingGapFailsIfANodeLoggedADivergenceOfItsPartition(@TempDir Path directory)
+      throws Exception {
+    Path logFile = directory.resolve("output.log");
+    var policy = new GapPolicy(true, List.of(logFile));
+    Files.writeString(logFile, DivergenceLog.formatPrefix(17));
+    setReports(DIFFERING_GAP, EQUAL, DIFFERING_GAP, EQUAL);
+    verifier.verifyUnderLoad(sites.siteA, policy);
+
+    Files.writeString(logFile, DivergenceLog.formatPrefix(7));
+
+    assertThatIOException()
+        .isThrownBy(() -> verifier.verifyUnderLoad(sites.siteA, policy))
+        .withMessageContaining("reports a divergence");
+  }
+
+  @Test
   void differenceThatRemainsAfterTheGapFails() {
     AtomicInteger requestCount = setReports(DIFFERING_GAP, DIVERGENCE, EQUAL);
 
     assertThatIOException()
-        .isThrownBy(() -> verifier.verifyUnderLoad(sites.siteA))
+        .isThrownBy(() -> verifier.verifyUnderLoad(sites.siteA, SMALL_BOUNDS))
         .withMessageContaining("without a known gap");
     assertThat(requestCount).hasValue(2);
   }
@@ -108,7 +137,7 @@ class SinkVerifierTest {
     verifier = new SinkVerifier(sites.createOperator(Duration.ofSeconds(5)));
 
     assertThatIOException()
-        .isThrownBy(() -> verifier.verifyUnderLoad(sites.siteA))
+        .isThrownBy(() -> verifier.verifyUnderLoad(sites.siteA, SMALL_BOUNDS))
         .withMessageContainingAll("no gap-free comparison within 5000 ms", "partition=7");
   }
 
