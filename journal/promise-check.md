@@ -176,8 +176,9 @@ connection. The strict rule would accept only a transport error, and record it.
 | `9024151` | 21000, 22000 | Failed in fault 16: unrecorded switchover | Failed after fault 11: `verify` during a fullsync |
 | `f52ea32` | 23000, 24000 | Passed the weaker check | Passed the weaker check |
 | `d8095f3` | 21000, 22000 | Passed | Failed after fault 11: `verify` during a fullsync |
+| `aff0efb` | 21000, 22000 | Passed | Passed |
 
-The last three commits have the same server. [The guarantees](../docs/guarantees.md#results) have the figures of `d8095f3`.
+`9024151`, `f52ea32` and `d8095f3` have the same server. [The guarantees](../docs/guarantees.md#results) have the figures of `aff0efb`.
 
 ## Two passes at `f52ea32`
 
@@ -208,8 +209,21 @@ still fails, and one that commits may lose nothing. The exception has no test, n
 
 ## One pass and one failure at `d8095f3`
 
-Each seed ran once, at a load average of 55 to 175. **Seed 902 has never passed the strict check.** Both strict runs that
+Each seed ran once, at a load average of 55 to 175. **Seed 902 had never passed the strict check.** Both strict runs that
 reached its fault 11 since `9024151` failed there, so the false failure is common on an overloaded machine.
+
+| Options | Result | Seconds | Successful operations | Not applied | Unknown outcome | Faults of 19 | Promotions | Switchovers |
+|---|---|---|---|---|---|---|---|---|
+| `--seed 901` | Passed all 11 checkers | 417 | 518,919 | 65,254 | 4,104 | 19 | 4 | 2 |
+| `--seed 902 --nodes 5 --small-bounds` | Failed `Recovery`; no final reads for `Convergence` | 288 | 241,359 | 36,500 | 3,654 | 11 | 3 | 0 |
+
+- In the two steady-state promotions, the loss window started 1.2 and 0.9 s before the loss, and `promote` took 1.4 and 0.7 s.
+  In the other five, it started 4.6 to 14.1 s before the loss, and `promote` took 0.3 to 1.0 s.
+- In run 902, two promotions needed a `sink reset`, which took 4.1 s each.
+- In run 901, the switchovers took 1.9 and 0.9 s, and neither reply was lost. Between them, a node with a corrupt data file
+  restarted three times in 30 s.
+- In both runs, sinks stopped streaming again just after the recovery from `empty-disk`, with healthy links.
+  The reported lag reached 2.0 s in run 901 and exceeded 7 s in run 902.
 
 | Second | Event in run 902, after the fault `empty-disk` |
 |---|---|
@@ -270,3 +284,37 @@ rule. It cannot livelock: the timeout bounds it, and `complete_through` is compa
 
 `NodeConnectionTest` binds the client's socket to its destination port before it connects, so Linux always connects it to itself.
 Without the refusal, the test reads its own `GET` as the reply.
+
+## Review of `f232cea` and `aff0efb`
+
+A model that wrote none of the changes since `2ef8c7a` reviewed them, by reading only.
+
+| Finding at `f232cea` | Outcome |
+|---|---|
+| A repeated `switchover` succeeded, so the check's retry hid an error reply to a committed one. | `fcf1441` refuses the repetition again. |
+| It also succeeded at a third site after a promotion that lost writes. | The same |
+| Conflicts left by an earlier promotion made it fail after a clean switchover. | The same |
+| Any known gap excused a difference, even with default bounds or after the sink had rejected a change. | `aff0efb` adds `GapPolicy` and `DivergenceLog`. |
+| A read-only `EXEC` can abort needlessly: `WATCH` reads a purged key from the store, and `EXEC` then reads its tombstone before the leader releases the entry. | Open; the abort is safe. |
+
+The review found no other defect in the overlay of multi-key reads, the retained snapshot's bound, the handshake heartbeats,
+the checkpoint before a leadership transfer or the shutdown order.
+
+**At `aff0efb`, `verify` is as strict as at `d8095f3` with default bounds, and slightly less strict with `--small-bounds`.**
+There, a gap still excuses an undetected divergence in the same partition, because one root hash cannot separate the two.
+`GapPolicy.requireOverflow` also infers the overflow from the absence of a logged divergence, so it accepts a gap with any other cause.
+
+The check reads the logs only for a partition that differs with a gap. A divergence that is logged and repaired between two
+`verify` commands passes, as it did before.
+
+## Two passes at `aff0efb`
+
+Each seed ran once. `verify_gaps` was 0 in both, so both also satisfy the rule of `d8095f3`, and neither exercised `GapPolicy`.
+The pass of seed 902 therefore does not show that the new rule removes its false failure. Its queues again overflowed after the
+recovery from `empty-disk`, but no comparison fell inside a gap.
+
+Hard links preserved the node logs. They have no line with "differs without a known gap". Run 901 logged no overflow, and run 902 logged 1,030.
+
+After `corrupt-data`, all six first tree rebuilds again found no damaged replica. Of the eight nodes with a corrupt file, five had
+replaced their stores by then, two did so during the following switchover, and one never logged a storage failure.
+Four of the seven restarted twice: after the storage failure, and then for the replacement.
