@@ -63,3 +63,8 @@ bound, the useless snapshot pushed the queue out and then passed its own limit, 
 89 bytes per missed write and 1.84 times the cut, on virtual machines. With `catch_up = "replay"` the
 backlog was dropped after 37 s of a 120 s cut that would have fitted. Now the queue gives way only
 if the share of rewrites so far would make the partition repair anyway.
+
+The snapshot was also dropped at half of the bound, even beside a small queue. In the quick `zipf` run it keeps about half, by
+estimate, and the queue a fifth. Some partitions then replayed their backlog, and the sinks' CPUs limited them. Now the snapshot
+stays while both fit, and takes at most half from the queue. In `FullsyncCostTest`, four edits of each key then cost
+at most 123,000 bytes instead of 166,000.

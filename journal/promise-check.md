@@ -318,3 +318,9 @@ Hard links preserved the node logs. They have no line with "differs without a kn
 After `corrupt-data`, all six first tree rebuilds again found no damaged replica. Of the eight nodes with a corrupt file, five had
 replaced their stores by then, two did so during the following switchover, and one never logged a storage failure.
 Four of the seven restarted twice: after the storage failure, and then for the replacement.
+
+## Any logged divergence fails
+
+The review's remaining proposal replaced `GapPolicy`: after each fault, the check fails on a divergence in any node's log, with
+either bounds. That is stricter than the rule of `d8095f3`, which saw a divergence only if `verify` ran before its repair.
+The logs of both runs above satisfy it.

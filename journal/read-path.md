@@ -32,3 +32,28 @@ has the command and the machine. Other settings changed between the rows too.
 The simulation records a commit when a replica applies it, so step 2 failed 3 of 200 seeds: a read
 returned a change before it was recorded. Such a read must now match a later state of its key, and
 every later operation must see a state beyond those recorded at the time. 300 seeds pass.
+
+## The last two waits
+
+With `zipf` writers, 3 to 30% of the sinks' reads took over 10 ms throughout a catch-up, although the median stayed at 2.2 ms.
+Timers around each stage of a read showed a p99 of 2.4 ms for the read index and the read pool together. The few reads that
+waited for the partition thread took up to 709 ms, and held up all later replies of their connections.
+
+Each row is one run of `bench --workload zipf`, beside builds at idle priority. The figure is the sinks' read p99 in the 4 s
+intervals of the catch-up, without those in which the generator itself paused.
+
+| Which reads wait | Default settings, 120 s cut | `catch_up = "replay"`, 50 or 60 s cut |
+|---|---|---|
+| As in the last row above, and reads of a key whose tombstone an unapplied entry purges | 79 to 3,490 ms | |
+| Only the latter | | 7 to 14 ms in the first 20 s, then up to 684 ms |
+| Neither | 5 to 18 ms | |
+
+4. A hot key always has an unapplied change, so every read that shared its batch waited. A multi-key read now collects its keys'
+   states at the read index, and then opens a snapshot. If the snapshot has reached that index, it is read alone.
+   Wrong guess: this was the whole cause. Its gain by itself was not measured.
+5. A purge changes nothing that a client sees, so the key is read as the tombstone. Purges begin when the first partitions are
+   current, while the others still keep the partition threads busy. The cost: a read-only `EXEC` can abort needlessly if it reads the
+   tombstone after its `WATCH` has read the purged key.
+
+Other wrong guesses were the shared event loop, the read pool on one CPU and the throttle's lower minimum.
+`UnappliedReadTest` reads between any two tasks of the partition thread; both of its cases failed before.

@@ -40,12 +40,12 @@ public record FaultContext(
         operator.sites().stream().filter(site -> !site.equals(source)).toList());
   }
 
-  GapPolicy createGapPolicy() throws IOException {
+  List<Path> listLogFiles() throws IOException {
     List<Path> logFiles = new ArrayList<>();
     for (Site site : operator.sites()) {
       deployment.getNodes(site.name()).forEach(node -> logFiles.add(node.getLogFile()));
     }
-    return new GapPolicy(smallBounds, logFiles);
+    return logFiles;
   }
 
   List<String> listNodeNames(Site site) throws IOException {

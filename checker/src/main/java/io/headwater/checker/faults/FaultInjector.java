@@ -48,7 +48,8 @@ public final class FaultInjector {
           .workload()
           .readAllKeys(
               operator.shuffleList(operator.sites()).getFirst(), false, operator.timeout());
-      new SinkVerifier(operator).verifyUnderLoad(source, context.createGapPolicy());
+      new SinkVerifier(operator).verifyUnderLoad(source, context.smallBounds());
+      SinkVerifier.requireNoLoggedDivergence(context.listLogFiles());
     }
     return source;
   }

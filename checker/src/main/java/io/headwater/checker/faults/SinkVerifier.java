@@ -4,7 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.checker.history.Event;
 import io.headwater.checker.load.Site;
 import io.headwater.client.AdminClient;
+import io.headwater.replication.DivergenceLog;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,19 +33,28 @@ public final class SinkVerifier {
     }
   }
 
+  /** Throws if a node has found a divergence, which fullsync may have repaired before a verify. */
+  static void requireNoLoggedDivergence(List<Path> logFiles) throws IOException {
+    for (Path logFile : logFiles) {
+      if (Files.readString(logFile, StandardCharsets.ISO_8859_1).contains(DivergenceLog.MARKER)) {
+        throw new IOException(logFile + " reports a partition that " + DivergenceLog.MARKER);
+      }
+    }
+  }
+
   /**
-   * Throws at once on a difference without a known gap that {@code policy} accepts. A report with
-   * known gaps is repeated. Within the operator's timeout after the first, one report must have
-   * neither a gap nor a difference.
+   * Throws at once on a difference. With {@code smallBounds} a queue can overflow at any time, so a
+   * partition with a known gap may differ. A report with known gaps is repeated: within the
+   * operator's timeout after the first, one must have neither a gap nor a difference.
    */
-  void verifyUnderLoad(Site source, GapPolicy policy) throws IOException, InterruptedException {
+  void verifyUnderLoad(Site source, boolean smallBounds) throws IOException, InterruptedException {
     // Selected once, so that the number of attempts does not change the seed's later faults.
     AdminClient client = operator.shuffleList(source.adminClients()).getFirst();
-    List<Event.KnownGap> gaps = runVerify(source, client, policy, 1);
+    List<Event.KnownGap> gaps = runVerify(source, client, smallBounds, 1);
     long startNanos = System.nanoTime();
     for (int attemptNumber = 2; !gaps.isEmpty(); attemptNumber++) {
       Thread.sleep(RETRY_INTERVAL);
-      List<Event.KnownGap> nextGaps = runVerify(source, client, policy, attemptNumber);
+      List<Event.KnownGap> nextGaps = runVerify(source, client, smallBounds, attemptNumber);
       if (System.nanoTime() - startNanos > operator.timeout().toNanos()) {
         throw new IOException(
             "verify gave no gap-free comparison within %d ms: %s"
@@ -53,7 +66,7 @@ public final class SinkVerifier {
 
   /** Records and returns the known gaps of one report. */
   private List<Event.KnownGap> runVerify(
-      Site source, AdminClient client, GapPolicy policy, int attemptNumber)
+      Site source, AdminClient client, boolean smallBounds, int attemptNumber)
       throws IOException, InterruptedException {
     JsonNode report = operator.runCommand(source, client, VERIFY_PATH, Map.of());
     List<Event.KnownGap> gaps = parseGaps(report);
@@ -61,10 +74,8 @@ public final class SinkVerifier {
         > gaps.stream().filter(Event.KnownGap::differing).count()) {
       throw new IOException("verify found differences without a known gap: " + report);
     }
-    for (Event.KnownGap gap : gaps) {
-      if (gap.differing()) {
-        policy.requireOverflow(gap.partition());
-      }
+    if (!smallBounds && gaps.stream().anyMatch(Event.KnownGap::differing)) {
+      throw new IOException("verify found differences after the recovery: " + report);
     }
     if (!gaps.isEmpty()) {
       operator.printProgress("  verify attempt " + attemptNumber + " reported known gaps: " + gaps);

@@ -35,8 +35,6 @@ class SinkVerifierTest {
       createReport(new Sink("site-b", List.of(7), List.of(7)));
   private static final Response EQUAL_GAP = createReport(new Sink("site-b", List.of(), List.of(7)));
 
-  private static final GapPolicy SMALL_BOUNDS = new GapPolicy(true, List.of());
-
   private ScriptedSites sites;
   private SinkVerifier verifier;
 
@@ -55,7 +53,7 @@ class SinkVerifierTest {
   void equalSinksPassAtOnce() throws Exception {
     AtomicInteger requestCount = setReports(EQUAL);
 
-    verifier.verifyUnderLoad(sites.siteA, SMALL_BOUNDS);
+    verifier.verifyUnderLoad(sites.siteA, /* smallBounds= */ true);
 
     assertThat(requestCount).hasValue(1);
     assertThat(readVerifyGaps()).isEqualTo(new VerifyGaps(0, 0, 0));
@@ -78,7 +76,7 @@ class SinkVerifierTest {
     AtomicInteger requestCount = setReports(report, EQUAL);
 
     assertThatIOException()
-        .isThrownBy(() -> verifier.verifyUnderLoad(sites.siteA, SMALL_BOUNDS))
+        .isThrownBy(() -> verifier.verifyUnderLoad(sites.siteA, /* smallBounds= */ true))
         .withMessageContaining("without a known gap");
     assertThat(requestCount).hasValue(1);
   }
@@ -87,7 +85,7 @@ class SinkVerifierTest {
   void knownGapNeedsALaterGapFreeEqualComparison() throws Exception {
     AtomicInteger requestCount = setReports(DIFFERING_GAP, DIFFERING_GAP, EQUAL_GAP, EQUAL);
 
-    verifier.verifyUnderLoad(sites.siteA, SMALL_BOUNDS);
+    verifier.verifyUnderLoad(sites.siteA, /* smallBounds= */ true);
 
     assertThat(requestCount).hasValue(4);
     assertThat(readVerifyGaps()).isEqualTo(new VerifyGaps(1, 3, 2));
@@ -101,24 +99,22 @@ class SinkVerifierTest {
     setReports(DIFFERING_GAP, EQUAL);
 
     assertThatIOException()
-        .isThrownBy(() -> verifier.verifyUnderLoad(sites.siteA, new GapPolicy(false, List.of())))
-        .withMessageContaining("partition=7 after the recovery");
+        .isThrownBy(() -> verifier.verifyUnderLoad(sites.siteA, /* smallBounds= */ false))
+        .withMessageContaining("differences after the recovery");
   }
 
   @Test
-  void differingGapFailsIfANodeLoggedADivergenceOfItsPartition(@TempDir Path directory)
-      throws Exception {
-    Path logFile = directory.resolve("output.log");
-    var policy = new GapPolicy(true, List.of(logFile));
-    Files.writeString(logFile, DivergenceLog.formatPrefix(17));
-    setReports(DIFFERING_GAP, EQUAL, DIFFERING_GAP, EQUAL);
-    verifier.verifyUnderLoad(sites.siteA, policy);
+  void loggedDivergenceFails(@TempDir Path directory) throws Exception {
+    Path cleanLog = Files.writeString(directory.resolve("clean.log"), "partition=7 has a leader");
+    Path divergenceLog =
+        Files.writeString(
+            directory.resolve("divergence.log"), "partition=7 " + DivergenceLog.MARKER);
 
-    Files.writeString(logFile, DivergenceLog.formatPrefix(7));
+    SinkVerifier.requireNoLoggedDivergence(List.of(cleanLog));
 
     assertThatIOException()
-        .isThrownBy(() -> verifier.verifyUnderLoad(sites.siteA, policy))
-        .withMessageContaining("reports a divergence");
+        .isThrownBy(() -> SinkVerifier.requireNoLoggedDivergence(List.of(cleanLog, divergenceLog)))
+        .withMessageContaining("divergence.log");
   }
 
   @Test
@@ -126,7 +122,7 @@ class SinkVerifierTest {
     AtomicInteger requestCount = setReports(DIFFERING_GAP, DIVERGENCE, EQUAL);
 
     assertThatIOException()
-        .isThrownBy(() -> verifier.verifyUnderLoad(sites.siteA, SMALL_BOUNDS))
+        .isThrownBy(() -> verifier.verifyUnderLoad(sites.siteA, /* smallBounds= */ true))
         .withMessageContaining("without a known gap");
     assertThat(requestCount).hasValue(2);
   }
@@ -137,7 +133,7 @@ class SinkVerifierTest {
     verifier = new SinkVerifier(sites.createOperator(Duration.ofSeconds(5)));
 
     assertThatIOException()
-        .isThrownBy(() -> verifier.verifyUnderLoad(sites.siteA, SMALL_BOUNDS))
+        .isThrownBy(() -> verifier.verifyUnderLoad(sites.siteA, /* smallBounds= */ true))
         .withMessageContainingAll("no gap-free comparison within 5000 ms", "partition=7");
   }
 
