@@ -158,9 +158,9 @@ final class NodeThreads implements AutoCloseable {
         .toList();
   }
 
-  /** Reads wait for the disk, so the pool has more threads than the node has cores. */
+  /** Reads wait for the disk, so the thread count bounds their rate (journal/read-path.md). */
   Executor createReadPool() {
-    return createPool("read-", Math.clamp(2L * cores, 4, 32));
+    return createPool("read-", Math.clamp(4L * cores, 8, 64));
   }
 
   Executor createLogIoPool() {
