@@ -88,7 +88,7 @@ then purge 900,000 tombstones, compact, and serve reads from a cache that the re
 - Reading and encoding a repair once for both sinks, which would save up to 40% of a source's core.
 - Keeping the bases of repairs out of a sink's record cache, and pacing the purge.
 
-## Open: `zipf` writers
+## `zipf` writers
 
 The first pinned quick runs of `zipf`, at `792f293`, took 0.466 and 0.313 of the cut; separate machines had needed 0.243 and 0.284, with a fifth
 of the reads. No earlier commit was run this way, so it is not known whether the changes above contribute.
@@ -96,3 +96,20 @@ of the reads. No earlier commit was run this way, so it is not known whether the
 With `default` recovery, sink read p99 was 26 to 1,663 ms in every window of the catch-up, while the source's stayed near 10 or below. For the last
 20 s the link was a fifth used, and the sinks were `streaming` with up to 60 s of lag, so some partitions were replayed. Suspects: reads of hot keys
 with many unapplied changes, and a replay at the throttle's lower minimum.
+
+The stalls were rare reads that waited for the partition thread ([read-path.md](read-path.md#the-last-two-waits)). The replays ended
+once the retained snapshot could pass half of its bound ([catch-up.md](catch-up.md)). At `207bb1d` the catch-ups took 0.406 and 0.286
+of the cut, and the worst windows after the heal had 9.1 and 7.4 ms. With `default` recovery the link is at most half used in the
+last 20 s; that tail was not examined.
+
+## A full run on a busy host
+
+`f232cea`, `default`, seed 1: 290 s at 82% of the link, 32.1 bytes per missed write, and a write p99 of 27.9 ms.
+30 of 168 windows were late: 2 before the cut, 16 in it, and 12 after the heal.
+
+- The late windows of the cut came in four minutes with a mean steal of 1.4 to 3.3 cores. The sinks, which then only serve reads,
+  were almost as slow as the source. Eight windows after the heal came with similar steal.
+- Four windows of 10 to 13 ms, at the sinks near the end of the catch-up, had little steal. They are the product's.
+- In one window the generator paused, and all three sites had 200 ms. Such a pause of 200 to 500 ms also occurred in four quick
+  runs, two of them while a profiler attached to nodes. It did not recur in the run that logged the generator's safepoints and
+  collections, so its cause is open. It alone makes a run invalid.

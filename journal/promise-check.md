@@ -324,3 +324,5 @@ Four of the seven restarted twice: after the storage failure, and then for the r
 The review's remaining proposal replaced `GapPolicy`: after each fault, the check fails on a divergence in any node's log, with
 either bounds. That is stricter than the rule of `d8095f3`, which saw a divergence only if `verify` ran before its repair.
 The logs of both runs above satisfy it.
+
+Both seeds ran once more at `207bb1d`, with this rule, and passed: 482,362 and 516,481 successful operations. `verify` again met no gap.

@@ -57,3 +57,26 @@ intervals of the catch-up, without those in which the generator itself paused.
 
 Other wrong guesses were the shared event loop, the read pool on one CPU and the throttle's lower minimum.
 `UnappliedReadTest` reads between any two tasks of the partition thread; both of its cases failed before.
+
+## The size of the read pool
+
+`scripts/bench-uncached` had given a read p99 of 7 to 14 ms at `f99dc05`, and gave seconds at `408fd48`. These are its runs in
+order, on the same preloaded data. Steal is the CPU time that the host took from the virtual machine, as the highest mean of 10 s.
+The sink has no memory limit, so its p99 shows the state of the host. Ranges are over the 10 s windows.
+
+| Commit | Read threads | Steal, cores | Sink read p99, ms | Source read p99, ms | Rebuild |
+|---|---|---|---|---|---|
+| `408fd48` | 16 | Over 10 | 14 to 188 | Requests failed | Over 180 s |
+| `408fd48` | 16 | 0.5 | 5 to 10 | 7 to 36 | Over 180 s |
+| `408fd48` | 16 | 3.9 | 6 to 26 | 9 to 1,958 | Over 180 s |
+| `f99dc05` | 16 | 2.8 | 8 to 29 | 18 to 864 | Stopped after 50 s |
+| `408fd48` | 16 | 4.2 | 8 to 30 | 11 to 655 | The same |
+| `207bb1d` | 32 | 3.5 | 5 to 18 | 7 to 52 | The same |
+| `408fd48` | 16 | 1.2 | 5 to 11 | 6 to 34 | The same |
+| `207bb1d` | 32 | 0.3 | 5 to 8 | 7 to 11.3 | 149 s |
+
+Three more runs were stopped without a report: one beside other load, one after a profile, and one after sampling the threads.
+
+Wrong guess: the larger level 0 of the records had caused a regression. The older commit fails in the same way.
+In four of five samples on the busy host, all 16 read threads were busy at the median, 6 to 7 of them waiting for the disk.
+The pool now has four threads per core instead of two. The host varied more than the change, so its gain is not established.
