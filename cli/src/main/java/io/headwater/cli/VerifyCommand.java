@@ -37,15 +37,13 @@ final class VerifyCommand extends AdminCommand {
               report.path("partition_count").asInt(),
               partitions.isEmpty() ? "" : ": " + partitions));
       List<JsonNode> gapPartitions = result.path("gap_partitions").valueStream().toList();
-      // A node of an older release does not report gaps.
-      if (result.has("gap_partitions")) {
-        text.append(
-            formatPartitions(
-                "with a known gap, awaiting fullsync", partitions, gapPartitions::contains));
-        text.append(
-            formatPartitions(
-                "without a known gap", partitions, Predicate.not(gapPartitions::contains)));
-      }
+
+      text.append(
+          formatPartitions(
+              "with a known gap, awaiting fullsync", partitions, gapPartitions::contains));
+      text.append(
+          formatPartitions(
+              "without a known gap", partitions, Predicate.not(gapPartitions::contains)));
     }
     return text.toString();
   }
