@@ -222,38 +222,9 @@ final class StatementApplier {
   }
 
   private void writeResult(Key key, KeyState result, Statement statement, boolean streamed) {
-    KeyState held = leader.getKeyState(key);
-    ReplicationState state = context.state();
-    if (held != null && state.isLostWrite(held.metadata(), state.history)) {
-      Version version = held.metadata().version();
-      boolean replicated =
-          held.metadata().origin().equals(result.metadata().origin())
-              || (streamed && version.equals(statement.baseVersion()));
-      if (!replicated) {
-        LostWriteTable.exportWrite(
-            leader,
-            key,
-            held,
-            result,
-            result.metadata().origin().epoch() > state.ownEpochs.getLast());
-      }
-    } else if (held != null && state.seeded && isRevival(held, result)) {
-      // The source had no record to delete when this site rejoined, and has adopted one since.
-      LostWriteTable.exportWrite(leader, key, held, result, false);
-    }
+    LostWriteExporter.exportIfLost(context, key, result, streamed ? statement.baseVersion() : null);
     leader.changeKey(
         key, result, statement.kind() == Statement.Kind.DELTA ? statement.payload() : null);
-  }
-
-  /**
-   * Returns whether an older record replaces a delete, which only an unreplicated delete permits.
-   */
-  private static boolean isRevival(KeyState held, KeyState result) {
-    Version origin = held.metadata().origin();
-    return held.record() == null
-        && result.record() != null
-        && origin.equals(held.metadata().version())
-        && origin.isAfter(result.metadata().origin());
   }
 
   private void openGap(LeafRange range, Version completePosition) {
