@@ -26,6 +26,7 @@ final class PacketChecksum {
         putVersion(statement.origin(), stream);
         putVersion(statement.baseVersion(), stream);
         stream.putOptionalInt(statement.checksum()).putByteArray(statement.payload());
+        stream.putBoolean(statement.transactional());
       }
     }
     return stream.getAsInt();

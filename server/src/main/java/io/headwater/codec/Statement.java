@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     it
  * @param checksum 32 bits of the resulting record's hash
  * @param payload the record for {@code PUT}, a delta for {@code DELTA}, and otherwise empty
+ * @param transactional whether a write of several keys that the receiver may lack changed the key
  */
 public record Statement(
     Kind kind,
@@ -26,7 +27,20 @@ public record Statement(
     Version origin,
     @Nullable Version baseVersion,
     OptionalInt checksum,
-    byte[] payload) {
+    byte[] payload,
+    boolean transactional) {
+
+  /** Creates a statement that is not transactional. */
+  public Statement(
+      Kind kind,
+      @Nullable Key key,
+      Version version,
+      Version origin,
+      @Nullable Version baseVersion,
+      OptionalInt checksum,
+      byte[] payload) {
+    this(kind, key, version, origin, baseVersion, checksum, payload, false);
+  }
 
   /** What a statement says about its key. */
   public enum Kind {
@@ -35,6 +49,13 @@ public record Statement(
     DELETE,
     /** Only names the key; the versions are {@link Version#ZERO}. */
     NAME
+  }
+
+  public Statement withTransactional(boolean newTransactional) {
+    return newTransactional == transactional
+        ? this
+        : new Statement(
+            kind, key, version, origin, baseVersion, checksum, payload, newTransactional);
   }
 
   /** Returns the approximate uncompressed size, for flow control. */

@@ -31,6 +31,7 @@ final class StatementModel {
   private static final int KEY_CONTEXT = 5;
   private static final int PAYLOAD_CONTEXT = 6;
   private static final int EDITS_CONTEXT = 7;
+  private static final int TRANSACTION_CONTEXT = 8;
 
   // The epoch of a version.
   private static final int SAME_EPOCH = 0;
@@ -45,6 +46,7 @@ final class StatementModel {
   private final ContentModel content;
   private final DeltaModel deltas;
   private int previousFlags;
+  private boolean previousTransactional;
 
   /** The last version in an epoch other than that of its reference. */
   private Version otherVersion = Version.ZERO;
@@ -90,7 +92,12 @@ final class StatementModel {
       int family = Bytes.computeHash(key == null ? 0 : computeFamily(key), flags & KIND_MASK);
       payload = codePayload(kind, family, payload, budget);
     }
-    return new Statement(kind, key, version, origin, base, checksum, payload);
+    previousTransactional =
+        direct.codeFlag(
+            Bytes.computeHash(TRANSACTION_CONTEXT, previousTransactional ? 1 : 0),
+            statement.transactional());
+    return new Statement(
+        kind, key, version, origin, base, checksum, payload, previousTransactional);
   }
 
   private static int computeFlags(Statement statement, Version previous) {

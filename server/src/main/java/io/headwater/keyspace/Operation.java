@@ -19,4 +19,9 @@ public interface Operation {
 
   /** Called instead of {@link #onSuccess}, on any thread; must not block. */
   void onFailure(Failure failure);
+
+  /** Returns whether every site must show the operation's changes together. */
+  default boolean isAtomic() {
+    return true;
+  }
 }

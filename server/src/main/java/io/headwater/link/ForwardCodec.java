@@ -28,6 +28,7 @@ final class ForwardCodec {
   private static final int HAS_ORIGIN = 8;
   private static final int HAS_BASE_VERSION = 16;
   private static final int HAS_CHECKSUM = 32;
+  private static final int IS_TRANSACTIONAL = 64;
 
   private ForwardCodec() {}
 
@@ -58,7 +59,8 @@ final class ForwardCodec {
             | (key != null ? HAS_KEY : 0)
             | (hasOrigin ? HAS_ORIGIN : 0)
             | (baseVersion != null ? HAS_BASE_VERSION : 0)
-            | (statement.checksum().isPresent() ? HAS_CHECKSUM : 0));
+            | (statement.checksum().isPresent() ? HAS_CHECKSUM : 0)
+            | (statement.transactional() ? IS_TRANSACTIONAL : 0));
     if (key != null) {
       writer.writeSizedBytes(key.getBytes());
     }
@@ -75,7 +77,7 @@ final class ForwardCodec {
 
   private static Statement readStatement(ByteReader reader) {
     int flags = reader.readByte();
-    if (flags >= 2 * HAS_CHECKSUM) {
+    if (flags >= 2 * IS_TRANSACTIONAL) {
       throw new MalformedDataException("forwarded statement has unknown flags=" + flags);
     }
     Key key = (flags & HAS_KEY) != 0 ? new Key(reader.readSizedBytes()) : null;
@@ -87,6 +89,7 @@ final class ForwardCodec {
         (flags & HAS_ORIGIN) != 0 ? Version.readFrom(reader) : version,
         (flags & HAS_BASE_VERSION) != 0 ? Version.readFrom(reader) : null,
         (flags & HAS_CHECKSUM) != 0 ? OptionalInt.of(reader.readInt()) : OptionalInt.empty(),
-        reader.readSizedBytes());
+        reader.readSizedBytes(),
+        (flags & IS_TRANSACTIONAL) != 0);
   }
 }

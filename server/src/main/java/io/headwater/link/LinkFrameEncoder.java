@@ -133,6 +133,7 @@ final class LinkFrameEncoder implements AutoCloseable {
         && first.version().equals(second.version())
         && first.origin().equals(second.origin())
         && Objects.equals(first.baseVersion(), second.baseVersion())
-        && first.checksum().equals(second.checksum());
+        && first.checksum().equals(second.checksum())
+        && first.transactional() == second.transactional();
   }
 }

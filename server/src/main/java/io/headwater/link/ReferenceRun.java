@@ -34,7 +34,8 @@ record ReferenceRun(int literalCount, long numberOffset, int length, boolean pay
         statement.origin(),
         statement.baseVersion(),
         statement.checksum(),
-        payload);
+        payload,
+        statement.transactional());
   }
 
   void writeTo(ByteWriter writer) {

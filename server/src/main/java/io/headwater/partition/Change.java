@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param checksum the low 32 bits of the new record's hash; 0 without a new record
  * @param recordBytes the length of the new record; 0 without one
  * @param payload the record for {@code PUT}, a delta for {@code DELTA}, and otherwise empty
+ * @param transactional whether the change may be part of a write of several keys
  */
 public record Change(
     Kind kind,
@@ -28,7 +29,10 @@ public record Change(
     @Nullable Version baseVersion,
     int checksum,
     int recordBytes,
-    byte[] payload) {
+    byte[] payload,
+    boolean transactional) {
+  private static final int ORIGIN_FLAG = 1;
+  private static final int SINGLE_KEY_FLAG = 2;
   private static final byte[] NO_PAYLOAD = {};
 
   /** What happens to the key. The ordinal is part of the log and queue formats. */
@@ -59,7 +63,15 @@ public record Change(
     KeyState next = mutation.next();
     if (next == null) {
       return new Change(
-          Kind.PURGE, mutation.key(), Version.ZERO, Version.ZERO, baseVersion, 0, 0, NO_PAYLOAD);
+          Kind.PURGE,
+          mutation.key(),
+          Version.ZERO,
+          Version.ZERO,
+          baseVersion,
+          0,
+          0,
+          NO_PAYLOAD,
+          false);
     }
     byte[] record = next.record();
     byte[] delta = mutation.delta();
@@ -74,7 +86,8 @@ public record Change(
         baseVersion,
         metadata.hash().getChecksum(),
         metadata.recordBytes(),
-        payload);
+        payload,
+        metadata.isTransactional());
   }
 
   /** Encodes {@code changes}; versions in {@code epoch} are shorter. */
@@ -96,7 +109,8 @@ public record Change(
     Kind kind = reader.readEnum(Kind.values());
     Key key = new Key(reader.readSizedBytes());
     Version version = Version.readRelative(reader, epoch);
-    Version origin = reader.readBoolean() ? Version.readFrom(reader) : version;
+    int flags = reader.readByte();
+    Version origin = (flags & ORIGIN_FLAG) != 0 ? Version.readFrom(reader) : version;
     Version baseVersion = reader.readBoolean() ? Version.readRelative(reader, epoch) : null;
     return new Change(
         kind,
@@ -106,13 +120,18 @@ public record Change(
         baseVersion,
         reader.readInt(),
         reader.readVarintAsInt(),
-        reader.readSizedBytes());
+        reader.readSizedBytes(),
+        (flags & SINGLE_KEY_FLAG) == 0);
   }
 
   private void writeTo(ByteWriter writer, long epoch) {
     writer.writeEnum(kind).writeSizedBytes(key.getBytes());
     version.writeRelative(writer, epoch);
-    writer.writeNullable(origin.equals(version) ? null : origin, Version::writeTo);
+    boolean hasOrigin = !origin.equals(version);
+    writer.writeByte((hasOrigin ? ORIGIN_FLAG : 0) | (transactional ? 0 : SINGLE_KEY_FLAG));
+    if (hasOrigin) {
+      origin.writeTo(writer);
+    }
     writer.writeNullable(baseVersion, (base, output) -> base.writeRelative(output, epoch));
     writer.writeInt(checksum).writeVarint(recordBytes).writeSizedBytes(payload);
   }

@@ -77,7 +77,13 @@ final class ChangeResolver {
     if (delta != null && base != null && base.record() != null) {
       record = Change.tryApplyDelta(base.record(), delta);
     }
-    KeyState next = KeyState.createState(key, change.version(), change.origin(), record);
+    KeyState next =
+        KeyState.createState(
+            key,
+            change.version(),
+            change.origin(),
+            KeyMetadata.computeLastTransaction(previous, change.version(), change.transactional()),
+            record);
     if (next.metadata().hash().getChecksum() != change.checksum()) {
       throw new DamagedDataException(
           "key=%s fails its checksum at version=%s".formatted(key, change.version()));

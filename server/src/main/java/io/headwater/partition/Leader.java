@@ -103,16 +103,24 @@ public final class Leader {
    * queues the change for the sinks.
    *
    * @param origin null unless the change is adopted from another site
+   * @param transactional whether every site must show the change together with others of its slot
    */
-  public void writeRecord(Key key, byte @Nullable [] record, @Nullable Version origin) {
+  public void writeRecord(
+      Key key, byte @Nullable [] record, @Nullable Version origin, boolean transactional) {
     Version version = state.position().getNext();
     KeyState previous = getKeyState(key);
     byte[] delta =
         record == null || previous == null || previous.record() == null
             ? null
             : Deltas.encodeDelta(previous.record(), record);
+    Version lastTransaction =
+        KeyMetadata.computeLastTransaction(
+            previous == null ? null : previous.metadata(), version, transactional);
     changeKey(
-        key, KeyState.createState(key, version, origin == null ? version : origin, record), delta);
+        key,
+        KeyState.createState(
+            key, version, origin == null ? version : origin, lastTransaction, record),
+        delta);
     state = state.withPosition(version);
     queued = true;
   }

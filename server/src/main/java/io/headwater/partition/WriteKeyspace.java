@@ -110,15 +110,18 @@ final class WriteKeyspace implements Keyspace {
   }
 
   /** Adds the staged changes to the leader's entry. */
-  void writeChanges(boolean everyDeleteRecorded) {
-    stagedRecords.forEach(
-        (key, record) -> {
-          KeyState previous = leader.getKeyState(key);
-          if (record != null
-              || everyDeleteRecorded
-              || (previous != null && previous.record() != null)) {
-            leader.writeRecord(key, record, null);
-          }
-        });
+  void writeChanges(boolean everyDeleteRecorded, boolean atomic) {
+    if (!everyDeleteRecorded) {
+      stagedRecords
+          .entrySet()
+          .removeIf(staged -> staged.getValue() == null && !hasStoredRecord(staged.getKey()));
+    }
+    boolean transactional = atomic && stagedRecords.size() > 1;
+    stagedRecords.forEach((key, record) -> leader.writeRecord(key, record, null, transactional));
+  }
+
+  private boolean hasStoredRecord(Key key) {
+    KeyState state = leader.getKeyState(key);
+    return state != null && state.record() != null;
   }
 }

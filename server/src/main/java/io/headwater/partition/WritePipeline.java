@@ -148,7 +148,7 @@ final class WritePipeline {
     }
     Failure failure = keyspace.checkLimits();
     if (failure == null) {
-      keyspace.writeChanges(listener.isEveryDeleteRecorded());
+      keyspace.writeChanges(listener.isEveryDeleteRecorded(), operation.isAtomic());
     }
     return failure;
   }
@@ -180,6 +180,11 @@ final class WritePipeline {
     @Override
     public List<Key> getKeys() {
       return keys;
+    }
+
+    @Override
+    public boolean isAtomic() {
+      return false;
     }
 
     @Override

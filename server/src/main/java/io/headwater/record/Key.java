@@ -12,6 +12,9 @@ public final class Key implements Comparable<Key> {
   /** The number of hash tree leaves of a partition. */
   public static final int LEAF_COUNT = 1 << 12;
 
+  /** The number of equal ranges of leaves, each of which holds all keys of its slots. */
+  public static final int SLOT_GROUP_COUNT = 1;
+
   private static final int LEAF_SHIFT = Long.SIZE - Integer.numberOfTrailingZeros(LEAF_COUNT);
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
@@ -41,6 +44,11 @@ public final class Key implements Comparable<Key> {
   /** Returns the key's bytes, which the caller must not modify. */
   public byte[] getBytes() {
     return bytes;
+  }
+
+  /** Returns the key's slot group. All keys of a transaction have the same one. */
+  public int getSlotGroup() {
+    return getLeaf() / (LEAF_COUNT / SLOT_GROUP_COUNT);
   }
 
   public long getHash() {

@@ -2,15 +2,18 @@ package io.headwater.record;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a partition knows about a key, apart from its record. Its encoding:
  *
  * <pre>
  * varint   record length; 0 for a tombstone
- * 1 byte   bit 0: an origin follows; bit 1: an expiry time follows
+ * 1 byte   bit 0: an origin follows; bit 1: an expiry time follows;
+ *          bit 2: lastTransaction differs from the version; bit 3: it follows, and is zero otherwise
  * version
  * version  origin, if it differs from the version
+ * version  lastTransaction, if bit 3 is set
  * 8 bytes  expiry time, if any
  * 16 bytes record hash, except for a tombstone
  * </pre>
@@ -19,33 +22,70 @@ import io.headwater.binary.ByteWriter;
  * @param origin the position at which that change was first made; it differs from {@code version}
  *     for a change that was adopted after a promotion, and is {@link Version#ZERO} for a tombstone
  *     that only states that the key was absent at {@code version}
+ * @param lastTransaction at or above the key's last change that was part of a write of several
+ *     keys, and at most {@code version}; {@link Version#ZERO} if there was none. It is not hashed,
+ *     so sites may hold different bounds.
  * @param hash {@link RecordHash#ZERO} for a tombstone
  * @param recordBytes the length of the record; 0 for a tombstone
  * @param expiryMillis {@link Records#NO_EXPIRY} for a tombstone or a record that does not expire
  */
 public record KeyMetadata(
-    Version version, Version origin, RecordHash hash, int recordBytes, long expiryMillis) {
+    Version version,
+    Version origin,
+    Version lastTransaction,
+    RecordHash hash,
+    int recordBytes,
+    long expiryMillis) {
   private static final int ORIGIN_FLAG = 1;
   private static final int EXPIRY_FLAG = 2;
+  private static final int SINGLE_KEY_FLAG = 4;
+  private static final int EARLIER_TRANSACTION_FLAG = 8;
+
+  /**
+   * Returns the {@link #lastTransaction} of the change at {@code version} that replaces {@code
+   * previous}.
+   */
+  public static Version computeLastTransaction(
+      @Nullable KeyMetadata previous, Version version, boolean transactional) {
+    if (transactional) {
+      return version;
+    }
+    return previous == null ? Version.ZERO : Version.min(previous.lastTransaction, version);
+  }
 
   public static KeyMetadata readFrom(ByteReader reader) {
     int recordBytes = reader.readVarintAsInt();
     int flags = reader.readByte();
     Version version = Version.readFrom(reader);
     Version origin = (flags & ORIGIN_FLAG) != 0 ? Version.readFrom(reader) : version;
+    Version lastTransaction = version;
+    if ((flags & SINGLE_KEY_FLAG) != 0) {
+      lastTransaction =
+          (flags & EARLIER_TRANSACTION_FLAG) != 0
+              ? Version.readRelative(reader, version.epoch())
+              : Version.ZERO;
+    }
     long expiryMillis = (flags & EXPIRY_FLAG) != 0 ? reader.readLong() : Records.NO_EXPIRY;
     RecordHash hash = recordBytes == 0 ? RecordHash.ZERO : RecordHash.readFrom(reader);
-    return new KeyMetadata(version, origin, hash, recordBytes, expiryMillis);
+    return new KeyMetadata(version, origin, lastTransaction, hash, recordBytes, expiryMillis);
   }
 
   public void writeTo(ByteWriter writer) {
     boolean hasOrigin = !origin.equals(version);
     boolean expires = expiryMillis != Records.NO_EXPIRY;
+    boolean hasEarlierTransaction = !isTransactional() && !lastTransaction.equals(Version.ZERO);
     writer.writeVarint(recordBytes);
-    writer.writeByte((hasOrigin ? ORIGIN_FLAG : 0) | (expires ? EXPIRY_FLAG : 0));
+    writer.writeByte(
+        (hasOrigin ? ORIGIN_FLAG : 0)
+            | (expires ? EXPIRY_FLAG : 0)
+            | (isTransactional() ? 0 : SINGLE_KEY_FLAG)
+            | (hasEarlierTransaction ? EARLIER_TRANSACTION_FLAG : 0));
     version.writeTo(writer);
     if (hasOrigin) {
       origin.writeTo(writer);
+    }
+    if (hasEarlierTransaction) {
+      lastTransaction.writeRelative(writer, version.epoch());
     }
     if (expires) {
       writer.writeLong(expiryMillis);
@@ -53,6 +93,11 @@ public record KeyMetadata(
     if (!isTombstone()) {
       hash.writeTo(writer);
     }
+  }
+
+  /** Returns whether the key's last change may have been part of a write of several keys. */
+  public boolean isTransactional() {
+    return lastTransaction.equals(version);
   }
 
   public boolean isTombstone() {

@@ -23,6 +23,11 @@ public record LeafRange(int start, int end) {
     return new LeafRange(reader.readVarintAsInt(), reader.readVarintAsInt());
   }
 
+  /** Returns the leaves of the keys whose {@link Key#getSlotGroup} is {@code slotGroup}. */
+  public static LeafRange getSlotGroupLeaves(int slotGroup) {
+    return ALL.getPart(slotGroup, Key.SLOT_GROUP_COUNT);
+  }
+
   /** Returns the runs of set bits of {@code leaves}, in order. */
   public static List<LeafRange> findRanges(BitSet leaves) {
     List<LeafRange> ranges = new ArrayList<>();

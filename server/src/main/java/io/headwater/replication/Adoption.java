@@ -204,7 +204,7 @@ final class Adoption {
   }
 
   private void writeAdoptedChange(Key key, Version origin, byte @Nullable [] record) {
-    context.leader().writeRecord(key, record, origin);
+    context.leader().writeRecord(key, record, origin, true);
     ByteWriter value = new ByteWriter();
     origin.writeTo(value);
     context

@@ -73,7 +73,7 @@ final class LostWriteRestore {
       if (Arrays.equals(currentRecord, record)) {
         appliedWrites.set(index);
       } else if (unchanged || restore.overwrite()) {
-        context.leader().writeRecord(key, record, null);
+        context.leader().writeRecord(key, record, null, true);
         appliedWrites.set(index);
       }
     }

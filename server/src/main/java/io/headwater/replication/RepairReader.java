@@ -191,7 +191,9 @@ final class RepairReader {
                 ? null
                 : encodeDelta(retained, key, holding, record);
         recordBytes += state.metadata().recordBytes();
-        repairs.statements.add(createStatement(state, delta));
+        repairs.statements.add(
+            createStatement(state, delta)
+                .withTransactional(!state.metadata().lastTransaction().equals(Version.ZERO)));
       } else {
         continue;
       }

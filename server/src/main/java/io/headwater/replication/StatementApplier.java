@@ -5,6 +5,7 @@ import io.headwater.codec.Statement;
 import io.headwater.partition.Change;
 import io.headwater.partition.Leader;
 import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
@@ -218,7 +219,13 @@ final class StatementApplier {
     } else {
       record = Statements.getWholeRecord(statement);
     }
-    return KeyState.createState(key, statement.version(), statement.origin(), record);
+    return KeyState.createState(
+        key,
+        statement.version(),
+        statement.origin(),
+        KeyMetadata.computeLastTransaction(
+            held == null ? null : held.metadata(), statement.version(), statement.transactional()),
+        record);
   }
 
   private void writeResult(Key key, KeyState result, Statement statement, boolean streamed) {

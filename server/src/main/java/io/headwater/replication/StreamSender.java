@@ -197,7 +197,7 @@ final class StreamSender {
       for (Change change : row.changes()) {
         boolean withheld = hasGap && gaps.withholdChange(change);
         if (!withheld) {
-          statements.add(createStatement(change, hasGap));
+          statements.add(createStatement(change, hasGap).withTransactional(change.transactional()));
           recordBytes += change.recordBytes();
           checksum = SourceMessage.Stream.extendChecksum(checksum, change.key(), change.checksum());
         }

@@ -29,7 +29,7 @@ record MetadataRow(KeyMetadata metadata, byte[] payload) {
 
   static final byte[] NO_PAYLOAD = {};
 
-  private static final int MAX_FIXED_BYTES = 72;
+  private static final int MAX_FIXED_BYTES = 90;
 
   /** Returns whether the key of {@code metadata} has a row in the RECORDS family. */
   static boolean hasRecordRow(@Nullable KeyMetadata metadata) {

@@ -156,7 +156,7 @@ class FramesTest {
 
   /** Sites with different builds must agree. If this fails, raise the format version. */
   @Test
-  void keepsFormatVersionOneUnchanged() {
+  void keepsTheFormatOfItsVersionUnchanged() {
     Random random = new Random(1);
     CRC32 checksum = new CRC32();
     byte[] previous = new byte[0];
@@ -176,7 +176,7 @@ class FramesTest {
           encoder.encodeFrame(createPackets(new byte[] {0, (byte) index}), Effort.FAST));
       previous = text;
     }
-    assertThat(checksum.getValue()).isEqualTo(3854349805L);
+    assertThat(checksum.getValue()).isEqualTo(3500454614L);
   }
 
   @Test

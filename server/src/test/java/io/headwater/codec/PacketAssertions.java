@@ -34,6 +34,7 @@ final class PacketAssertions {
     assertEquals(expected.origin(), actual.origin());
     assertEquals(expected.baseVersion(), actual.baseVersion());
     assertEquals(expected.checksum(), actual.checksum());
+    assertEquals(expected.transactional(), actual.transactional());
     assertArrayEquals(expected.payload(), actual.payload());
   }
 }

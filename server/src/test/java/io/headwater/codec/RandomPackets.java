@@ -50,7 +50,8 @@ final class RandomPackets {
         random.nextBoolean() ? version : createVersion(),
         random.nextBoolean() ? null : createVersion(),
         random.nextBoolean() ? OptionalInt.empty() : OptionalInt.of(random.nextInt()),
-        createPayload());
+        createPayload(),
+        random.nextBoolean());
   }
 
   private byte[] createPayload() {

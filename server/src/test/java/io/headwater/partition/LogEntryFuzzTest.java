@@ -41,7 +41,8 @@ class LogEntryFuzzTest {
             Version.ZERO,
             1,
             2,
-            new byte[2]);
+            new byte[2],
+            true);
     Set<Change.Kind> kinds = new HashSet<>();
 
     fuzzParser(

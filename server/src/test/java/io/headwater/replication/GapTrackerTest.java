@@ -33,6 +33,14 @@ final class GapTrackerTest {
   private static Change createChange(long baseSequence, long sequence) {
     Version version = createVersion(sequence);
     return new Change(
-        Change.Kind.DELETE, KEY, version, version, createVersion(baseSequence), 0, 0, new byte[0]);
+        Change.Kind.DELETE,
+        KEY,
+        version,
+        version,
+        createVersion(baseSequence),
+        0,
+        0,
+        new byte[0],
+        false);
   }
 }
