@@ -1,5 +1,7 @@
 package io.headwater.cluster;
 
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.MalformedDataException;
 import io.headwater.cluster.ControlMessage.Announcement;
 import io.headwater.cluster.ControlMessage.Request;
 import io.headwater.cluster.ControlMessage.Response;
@@ -17,6 +19,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The control plane of one node. Construct it and call {@link #start} in one task of the control
@@ -24,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class ControlPlane {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ControlPlane.class);
   private static final Duration TICK_PERIOD = Duration.ofMillis(50);
 
   /** Collects the leadership changes of one failover into one announcement. */
@@ -155,11 +160,7 @@ public final class ControlPlane {
 
   /** Handles a message that another site passed to {@link LocalNode#sendSiteMessage}. */
   public void receiveSiteMessage(String remoteSite, byte[] message) {
-    if (LagReports.isReport(message)) {
-      submitMessage(message, () -> lagReports.handleMessage(remoteSite, message));
-    } else {
-      submitMessage(message, () -> gossip.handleMessage(remoteSite, message));
-    }
+    submitMessage(message, () -> handleSiteMessage(remoteSite, new ByteReader(message)));
   }
 
   public SiteDirective getDirective() {
@@ -286,6 +287,17 @@ public final class ControlPlane {
       }
       case Request request -> server.handleRequest(senderNodeId, request);
       case Response response -> calls.handleResponse(senderNodeId, response);
+    }
+  }
+
+  private void handleSiteMessage(String remoteSite, ByteReader reader) {
+    try {
+      switch (SiteMessageType.readHeader(reader)) {
+        case GOSSIP -> gossip.handleMessage(remoteSite, reader);
+        case LAG_REPORT -> lagReports.handleMessage(remoteSite, reader);
+      }
+    } catch (MalformedDataException e) {
+      LOGGER.warn("dropped a site message from {}: {}", remoteSite, e.getMessage());
     }
   }
 

@@ -2,7 +2,6 @@ package io.headwater.cluster;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
-import io.headwater.binary.MalformedDataException;
 import io.headwater.cluster.SiteStatus.Diagnosis;
 import io.headwater.cluster.SiteStatus.LagCause;
 import io.headwater.cluster.SiteStatus.Progress;
@@ -11,15 +10,13 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Tells a lagging sink what only its source knows: that it is paused or refused, or that live
  * writes exceed the link. The leaders of partition 0 exchange the reports. They never change the
  * state or a lag figure.
  *
- * <p>Format: the byte {@link #FORMAT_VERSION}, the validity in seconds, and the {@link Report}.
+ * <p>After its header, a message holds the validity in seconds and the {@link Report}.
  */
 final class LagReports {
   /** The source's diagnosis of one sink; {@code lagCause} is null if the sink does not lag. */
@@ -65,11 +62,6 @@ final class LagReports {
   static final Procedure<String, Report> GET_REPORT =
       new Procedure<>("get_lag_report", String.class, Report.class);
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(LagReports.class);
-
-  /** Site messages of version 1 are those of {@link SiteGossip}. */
-  private static final int FORMAT_VERSION = 2;
-
   /** A report outlives this many periods, because a full link delays its successor. */
   private static final int VALID_PERIOD_COUNT = 5;
 
@@ -87,10 +79,6 @@ final class LagReports {
     this.node = node;
   }
 
-  static boolean isReport(byte[] siteMessage) {
-    return siteMessage.length > 0 && siteMessage[0] == FORMAT_VERSION;
-  }
-
   /** Reports to each lagging sink of {@code status}, and once more when its lag has ended. */
   void sendReports(SiteStatus status, Duration period) {
     for (SiteStatus.Sink sink : status.sinks()) {
@@ -104,25 +92,20 @@ final class LagReports {
     }
   }
 
-  void handleMessage(String remoteSite, byte[] message) {
+  void handleMessage(String remoteSite, ByteReader reader) {
     if (!remoteSite.equals(metadata.getDirective().sourceSite())) {
       return;
     }
-    try {
-      var reader = new ByteReader(message);
-      reader.readFormatVersion("lag report", FORMAT_VERSION);
-      Duration validity = Duration.ofSeconds(reader.readVarintAsInt());
-      received =
-          new Report(
-              reader.readNullable(input -> input.readEnum(LagCause.values())),
-              reader.readString(),
-              readFigure(reader),
-              readFigure(reader));
-      senderSite = remoteSite;
-      expiryNanos = context.computeDeadline(validity);
-    } catch (MalformedDataException e) {
-      LOGGER.warn("dropped a lag report from {}: {}", remoteSite, e.getMessage());
-    }
+
+    Duration validity = Duration.ofSeconds(reader.readVarintAsInt());
+    received =
+        new Report(
+            reader.readNullable(input -> input.readEnum(LagCause.values())),
+            reader.readString(),
+            readFigure(reader),
+            readFigure(reader));
+    senderSite = remoteSite;
+    expiryNanos = context.computeDeadline(validity);
   }
 
   /** Returns the current source's last report, or {@link Report#NONE} if it has expired. */
@@ -135,8 +118,8 @@ final class LagReports {
 
   private static byte[] encodeReport(Progress progress, Duration period) {
     Diagnosis diagnosis = progress.diagnosis();
-    return new ByteWriter()
-        .writeByte(FORMAT_VERSION)
+    return SiteMessageType.LAG_REPORT
+        .beginMessage()
         .writeVarint(period.multipliedBy(VALID_PERIOD_COUNT).toSeconds())
         .writeNullable(diagnosis.lagCause(), (cause, output) -> output.writeEnum(cause))
         .writeString(progress.cause())

@@ -1,8 +1,6 @@
 package io.headwater.cluster;
 
 import io.headwater.binary.ByteReader;
-import io.headwater.binary.ByteWriter;
-import io.headwater.binary.MalformedDataException;
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
 import java.time.Duration;
@@ -12,21 +10,18 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Tells the other sites which sites exist and which link addresses this one has. The leaders of
  * partition 0 exchange the messages. A deployment that has never changed sends none.
  *
- * <p>Format 1: a version byte, the sender's own {@link SiteEntry}, and the list of its other ones.
+ * <p>After its header, a message holds the sender's own {@link SiteEntry}, and the list of its
+ * other ones.
  */
 final class SiteGossip {
   /** Each site costs every node two threads, also after its removal and until a restart. */
   static final int MAX_SITE_COUNT = 64;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(SiteGossip.class);
-  private static final int FORMAT_VERSION = 1;
   private static final Duration PERIOD = Duration.ofSeconds(5);
 
   private record Message(SiteEntry sender, List<SiteEntry> others) {}
@@ -98,16 +93,10 @@ final class SiteGossip {
     }
   }
 
-  void handleMessage(String remoteSite, byte[] bytes) {
-    try {
-      var reader = new ByteReader(bytes);
-      reader.readFormatVersion("site message", FORMAT_VERSION);
-      var message = new Message(SiteEntry.readFrom(reader), reader.readList(SiteEntry::readFrom));
-      if (message.sender().name().equals(remoteSite) && message.others().size() <= MAX_SITE_COUNT) {
-        pendingMessages.put(remoteSite, message);
-      }
-    } catch (MalformedDataException e) {
-      LOGGER.warn("dropped a site message from {}: {}", remoteSite, e.getMessage());
+  void handleMessage(String remoteSite, ByteReader reader) {
+    var message = new Message(SiteEntry.readFrom(reader), reader.readList(SiteEntry::readFrom));
+    if (message.sender().name().equals(remoteSite) && message.others().size() <= MAX_SITE_COUNT) {
+      pendingMessages.put(remoteSite, message);
     }
   }
 
@@ -158,7 +147,7 @@ final class SiteGossip {
   }
 
   private static byte[] encodeMessage(Message message) {
-    var writer = new ByteWriter().writeByte(FORMAT_VERSION);
+    var writer = SiteMessageType.GOSSIP.beginMessage();
     message.sender().writeTo(writer);
     return writer.writeList(message.others(), SiteEntry::writeTo).toByteArray();
   }

@@ -57,11 +57,10 @@ final class ChangeResolver {
             ? store.getState(key)
             : states.get(key);
     KeyMetadata previous;
-    if (change.kind() != Change.Kind.DELTA && replacedMetadata.hasNext()) {
+    if (change.kind() != Change.Kind.DELTA) {
       previous = replacedMetadata.next().orElse(null);
     } else {
-      previous =
-          base != null ? base.metadata() : states.containsKey(key) ? null : store.getMetadata(key);
+      previous = base == null ? null : base.metadata();
     }
     Version heldVersion = previous == null || previous.isTombstone() ? null : previous.version();
     if (!Objects.equals(heldVersion, change.baseVersion())) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param queued whether {@code changes} also become a row of the real-time queue
  * @param changes see {@link Change#encodeChanges}
  * @param replacedMetadata for each change without a delta, what its key held before, so that a
- *     follower applies it without a read. Version 1 ends before this component.
+ *     follower applies it without a read.
  */
 record LogEntry(
     PartitionState state,
@@ -43,17 +43,14 @@ record LogEntry(
 
   static LogEntry decodeEntry(byte[] payload) {
     ByteReader reader = new ByteReader(payload);
-    int formatVersion = reader.readFormatVersion("partition log entry", 1, FORMAT_VERSION);
+    reader.readFormatVersion("partition log entry", FORMAT_VERSION);
     return new LogEntry(
         PartitionState.readFrom(reader),
         reader.readBoolean() ? reader.readSizedBytes() : null,
         reader.readList(RowChange::readFrom),
         reader.readBoolean(),
         reader.readSizedBytes(),
-        formatVersion == 1
-            ? List.of()
-            : reader.readList(
-                input -> Optional.ofNullable(input.readNullable(KeyMetadata::readFrom))));
+        reader.readList(input -> Optional.ofNullable(input.readNullable(KeyMetadata::readFrom))));
   }
 
   byte[] encodeEntry() {

@@ -16,11 +16,10 @@ import java.util.TreeSet;
 
 /**
  * The durable replication state of one partition. Its leader changes the fields and then commits
- * the encoding, which is one version byte and the fields in order, without the last two if nothing
- * was restored.
+ * the encoding, which is one version byte and the fields in order.
  */
 final class ReplicationState {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /**
    * The highest epoch accepted. It is above that of {@link #history} until its source starts a
@@ -97,7 +96,7 @@ final class ReplicationState {
       return state;
     }
     ByteReader reader = new ByteReader(bytes);
-    reader.readFormatVersion("replication state", FORMAT_VERSION);
+    int formatVersion = reader.readFormatVersion("replication state", 1, FORMAT_VERSION);
     state.epoch = reader.readLong();
     state.sourceSite = reader.readString();
     state.history = History.readFrom(reader);
@@ -120,7 +119,8 @@ final class ReplicationState {
         .readList(input -> Map.entry(input.readString(), SinkRecord.readFrom(input)))
         .forEach(sink -> state.sinks.put(sink.getKey(), sink.getValue()));
     state.drainRevision = reader.readVarint();
-    if (reader.getRemaining() > 0) {
+    // Version 1 omits these two fields if nothing was restored, and has no later field.
+    if (formatVersion > 1 || reader.getRemaining() > 0) {
       state.restoreId = reader.readLong();
       state.restorePending = reader.readBoolean();
     }
@@ -144,9 +144,7 @@ final class ReplicationState {
         sinks.entrySet(),
         (sink, output) -> sink.getValue().writeTo(output.writeString(sink.getKey())));
     writer.writeVarint(drainRevision);
-    if (restoreId != 0) {
-      writer.writeLong(restoreId).writeBoolean(restorePending);
-    }
+    writer.writeLong(restoreId).writeBoolean(restorePending);
     return writer.toByteArray();
   }
 

@@ -10,7 +10,7 @@ import io.headwater.transport.PeerNetwork.Channel;
  *
  * <pre>
  * handshake:       "HWPR" | version:u8 | siteName:string | sender:varint | receiver:varint | channel:u8
- *                  | siteId:i64, which earlier builds omit and ignore
+ *                  | siteId:i64
  * reply:           refusal:string, empty if accepted
  * then, forward:   the channel's messages, unchanged
  * then, backward:  receivedMessageCount:varint, after each tick in which messages arrived
@@ -48,7 +48,7 @@ record PeerHandshake(
     if (channelIndex >= Channel.values().length) {
       throw new MalformedDataException("peer handshake has unknown channel=" + channelIndex);
     }
-    long siteId = reader.getRemaining() > 0 ? reader.readLong() : SiteGuard.NO_SITE_ID;
+    long siteId = reader.readLong();
     return new PeerHandshake(
         siteName, senderNodeId, receiverNodeId, Channel.values()[channelIndex], siteId);
   }

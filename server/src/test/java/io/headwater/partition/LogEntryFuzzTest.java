@@ -15,7 +15,7 @@ class LogEntryFuzzTest {
   @Test
   void rejectsOrPreservesEveryEntry() {
     byte[] sample = new byte[64];
-    sample[0] = 1;
+    sample[0] = 2;
 
     Set<Integer> rowCounts =
         fuzzParser(
