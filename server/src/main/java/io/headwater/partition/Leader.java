@@ -43,7 +43,7 @@ public final class Leader {
   private final UnappliedChanges unappliedChanges = new UnappliedChanges();
   private Map<Key, @Nullable KeyState> prefetchedStates = new HashMap<>();
   private long prefetchedBytes;
-  private PartitionState state;
+  private volatile PartitionState state;
   private boolean stopped;
 
   private List<Mutation> mutations = new ArrayList<>();
@@ -63,6 +63,7 @@ public final class Leader {
     return replica;
   }
 
+  /** Thread-safe. */
   public PartitionState getState() {
     return state;
   }
@@ -147,8 +148,17 @@ public final class Leader {
 
   /** Puts a row of {@code table} or, if {@code value} is null, deletes it. */
   public void changeRow(Table table, byte[] key, byte @Nullable [] value) {
-    rows.add(new LogEntry.RowChange(table, key, value));
+    rows.add(
+        value == null
+            ? new LogEntry.RowChange(table, key, LogEntry.RowChange.Kind.DELETE, new byte[0])
+            : new LogEntry.RowChange(table, key, LogEntry.RowChange.Kind.PUT, value));
     entryBytes += key.length + (value == null ? 0 : value.length);
+  }
+
+  /** Deletes the rows of {@code table} from {@code firstKey} up to the greater {@code endKey}. */
+  public void deleteRows(Table table, byte[] firstKey, byte[] endKey) {
+    rows.add(new LogEntry.RowChange(table, firstKey, LogEntry.RowChange.Kind.DELETE_RANGE, endKey));
+    entryBytes += firstKey.length + endKey.length;
   }
 
   /** Returns the size of the keys, records and rows that the uncommitted entry writes. */

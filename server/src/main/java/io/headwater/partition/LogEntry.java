@@ -3,6 +3,7 @@ package io.headwater.partition;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.KeyMetadata;
+import io.headwater.storage.StoreBatch;
 import io.headwater.storage.Table;
 import java.util.List;
 import java.util.Optional;
@@ -25,25 +26,52 @@ record LogEntry(
     boolean queued,
     byte[] changes,
     List<Optional<KeyMetadata>> replacedMetadata) {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
-  /** Puts a table row or, if {@code value} is null, deletes it. */
-  record RowChange(Table table, byte[] key, byte @Nullable [] value) {
+  /** Version 3 only adds flags, so every entry of version 2 is one of version 3. */
+  private static final int OLDEST_READ_VERSION = 2;
+
+  /**
+   * A change of a table.
+   *
+   * @param argument the value for {@code PUT}, the exclusive end key for {@code DELETE_RANGE}, and
+   *     otherwise empty
+   */
+  record RowChange(Table table, byte[] key, Kind kind, byte[] argument) {
+    /** The ordinal is part of the log format. */
+    enum Kind {
+      DELETE,
+      PUT,
+      DELETE_RANGE
+    }
+
     private static RowChange readFrom(ByteReader reader) {
+      Table table = reader.readEnum(Table.values());
+      byte[] key = reader.readSizedBytes();
+      Kind kind = reader.readEnum(Kind.values());
       return new RowChange(
-          reader.readEnum(Table.values()),
-          reader.readSizedBytes(),
-          reader.readBoolean() ? reader.readSizedBytes() : null);
+          table, key, kind, kind == Kind.DELETE ? new byte[0] : reader.readSizedBytes());
     }
 
     private void writeTo(ByteWriter writer) {
-      writer.writeEnum(table).writeSizedBytes(key).writeNullableBytes(value);
+      writer.writeEnum(table).writeSizedBytes(key).writeEnum(kind);
+      if (kind != Kind.DELETE) {
+        writer.writeSizedBytes(argument);
+      }
+    }
+
+    void addToBatch(StoreBatch batch) {
+      switch (kind) {
+        case DELETE -> batch.deleteRow(table, key);
+        case PUT -> batch.putRow(table, key, argument);
+        case DELETE_RANGE -> batch.deleteRows(table, key, argument);
+      }
     }
   }
 
   static LogEntry decodeEntry(byte[] payload) {
     ByteReader reader = new ByteReader(payload);
-    reader.readFormatVersion("partition log entry", FORMAT_VERSION);
+    reader.readFormatVersion("partition log entry", OLDEST_READ_VERSION, FORMAT_VERSION);
     return new LogEntry(
         PartitionState.readFrom(reader),
         reader.readBoolean() ? reader.readSizedBytes() : null,

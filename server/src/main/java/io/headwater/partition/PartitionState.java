@@ -2,7 +2,12 @@ package io.headwater.partition;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
+import io.headwater.record.Key;
+import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The small part of a partition's state that every log entry carries in full.
@@ -11,6 +16,8 @@ import io.headwater.record.Version;
  * @param queueStart where the real-time queue begins; it ends at {@code position}
  * @param confirmedPosition at the source, the position through which every sink is complete
  * @param purgedThrough the highest version of a tombstone that this site has removed
+ * @param publishingLeaves at a sink, the leaves whose {@link StagedChange}s are visible to reads
+ *     although they are still being moved to the records
  */
 public record PartitionState(
     Role role,
@@ -18,13 +25,29 @@ public record PartitionState(
     QueueCursor queueStart,
     long queueEndOffset,
     Version confirmedPosition,
-    Version purgedThrough) {
+    Version purgedThrough,
+    @Nullable LeafRange publishingLeaves) {
+  /** Shares a byte with the ordinal of the role. */
+  private static final int PUBLISHING_FLAG = 0x80;
+
+  private static final List<Role> ROLES = List.of(Role.values());
+
   static final PartitionState EMPTY =
       new PartitionState(
-          Role.SINK, Version.ZERO, new QueueCursor(Version.ZERO, 0), 0, Version.ZERO, Version.ZERO);
+          Role.SINK,
+          Version.ZERO,
+          new QueueCursor(Version.ZERO, 0),
+          0,
+          Version.ZERO,
+          Version.ZERO,
+          null);
 
   static PartitionState readFrom(ByteReader reader) {
-    Role role = reader.readEnum(Role.values());
+    int flags = reader.readByte();
+    if ((flags & ~PUBLISHING_FLAG) >= ROLES.size()) {
+      throw new MalformedDataException("partition state has unknown flags=" + flags);
+    }
+    Role role = ROLES.get(flags & ~PUBLISHING_FLAG);
     Version position = Version.readFrom(reader);
     long epoch = position.epoch();
     return new PartitionState(
@@ -33,15 +56,20 @@ public record PartitionState(
         new QueueCursor(Version.readRelative(reader, epoch), reader.readVarint()),
         reader.readVarint(),
         Version.readRelative(reader, epoch),
-        Version.readRelative(reader, epoch));
+        Version.readRelative(reader, epoch),
+        (flags & PUBLISHING_FLAG) != 0 ? LeafRange.readFrom(reader) : null);
   }
 
   void writeTo(ByteWriter writer) {
-    position.writeTo(writer.writeEnum(role));
+    position.writeTo(
+        writer.writeByte(ROLES.indexOf(role) | (publishingLeaves != null ? PUBLISHING_FLAG : 0)));
     queueStart.position().writeRelative(writer, position.epoch());
     writer.writeVarint(queueStart.byteOffset()).writeVarint(queueEndOffset);
     confirmedPosition.writeRelative(writer, position.epoch());
     purgedThrough.writeRelative(writer, position.epoch());
+    if (publishingLeaves != null) {
+      publishingLeaves.writeTo(writer);
+    }
   }
 
   public QueueCursor getQueueEnd() {
@@ -60,7 +88,8 @@ public record PartitionState(
         new QueueCursor(newPosition, queueEndOffset),
         queueEndOffset,
         confirmedPosition,
-        purgedThrough);
+        purgedThrough,
+        publishingLeaves);
   }
 
   public PartitionState withPosition(Version newPosition) {
@@ -69,12 +98,37 @@ public record PartitionState(
 
   public PartitionState withRetention(QueueCursor newQueueStart, Version newConfirmedPosition) {
     return new PartitionState(
-        role, position, newQueueStart, queueEndOffset, newConfirmedPosition, purgedThrough);
+        role,
+        position,
+        newQueueStart,
+        queueEndOffset,
+        newConfirmedPosition,
+        purgedThrough,
+        publishingLeaves);
+  }
+
+  public PartitionState withPublishingLeaves(@Nullable LeafRange leaves) {
+    return new PartitionState(
+        role, position, queueStart, queueEndOffset, confirmedPosition, purgedThrough, leaves);
+  }
+
+  /**
+   * Returns whether a read of {@code keys}, or a scan if there are none, must see staged changes.
+   */
+  boolean isPublishing(List<Key> keys) {
+    LeafRange leaves = publishingLeaves;
+    return leaves != null && (keys.isEmpty() || keys.stream().anyMatch(leaves::containsKey));
   }
 
   PartitionState withQueueEnd(Version newPosition, long newQueueEndOffset) {
     return new PartitionState(
-        role, newPosition, queueStart, newQueueEndOffset, confirmedPosition, purgedThrough);
+        role,
+        newPosition,
+        queueStart,
+        newQueueEndOffset,
+        confirmedPosition,
+        purgedThrough,
+        publishingLeaves);
   }
 
   PartitionState withPurgedThrough(Version version) {
@@ -84,6 +138,7 @@ public record PartitionState(
         queueStart,
         queueEndOffset,
         confirmedPosition,
-        Version.max(purgedThrough, version));
+        Version.max(purgedThrough, version),
+        publishingLeaves);
   }
 }

@@ -6,9 +6,11 @@ import io.headwater.raft.RaftGroup;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
+import io.headwater.record.LeafRange;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionSnapshot;
 import io.headwater.storage.PartitionStore;
+import io.headwater.storage.PartitionView;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,16 +38,12 @@ final class ReadPipeline {
     static final Overlay EMPTY = new Overlay(0, Map.of());
 
     /**
-     * Returns the states to read instead of those of {@code snapshot}, which was opened after they
-     * were collected. A snapshot past {@code index} is read alone, because its other keys are
-     * newer.
+     * Returns the states to read instead of those of a snapshot with {@code header}, which was
+     * opened after they were collected. A snapshot past {@code index} is read alone, because its
+     * other keys are newer.
      */
-    Map<Key, KeyState> selectStates(@Nullable PartitionSnapshot snapshot) {
-      boolean superseded =
-          snapshot != null
-              && !states.isEmpty()
-              && StoreHeader.decodeHeader(snapshot.readHeader()).applied().index() >= index;
-      return superseded ? Map.of() : states;
+    Map<Key, KeyState> selectStates(StoreHeader header) {
+      return header.applied().index() >= index ? Map.of() : states;
     }
   }
 
@@ -95,7 +93,7 @@ final class ReadPipeline {
     List<Operation> executed = new ArrayList<>(operations.size());
     for (Operation operation : operations) {
       List<Key> keys = operation.getKeys();
-      if (keys.isEmpty() || !replica.isServing()) {
+      if (keys.isEmpty() || !replica.isServing() || isPublishing(leader, keys)) {
         awaitingApply.add(operation);
         continue;
       }
@@ -150,7 +148,20 @@ final class ReadPipeline {
       }
       committedStates.put(key, state);
     }
-    runOperation(operation, new Overlay(index, committedStates));
+    if (isPublishing(leader, operation.getKeys())) {
+      submitOperations(List.of(operation));
+    } else {
+      runOperation(operation, new Overlay(index, committedStates));
+    }
+  }
+
+  /**
+   * Returns whether other replicas may show staged changes of {@code keys}. The last entry of a
+   * publication is proposed after the first is applied, so one of the two states, read in this
+   * order, has its leaves.
+   */
+  private boolean isPublishing(Leader leader, List<Key> keys) {
+    return leader.getState().isPublishing(keys) || replica.getAppliedState().isPublishing(keys);
   }
 
   /** A purge changes nothing that a client sees, so its key is read as the purged tombstone. */
@@ -192,14 +203,25 @@ final class ReadPipeline {
       return Outcome.NOT_READABLE;
     }
     PartitionStore store = replica.getStore();
+    List<Key> keys = operation.getKeys();
     try (PartitionSnapshot snapshot =
-        operation.getKeys().size() > 1 ? store.openSnapshot() : null) {
+        keys.size() > 1 || replica.getAppliedState().isPublishing(keys)
+            ? store.openSnapshot()
+            : null) {
+      PartitionView view = store;
+      Map<Key, KeyState> committedStates = overlay.states;
+      if (snapshot != null) {
+        StoreHeader header = StoreHeader.decodeHeader(snapshot.readHeader());
+        LeafRange publishingLeaves = header.state().publishingLeaves();
+        view = publishingLeaves == null ? snapshot : new StagedView(snapshot, publishingLeaves);
+        committedStates = overlay.selectStates(header);
+      }
       ReadKeyspace keyspace =
           new ReadKeyspace(
-              snapshot != null ? snapshot : store,
+              view,
               replica.getRemovedKeys(),
               cachedRecord,
-              overlay.selectStates(snapshot),
+              committedStates,
               store.getKeyCount(),
               replica.getAppliedState(),
               replica.getContext().clock().getWallTimeMillis());

@@ -270,7 +270,7 @@ public final class Replica {
         entry = LogEntry.decodeEntry(raftEntry.payload());
         batchBytes += addMutations(resolver.resolveChanges(entry), batch);
       }
-      addRows(entry, batch);
+      entry.rows().forEach(row -> row.addToBatch(batch));
       queue.applyEntry(next.state(), entry, batch, current != null);
       if (entry.state().role() != next.state().role()) {
         reads.setReadable(false);
@@ -302,16 +302,6 @@ public final class Replica {
       recordBytes += mutation.next() == null ? 0 : mutation.next().metadata().recordBytes();
     }
     return recordBytes;
-  }
-
-  private static void addRows(LogEntry entry, StoreBatch batch) {
-    for (LogEntry.RowChange row : entry.rows()) {
-      if (row.value() == null) {
-        batch.deleteRow(row.table(), row.key());
-      } else {
-        batch.putRow(row.table(), row.key(), row.value());
-      }
-    }
   }
 
   private final class Machine implements StateMachine {

@@ -15,7 +15,10 @@ record StoreHeader(LogPosition applied, PartitionState state, byte[] replication
   static final StoreHeader EMPTY =
       new StoreHeader(LogPosition.START, PartitionState.EMPTY, new byte[0]);
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** Version 2 only adds a flag to the state. */
+  private static final int OLDEST_READ_VERSION = 1;
 
   static StoreHeader loadHeader(PartitionStore store) {
     return decodeHeader(store.getHeader());
@@ -26,7 +29,7 @@ record StoreHeader(LogPosition applied, PartitionState state, byte[] replication
       return EMPTY;
     }
     ByteReader reader = new ByteReader(bytes);
-    reader.readFormatVersion("partition header", FORMAT_VERSION);
+    reader.readFormatVersion("partition header", OLDEST_READ_VERSION, FORMAT_VERSION);
     return new StoreHeader(
         new LogPosition(reader.readVarint(), reader.readVarint()),
         PartitionState.readFrom(reader),

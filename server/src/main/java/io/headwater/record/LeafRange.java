@@ -43,6 +43,10 @@ public record LeafRange(int start, int end) {
     writer.writeVarint(start).writeVarint(end);
   }
 
+  public boolean containsKey(Key key) {
+    return key.getLeaf() >= start && key.getLeaf() < end;
+  }
+
   public int getLeafCount() {
     return end - start;
   }

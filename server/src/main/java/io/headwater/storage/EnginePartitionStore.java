@@ -289,10 +289,19 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
       if (table == Table.QUEUE) {
         steps.add(() -> queueBounds.trimRowsBefore(endRowKey, mutations));
       } else if (endKey.length > 0) {
-        Mutation deletion =
-            new Mutation.DeleteRange(getFamily(table), rowKeys.getSectionStart(section), endRowKey);
-        steps.add(() -> mutations.add(deletion));
+        deleteRows(table, new byte[0], endKey);
       }
+    }
+
+    @Override
+    public void deleteRows(Table table, byte[] firstKey, byte[] endKey) {
+      Section section = Section.getSection(table);
+      Mutation deletion =
+          new Mutation.DeleteRange(
+              getFamily(table),
+              rowKeys.encodeSectionKey(section, firstKey),
+              rowKeys.encodeSectionKey(section, endKey));
+      steps.add(() -> mutations.add(deletion));
     }
 
     @Override

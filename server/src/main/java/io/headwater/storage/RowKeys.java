@@ -31,13 +31,17 @@ public final class RowKeys {
     EXPIRY,
     QUEUE,
     LOST_WRITES,
-    ADOPTED_KEYS;
+    ADOPTED_KEYS,
+    STAGED_CHANGES,
+    CHANGE_INDEX;
 
     static Section getSection(Table table) {
       return switch (table) {
         case QUEUE -> QUEUE;
         case LOST_WRITES -> LOST_WRITES;
         case ADOPTED_KEYS -> ADOPTED_KEYS;
+        case STAGED_CHANGES -> STAGED_CHANGES;
+        case CHANGE_INDEX -> CHANGE_INDEX;
       };
     }
   }

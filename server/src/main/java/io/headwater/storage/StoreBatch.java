@@ -24,6 +24,9 @@ public interface StoreBatch {
   /** Deletes the rows of {@code table} whose key is below {@code endKey}. */
   void deleteRowsBefore(Table table, byte[] endKey);
 
+  /** Deletes the rows from {@code firstKey} up to the greater {@code endKey}. Not for the queue. */
+  void deleteRows(Table table, byte[] firstKey, byte[] endKey);
+
   /** Writes the changes and {@code header} atomically. They are durable after the next flush. */
   void commit(byte[] header);
 }

@@ -7,5 +7,9 @@ public enum Table {
   /** Writes that a former source did not replicate. */
   LOST_WRITES,
   /** Keys that a promoted site took from other sinks. */
-  ADOPTED_KEYS
+  ADOPTED_KEYS,
+  /** At a sink, changes that fullsync has received and may not show yet. */
+  STAGED_CHANGES,
+  /** At the source, the keys that have changed since the position of a sink that lags. */
+  CHANGE_INDEX
 }

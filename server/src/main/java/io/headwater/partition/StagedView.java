@@ -1,0 +1,134 @@
+package io.headwater.partition;
+
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
+import io.headwater.record.LeafRange;
+import io.headwater.storage.PartitionView;
+import io.headwater.storage.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot as it will be once the {@link StagedChange}s of some leaves are published. The indexes
+ * of tombstones and expiry times, and the tables, are those of the snapshot.
+ */
+public final class StagedView implements PartitionView {
+  private static final int PAGE_SIZE = 128;
+
+  private final PartitionView snapshot;
+  private final LeafRange leaves;
+
+  public StagedView(PartitionView snapshot, LeafRange leaves) {
+    this.snapshot = snapshot;
+    this.leaves = leaves;
+  }
+
+  @Override
+  public @Nullable KeyState getState(Key key) {
+    StagedChange change = findChange(key);
+    KeyState visible = snapshot.getState(key);
+    return change == null ? visible : change.computeState(key, visible);
+  }
+
+  @Override
+  public List<@Nullable KeyState> getStates(List<Key> keys) {
+    List<@Nullable KeyState> states = new ArrayList<>(keys.size());
+    keys.forEach(key -> states.add(getState(key)));
+    return states;
+  }
+
+  @Override
+  public byte @Nullable [] getRecord(Key key) {
+    KeyState state = getState(key);
+    return state == null ? null : state.record();
+  }
+
+  @Override
+  public @Nullable KeyMetadata getMetadata(Key key) {
+    StagedChange change = findChange(key);
+    return change == null ? snapshot.getMetadata(key) : change.metadata();
+  }
+
+  @Override
+  public void scanMetadata(LeafRange range, BiPredicate<Key, KeyMetadata> visitor) {
+    var scan = new MergingScan(range, visitor);
+    snapshot.scanMetadata(range, scan::visitStoredKey);
+    scan.visitStagedKeysBefore(null);
+  }
+
+  @Override
+  public void scanTombstones(BiPredicate<Key, KeyMetadata> visitor) {
+    snapshot.scanTombstones(visitor);
+  }
+
+  @Override
+  public List<Key> findExpiredKeys(long timeMillis, int limit) {
+    return snapshot.findExpiredKeys(timeMillis, limit);
+  }
+
+  @Override
+  public void scanTable(Table table, byte[] firstKey, BiPredicate<byte[], byte[]> visitor) {
+    snapshot.scanTable(table, firstKey, visitor);
+  }
+
+  private @Nullable StagedChange findChange(Key key) {
+    return leaves.containsKey(key) ? StagedChange.findChange(snapshot, key) : null;
+  }
+
+  /** Inserts the staged keys, which it reads page by page, into a scan of the stored ones. */
+  private final class MergingScan {
+    private final BiPredicate<Key, KeyMetadata> visitor;
+    private final NavigableMap<Key, KeyMetadata> page = new TreeMap<>();
+
+    /** Null once the last page has been read. */
+    private @Nullable LeafRange stagedLeaves;
+
+    private @Nullable Key lastReadKey;
+    private boolean stopped;
+
+    MergingScan(LeafRange range, BiPredicate<Key, KeyMetadata> visitor) {
+      this.visitor = visitor;
+      int start = Math.max(range.start(), leaves.start());
+      int end = Math.min(range.end(), leaves.end());
+      stagedLeaves = start < end ? new LeafRange(start, end) : null;
+    }
+
+    boolean visitStoredKey(Key key, KeyMetadata metadata) {
+      visitStagedKeysBefore(key);
+      stopped =
+          stopped || !visitor.test(key, Objects.requireNonNullElse(page.remove(key), metadata));
+      return !stopped;
+    }
+
+    /** Visits the staged keys below {@code endKey}, or all that remain if it is null. */
+    void visitStagedKeysBefore(@Nullable Key endKey) {
+      while (!stopped && fillPage() && (endKey == null || page.firstKey().compareTo(endKey) < 0)) {
+        Map.Entry<Key, KeyMetadata> staged = page.pollFirstEntry();
+        stopped = !visitor.test(staged.getKey(), staged.getValue());
+      }
+    }
+
+    private boolean fillPage() {
+      if (page.isEmpty() && stagedLeaves != null) {
+        StagedChange.scanChanges(
+            snapshot,
+            stagedLeaves,
+            lastReadKey,
+            (key, change) -> {
+              page.put(key, change.metadata());
+              lastReadKey = key;
+              return page.size() < PAGE_SIZE;
+            });
+        stagedLeaves = page.size() < PAGE_SIZE ? null : stagedLeaves;
+      }
+      return !page.isEmpty();
+    }
+  }
+}
