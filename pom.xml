@@ -37,7 +37,7 @@
       <dependency><groupId>io.headwater</groupId><artifactId>headwater-local</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.headwater</groupId><artifactId>headwater-bench</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.headwater</groupId><artifactId>headwater-checker</artifactId><version>${project.version}</version></dependency>
-      <dependency><groupId>org.rocksdb</groupId><artifactId>rocksdbjni</artifactId><version>11.8.1</version></dependency>
+      <dependency><groupId>org.rocksdb</groupId><artifactId>rocksdbjni</artifactId><version>11.14.0</version></dependency>
       <dependency><groupId>com.github.luben</groupId><artifactId>zstd-jni</artifactId><version>1.6.0-1</version></dependency>
       <dependency><groupId>com.dynatrace.hash4j</groupId><artifactId>hash4j</artifactId><version>0.31.0</version></dependency>
       <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>

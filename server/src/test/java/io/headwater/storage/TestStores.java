@@ -7,9 +7,14 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyState;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.rocksdb.RocksDBException;
 
 /** Helpers shared by the storage tests. */
 final class TestStores {
@@ -52,5 +57,24 @@ final class TestStores {
     CompletableFuture<Void> flushed = new CompletableFuture<>();
     store.flush(() -> flushed.complete(null));
     flushed.get(1, TimeUnit.MINUTES);
+  }
+
+  /** Copies the files of {@code engine} as a crash would leave them; waits for no flush. */
+  static void copyDurableFiles(RocksEngine engine, Path target)
+      throws IOException, RocksDBException {
+    engine.getDatabase().disableFileDeletions();
+    Files.createDirectories(target);
+    try (Stream<Path> files = Files.list(Path.of(engine.getDatabase().getName()))) {
+      for (Path file : files.filter(path -> !path.toString().endsWith(".sst")).toList()) {
+        Files.copy(file, target.resolve(file.getFileName()));
+      }
+    }
+    // Listed after the manifest was copied, so these include every table that it names.
+    try (Stream<Path> files = Files.list(Path.of(engine.getDatabase().getName()))) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".sst")).toList()) {
+        Files.copy(file, target.resolve(file.getFileName()));
+      }
+    }
+    engine.getDatabase().enableFileDeletions();
   }
 }
