@@ -1,16 +1,26 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.partition.Role;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /**
- * While a sink is in a state that it reports as streaming, it equals the source at its position,
- * and a read sees all or none of a transaction. Adoption is per key, so a transaction with an
- * adopted key is exempt from the second rule.
+ * A transaction is atomic at every site: each readable state of a {@link Bank}, and each read of
+ * one, has the sum 0. Only a source can create another sum, in two ways: by {@code lost-writes
+ * apply --overwrite}, and by adopting a write that is concurrent with one that it holds, which it
+ * must report as a conflict. A sink in a state that it reports as streaming also equals the source
+ * at its position.
  */
 final class AtomicTransactions {
+  /** An adoption of {@code keys} at {@code site} that changed the sum of their bank. */
+  private record Conflict(Site site, List<KeyHistory> keys, String description) {}
+
   private final CommitHistory history;
+  private final List<Conflict> unreportedConflicts = new ArrayList<>();
+
+  /** Reads of entries that no replica had applied, so that their sums were not known yet. */
+  private final List<ClientOperation> earlyReads = new ArrayList<>();
 
   AtomicTransactions(CommitHistory history) {
     this.history = history;
@@ -24,8 +34,7 @@ final class AtomicTransactions {
     for (KeyHistory key : keys) {
       byte[] expected = epoch.findRecord(key, log.position);
       if (!Arrays.equals(expected, key.getRecord(log.site))) {
-        history.log.reportViolation(
-            AtomicTransactions.class,
+        reportViolation(
             "%s streams at position=%s with %s of %s; expected %s"
                 .formatted(
                     log,
@@ -37,20 +46,105 @@ final class AtomicTransactions {
     }
   }
 
-  void checkRead(ClientOperation operation) {
-    PartitionLog log = operation.partitionLog;
-    boolean atomic = operation.initialGapBatchCount == log.gapBatchCount || log.role == Role.SOURCE;
-    // A site that was promoted with a gap passes its mixture of positions on to its sinks.
-    boolean exempt =
-        history.partitions.get(log.partition).promotedWithGap
-            || operation.keys.stream().anyMatch(key -> key.changedByTakeover);
-    if (operation.keys.size() == Clients.GROUP_SIZE
-        && atomic
-        && !exempt
-        && Arrays.stream(operation.readRecords).mapToInt(Values::getWriteId).distinct().count()
-            > 1) {
-      history.log.reportViolation(
-          AtomicTransactions.class, operation + " saw part of a transaction");
+  /**
+   * The current states of {@code keys} have become readable in {@code log}, by a batch that adopted
+   * {@code adoptedWrites}.
+   */
+  void checkShownKeys(PartitionLog log, List<KeyHistory> keys, List<SourceWrite> adoptedWrites) {
+    keys.stream()
+        .map(key -> key.bank)
+        .filter(Objects::nonNull)
+        .distinct()
+        .filter(bank -> !bank.unchecked && !bank.validSums.contains(bank.computeSum(log.site)))
+        .forEach(
+            bank ->
+                checkNewSum(
+                    log,
+                    bank,
+                    adoptedWrites.stream().filter(write -> bank.equals(write.key.bank)).toList()));
+  }
+
+  private void checkNewSum(PartitionLog log, Bank bank, List<SourceWrite> adoptedWrites) {
+    long sum = bank.computeSum(log.site);
+    String description =
+        "%s has sum=%d in %s; expected one of %s"
+            .formatted(log, sum, bank.describeAccounts(log.site), bank.validSums);
+    List<SourceWrite> repeatedWrites =
+        bank.writes.stream()
+            .filter(write -> write.repeated && write.committedNanos == history.log.getNanoTime())
+            .toList();
+    if (adoptedWrites.stream().anyMatch(adopted -> hasConcurrentWrite(log.site, bank, adopted))) {
+      history.log.countEvent("adoptions with a conflict");
+      unreportedConflicts.add(
+          new Conflict(
+              log.site,
+              adoptedWrites.stream().map(write -> write.key).toList(),
+              "after an adoption at %.3f s, %s"
+                  .formatted(history.log.getNanoTime() / 1e9, description)));
+    } else if (repeatedWrites.isEmpty() || !history.lostWrites.overwriteRequested) {
+      String cause =
+          !adoptedWrites.isEmpty()
+              ? "an adoption without a concurrent write"
+              : repeatedWrites.isEmpty() ? "replication" : "lost-writes apply";
+      bank.unchecked =
+          !(cause.equals("replication") ? OpenFault.PARTIAL_REPAIR : OpenFault.PARTIAL_LOST_WRITES)
+              .isChecked();
+      if (!bank.unchecked) {
+        reportViolation("after " + cause + ", " + description);
+      }
     }
+    bank.validSums.add(sum);
+  }
+
+  private static boolean hasConcurrentWrite(Site site, Bank bank, SourceWrite adopted) {
+    return bank.writes.stream()
+        .anyMatch(
+            write ->
+                write.version.epoch() != adopted.version.epoch()
+                    && write.getReceivedNanos(site) != Long.MAX_VALUE
+                    && write.getReceivedNanos(adopted.site) > adopted.committedNanos);
+  }
+
+  void checkRead(ClientOperation operation) {
+    if (!OpenFault.EMPTY_SINK_ANSWERS.isChecked() && !operation.partitionLog.hasData) {
+      return;
+    }
+    if (operation.readUnappliedEntry || operation.kind != ClientOperation.Kind.READ) {
+      earlyReads.add(operation);
+    } else {
+      checkReadSum(operation);
+    }
+  }
+
+  private void checkReadSum(ClientOperation operation) {
+    Bank bank = operation.keys.getFirst().bank;
+    if (bank == null || bank.unchecked || !operation.keys.equals(bank.accounts)) {
+      return;
+    }
+    history.log.countEvent("sums read");
+    long sum = Arrays.stream(operation.readRecords).mapToLong(Values::getBalance).sum();
+    if (!bank.validSums.contains(sum)) {
+      reportViolation(
+          "%s saw sum=%d; expected one of %s".formatted(operation, sum, bank.validSums));
+    }
+  }
+
+  /** The reports of {@code site} were on the disks that it has lost. */
+  void recordDataLoss(Site site) {
+    unreportedConflicts.removeIf(conflict -> conflict.site.equals(site));
+  }
+
+  /** Call this once every committed entry is applied and every site has listed its conflicts. */
+  void checkFinalState() {
+    earlyReads.forEach(this::checkReadSum);
+    for (Conflict conflict : unreportedConflicts) {
+      if (OpenFault.PARTIAL_LOST_WRITES.isChecked() && !conflict.keys.getFirst().bank.unchecked) {
+        reportViolation("no conflict was reported although, " + conflict.description);
+      }
+    }
+  }
+
+  private void reportViolation(String description) {
+    history.log.reportViolation(AtomicTransactions.class, description);
   }
 }

@@ -7,7 +7,9 @@ import io.headwater.partition.UnappliedReads;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
 /** An operation that reads its keys and then may change all of them. */
@@ -20,7 +22,13 @@ final class ClientOperation implements Operation {
     REPLACE,
     /** Like {@link #UPDATE}, with an expiry time. */
     EXPIRE,
-    DELETE
+    DELETE,
+    /** The first key pays a random amount to each other key. Absent keys are created. */
+    TRANSFER,
+    /** Deletes all keys but the first, which receives their balances. */
+    MERGE,
+    /** Deletes a key whose balance is 0, and updates any other. */
+    DELETE_IF_EMPTY
   }
 
   final int writeId;
@@ -36,13 +44,15 @@ final class ClientOperation implements Operation {
 
   boolean readUnappliedEntry;
 
-  final long initialGapBatchCount;
   final long initialEpoch;
   final byte[][] readRecords;
   final byte[][] writtenRecords;
   long submittedNanos;
   long timeMillis;
-  boolean committed;
+
+  /** By key: whether a source has committed this operation's change. */
+  final BitSet committedKeys = new BitSet();
+
   boolean succeeded;
   Failure failure;
 
@@ -68,7 +78,6 @@ final class ClientOperation implements Operation {
         keys.stream()
             .map(key -> key.getTimeline(partitionLog.site).lastEarlyRead)
             .toArray(EarlyRead[]::new);
-    initialGapBatchCount = partitionLog.isStreaming() ? partitionLog.gapBatchCount : -1;
     initialEpoch = partitionLog.position.epoch();
     readRecords = new byte[keys.size()][];
     writtenRecords = new byte[keys.size()][];
@@ -99,24 +108,43 @@ final class ClientOperation implements Operation {
     readUnappliedEntry = UnappliedReads.readsUnappliedEntry(keyspace);
     long expiryMillis =
         kind == Kind.EXPIRE ? timeMillis + 1 + writeId * 397L % 3000 : Records.NO_EXPIRY;
+    Arrays.setAll(readRecords, index -> keyspace.getRecord(keys.get(index).key));
     for (int index = 0; index < keys.size(); index++) {
       Key key = keys.get(index).key;
-      byte[] record = keyspace.getRecord(key);
-      readRecords[index] = record;
-      switch (kind) {
-        case READ -> writtenRecords[index] = record;
-        case DELETE -> keyspace.deleteRecord(key);
-        case UPDATE, REPLACE, EXPIRE -> {
-          writtenRecords[index] =
-              Values.createRecord(
-                  kind == Kind.REPLACE ? null : record,
-                  writeId,
-                  writeId % 4 * bodyBytes,
-                  expiryMillis);
-          keyspace.putRecord(key, writtenRecords[index]);
-        }
+      if (kind == Kind.READ) {
+        writtenRecords[index] = readRecords[index];
+      } else if (deletesKey(index)) {
+        keys.get(index).pendingDeletes.add(this);
+        keyspace.deleteRecord(key);
+      } else {
+        writtenRecords[index] =
+            Values.createRecord(
+                kind == Kind.REPLACE ? null : readRecords[index],
+                writeId,
+                computeAmount(index),
+                writeId % 4 * bodyBytes,
+                expiryMillis);
+        keyspace.putRecord(key, writtenRecords[index]);
       }
     }
+  }
+
+  private boolean deletesKey(int keyIndex) {
+    return kind == Kind.DELETE
+        || (kind == Kind.MERGE && keyIndex > 0)
+        || (kind == Kind.DELETE_IF_EMPTY && Values.getBalance(readRecords[keyIndex]) == 0);
+  }
+
+  /** Returns what the key's new record adds to the balance of the record that it is built from. */
+  private long computeAmount(int keyIndex) {
+    return switch (kind) {
+      case TRANSFER ->
+          new SplittableRandom(writeId).nextLong(1, 1L << 40)
+              * (keyIndex == 0 ? 1 - keys.size() : 1);
+      case MERGE -> Arrays.stream(readRecords).skip(1).mapToLong(Values::getBalance).sum();
+      case REPLACE -> Values.getBalance(readRecords[keyIndex]);
+      case READ, UPDATE, EXPIRE, DELETE, DELETE_IF_EMPTY -> 0;
+    };
   }
 
   @Override

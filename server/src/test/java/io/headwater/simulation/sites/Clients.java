@@ -2,16 +2,24 @@ package io.headwater.simulation.sites;
 
 import io.headwater.partition.Role;
 import io.headwater.simulation.sites.ClientOperation.Kind;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Submits operations and passes their results to the checkers. */
 final class Clients {
-  /** The first keys of a partition form groups that only transactions write. */
-  static final int GROUP_SIZE = 3;
-
-  private static final int GROUP_COUNT = 2;
-  private static final int HOT_KEY_COUNT = 6;
+  private static final int HOT_KEY_COUNT = 12;
+  private static final List<Kind> ACCOUNT_WRITE_KINDS =
+      List.of(
+          Kind.TRANSFER,
+          Kind.TRANSFER,
+          Kind.TRANSFER,
+          Kind.MERGE,
+          Kind.UPDATE,
+          Kind.UPDATE,
+          Kind.REPLACE,
+          Kind.DELETE_IF_EMPTY);
   private static final List<Kind> WRITE_KINDS =
       List.of(
           Kind.UPDATE,
@@ -59,9 +67,6 @@ final class Clients {
             this::checkResult);
     operation.submittedNanos = deployment.simulator.getNanoTime();
     submitted.add(operation);
-    if (kind == Kind.DELETE) {
-      keys.forEach(key -> key.unmatchedDeleteCount++);
-    }
     node.submitRequest(
         core -> {
           if (kind == Kind.READ) {
@@ -75,25 +80,28 @@ final class Clients {
 
   /**
    * Submits {@code writeCount} updates of {@code partition}: of each key in turn, or of hot keys.
+   * An account pays the next one.
    */
   void submitBurst(Site site, int partition, int writeCount, boolean hotKeysOnly) {
     SiteNode leader = site.findLeader(partition, random);
     int keyCount = deployment.parameters.keyCount();
     for (int index = 0; leader != null && index < writeCount; index++) {
-      int keyIndex = hotKeysOnly ? keyCount - 1 - index % 2 : index % keyCount;
-      submitOperation(leader, Kind.UPDATE, getGroup(partition, keyIndex));
+      KeyHistory key =
+          history
+              .partitions
+              .get(partition)
+              .keys
+              .get(index % (hotKeysOnly ? Math.min(keyCount, HOT_KEY_COUNT) : keyCount));
+      if (key.bank == null) {
+        submitOperation(leader, Kind.UPDATE, List.of(key));
+      } else {
+        List<KeyHistory> accounts = key.bank.accounts;
+        submitOperation(
+            leader,
+            Kind.TRANSFER,
+            List.of(key, accounts.get((accounts.indexOf(key) + 1) % accounts.size())));
+      }
     }
-  }
-
-  /** Returns the keys that are written together with the key at {@code keyIndex}. */
-  List<KeyHistory> getGroup(int partition, int keyIndex) {
-    boolean grouped = keyIndex < GROUP_COUNT * GROUP_SIZE;
-    int start = grouped ? keyIndex - keyIndex % GROUP_SIZE : keyIndex;
-    return history
-        .partitions
-        .get(partition)
-        .keys
-        .subList(start, start + (grouped ? GROUP_SIZE : 1));
   }
 
   private void repeatAction(int ratePerSecond, Runnable action) {
@@ -107,13 +115,17 @@ final class Clients {
         });
   }
 
-  private List<KeyHistory> pickKeys(int partition) {
+  private KeyHistory pickKey(int partition) {
     int keyCount = deployment.parameters.keyCount();
-    int limit =
-        random.nextBoolean()
-            ? keyCount
-            : Math.min(keyCount, GROUP_COUNT * GROUP_SIZE + HOT_KEY_COUNT);
-    return getGroup(partition, random.nextInt(limit));
+    int limit = random.nextBoolean() ? keyCount : Math.min(keyCount, HOT_KEY_COUNT);
+    return history.partitions.get(partition).keys.get(random.nextInt(limit));
+  }
+
+  /** Returns two or three accounts of {@code bank}. */
+  private List<KeyHistory> pickAccounts(Bank bank) {
+    List<KeyHistory> accounts = new ArrayList<>(bank.accounts);
+    Collections.shuffle(accounts, random);
+    return accounts.subList(0, Math.min(accounts.size(), random.nextInt(4) == 0 ? 3 : 2));
   }
 
   private void submitRandomWrite() {
@@ -125,11 +137,14 @@ final class Clients {
             random.nextInt(16) == 0
                 ? site.pickActiveNode(random)
                 : site.findLeader(partition, random);
-        List<KeyHistory> keys = pickKeys(partition);
-        Kind kind = RunParameters.pickElement(random, WRITE_KINDS);
+        KeyHistory key = pickKey(partition);
+        Kind kind =
+            RunParameters.pickElement(random, key.bank == null ? WRITE_KINDS : ACCOUNT_WRITE_KINDS);
         if (node != null) {
-          // The keys of a group would expire one by one.
-          submitOperation(node, keys.size() > 1 && kind == Kind.EXPIRE ? Kind.UPDATE : kind, keys);
+          submitOperation(
+              node,
+              kind,
+              kind == Kind.TRANSFER || kind == Kind.MERGE ? pickAccounts(key.bank) : List.of(key));
         }
       }
     }
@@ -140,8 +155,9 @@ final class Clients {
         RunParameters.pickElement(
             random, RunParameters.pickElement(random, deployment.sites).nodes);
     if (node.isRunning()) {
-      submitOperation(
-          node, Kind.READ, pickKeys(random.nextInt(deployment.parameters.partitionCount())));
+      NoAnswerWithoutData.checkReadiness(node, history);
+      KeyHistory key = pickKey(random.nextInt(deployment.parameters.partitionCount()));
+      submitOperation(node, Kind.READ, key.bank == null ? List.of(key) : key.bank.accounts);
     }
   }
 
@@ -150,6 +166,9 @@ final class Clients {
         () -> "client " + operation + ": " + (operation.succeeded ? "ok" : operation.failure));
     if (!history.recording) {
       return;
+    }
+    if (operation.succeeded) {
+      NoAnswerWithoutData.checkAnswer(operation, deployment.log);
     }
     history.durability.checkResult(operation, deployment.simulator.getNanoTime());
     if (operation.succeeded) {

@@ -10,11 +10,13 @@ import io.headwater.record.Version;
 import io.headwater.replication.StoredReplicationState;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -30,9 +32,6 @@ final class CommitHistory {
     final Map<Version, SourceWrite> writes = new HashMap<>();
     final List<PartitionLog> logs = new ArrayList<>();
     boolean tombstoneBoundExceeded;
-
-    /** Whether a site has become the source while its leaves were at different positions. */
-    boolean promotedWithGap;
 
     /** Whether some site has carried out a {@code sink reset}, which discards tombstones. */
     boolean resetStarted;
@@ -58,9 +57,14 @@ final class CommitHistory {
   final MonotonicSinkReads monotonicReads = new MonotonicSinkReads(this);
   final LossWithinReportedWindow loss = new LossWithinReportedWindow(this);
   final AtomicTransactions transactions = new AtomicTransactions(this);
+  final SafeLostWriteRecovery lostWrites = new SafeLostWriteRecovery(this);
+  final FollowedSourceWins promotions = new FollowedSourceWins(this);
 
   /** A test clears this before it replaces all disks of a site, which rewrites that site's log. */
   boolean recording = true;
+
+  /** The origins of the changes that the current batch has adopted. */
+  private final List<SourceWrite> adoptedWrites = new ArrayList<>();
 
   private final RunParameters parameters;
   private final Map<Key, KeyHistory> keys = new HashMap<>();
@@ -74,8 +78,17 @@ final class CommitHistory {
         partition.logs.add(new PartitionLog(site, index));
       }
       for (int keyIndex = 0; keyIndex < parameters.keyCount(); keyIndex++) {
-        partition.keys.add(new KeyHistory(index, keyIndex));
+        partition.keys.add(
+            new KeyHistory(
+                index, KeyLayout.createKey(index, parameters.partitionCount(), keyIndex)));
         keys.put(partition.keys.getLast().key, partition.keys.getLast());
+      }
+      for (int start = 0; start < parameters.keyCount() - 1; start += KeyLayout.PERIOD) {
+        var bank =
+            new Bank(
+                partition.keys.subList(
+                    start, Math.min(start + KeyLayout.BANK_SIZE, parameters.keyCount())));
+        bank.accounts.forEach(account -> account.bank = bank);
       }
       partitions.add(partition);
     }
@@ -85,14 +98,40 @@ final class CommitHistory {
     return partitions.get(partition).logs.get(site.index);
   }
 
-  /** Returns the site that started the highest epoch, or null before the first. */
+  /** Returns the site that started the highest epoch and has kept its disks since, or null. */
   Site findNewestSource() {
     return partitions.stream()
-        .map(partition -> partition.epochs.lastEntry())
-        .filter(Objects::nonNull)
-        .max(Map.Entry.comparingByKey())
-        .map(entry -> entry.getValue().source.site)
+        .flatMap(partition -> partition.epochs.values().stream())
+        .filter(epoch -> !epoch.sourceDataLost)
+        .max(Comparator.comparing(epoch -> epoch.start))
+        .map(epoch -> epoch.source.site)
         .orElse(null);
+  }
+
+  boolean hasData(Site site) {
+    return partitions.stream().allMatch(partition -> partition.logs.get(site.index).hasData);
+  }
+
+  /** All nodes of {@code site} have stopped, and will start with empty disks. */
+  void recordDataLoss(Site site) {
+    site.dataLossNanos = log.getNanoTime();
+    durability.recordDataLoss(site);
+    loss.recordDataLoss(site);
+    transactions.recordDataLoss(site);
+    for (Partition partition : partitions) {
+      PartitionLog partitionLog = partition.logs.get(site.index);
+      partition
+          .epochs
+          .values()
+          .forEach(epoch -> epoch.sourceDataLost |= epoch.source.equals(partitionLog));
+      partitionLog.lostEpoch =
+          partitionLog.isHidden() ? Epochs.NONE : partitionLog.position.epoch();
+      // One element of the log stands for the removal of all keys.
+      partitionLog.changeHashes.add(0);
+      partitionLog.clearState();
+      partition.keys.forEach(
+          key -> key.getTimeline(site).recordDataLoss(partitionLog.changeHashes.size()));
+    }
   }
 
   boolean isOwnEpoch(PartitionLog partitionLog, long epoch) {
@@ -124,7 +163,10 @@ final class CommitHistory {
             && replication.resetId() != partitionLog.replication.resetId();
     partitionLog.resetInProgress |= reset;
     partition.resetStarted |= reset;
-    boolean hidden = reset || partitionLog.role == Role.REJOINING || role == Role.REJOINING;
+    boolean wasHidden = reset || partitionLog.isHidden();
+    boolean hidden = wasHidden || role == Role.REJOINING;
+    boolean hadData = partitionLog.hasData;
+    adoptedWrites.clear();
     List<KeyHistory> changedKeys = new ArrayList<>();
     for (KeyChange change : changes.subList(recordedCount, changes.size())) {
       partitionLog.changeHashes.add(DurableLinearizableSource.hashChange(change));
@@ -137,16 +179,20 @@ final class CommitHistory {
         recordChange(partitionLog, changedKeys.getLast(), change.next, hidden);
       }
     }
-    if ((partitionLog.role == Role.REJOINING || reset) && role != Role.REJOINING) {
-      log.countEvent("rejoins");
-      monotonicReads.checkRejoinedPartition(partitionLog);
-      partitionLog.resetInProgress = false;
-    }
     boolean onlyStreamed =
         partitionLog.isStreaming()
             && header.state().position().sequence() - partitionLog.position.sequence()
                 == changedKeys.size();
     recordHeader(partitionLog, header, replication);
+    if (wasHidden && !partitionLog.isHidden()) {
+      log.countEvent(hadData ? "rejoins" : "refills");
+      monotonicReads.checkRejoinedPartition(partitionLog, !hadData);
+      partitionLog.resetInProgress = false;
+    }
+    if (partitionLog.hasData && !partitionLog.isHidden()) {
+      transactions.checkShownKeys(
+          partitionLog, wasHidden || !hadData ? partition.keys : changedKeys, adoptedWrites);
+    }
     transactions.checkStreamingSink(partitionLog, onlyStreamed ? changedKeys : partition.keys);
     BoundedResources.checkQueue(partitionLog, header.state(), parameters, log);
   }
@@ -155,10 +201,6 @@ final class CommitHistory {
       PartitionLog partitionLog, AppliedHeader header, StoredReplicationState replication) {
     PartitionState state = header.state();
     if (state.role() == Role.SOURCE) {
-      partitions.get(partitionLog.partition).promotedWithGap |=
-          partitionLog.role != Role.SOURCE
-              && partitionLog.replication.hasGap()
-              && !partitionLog.changeHashes.isEmpty();
       partitions
           .get(partitionLog.partition)
           .epochs
@@ -176,11 +218,14 @@ final class CommitHistory {
                       Epochs.formatEpoch(replication.epoch()),
                       replication.gapFree()));
     }
+    if (replication.epoch() != partitionLog.replication.epoch()) {
+      promotions.checkEpochChange(partitionLog, replication.epoch());
+    }
     partitionLog.appliedIndex = header.index();
     partitionLog.role = state.role();
     partitionLog.position = state.position();
     partitionLog.replication = replication;
-    partitionLog.gapBatchCount += partitionLog.isStreaming() ? 0 : 1;
+    partitionLog.hasData |= partitionLog.isStreaming();
   }
 
   private void recordChange(
@@ -197,11 +242,16 @@ final class CommitHistory {
             new SourceWrite(partitionLog.site, version, key, next.record(), log.getNanoTime());
         partition.writes.put(version, write);
         durability.checkWriteWasSubmitted(write);
+        key.writes.add(write);
+        if (key.bank != null) {
+          key.bank.writes.add(write);
+        }
         if (write.record == null) {
           key.deleteVersions.add(version);
         }
       } else {
-        key.changedByTakeover = true;
+        Optional.ofNullable(partition.writes.get(next.metadata().origin()))
+            .ifPresent(adoptedWrites::add);
         log.countEvent(next.record() == null ? "adopted deletes" : "adopted records");
       }
     }
@@ -212,8 +262,8 @@ final class CommitHistory {
         return;
       }
       write = null;
-    } else if (!write.site.equals(partitionLog.site)) {
-      write.replicated = true;
+    } else {
+      write.recordReceipt(partitionLog.site, log.getNanoTime());
     }
     KeyHistory.State state =
         new KeyHistory.State(partitionLog.changeHashes.size(), next.record(), write);

@@ -1,6 +1,8 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.cluster.MembershipOperations;
 import io.headwater.cluster.SiteStatus;
+import io.headwater.partition.Role;
 import io.headwater.replication.ReplicationControl;
 import io.headwater.replication.ReplicationStatus.State;
 import io.headwater.simulation.sites.ClientOperation.Kind;
@@ -26,6 +28,7 @@ final class Convergence {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(300);
   private static final Duration MAX_LAG = Duration.ofSeconds(2);
   private static final long RESET_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long FAILOVER_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
 
   private final Deployment deployment;
@@ -54,18 +57,16 @@ final class Convergence {
               ? deployment.operator.listLostWrites(site)
               : List.of();
       history.loss.checkExportedWrites(site, exported);
-      if (!exported.isEmpty() && !site.equals(source) && deployment.random.nextInt(4) == 0) {
-        history.durability.lostWritesApplied = true;
-        boolean overwrite = deployment.random.nextBoolean();
+      if (!exported.isEmpty() && !site.equals(source) && deployment.random.nextBoolean()) {
         deployment
             .operator
             .awaitResult(
-                deployment.operator.submitCommand(
-                    site, operations -> operations.applyLostWrites(overwrite)))
+                deployment.operator.applyLostWrites(site, deployment.random.nextInt(4) == 0))
             .ifPresent(_ -> deployment.log.countEvent("lost-write applications"));
         compareReplicas(source);
       }
     }
+    history.transactions.checkFinalState();
     BoundedResources.checkIdleSnapshots(deployment, source);
     deployment.log.throwIfViolated();
   }
@@ -88,6 +89,7 @@ final class Convergence {
 
   private boolean isStreaming() {
     boolean idle = deployment.operator.isIdle();
+    replaceLostSource();
     Site source = history.findNewestSource();
     SiteStatus status = source == null ? null : getStatus(source);
 
@@ -116,9 +118,52 @@ final class Convergence {
         obstacle = site + " reports " + own;
         return false;
       }
+      if (!isSettled(site)) {
+        return false;
+      }
     }
     obstacle = "an operator's command has not completed";
     return idle;
+  }
+
+  /** Returns whether every membership change has ended and every removed node has exited. */
+  private boolean isSettled(Site site) {
+    if (site.joiningNode == null && site.nextNodeId == site.initialNodeCount) {
+      return true;
+    }
+    MembershipOperations.NodeList list =
+        deployment
+            .operator
+            .awaitResult(
+                deployment.operator.submitCommand(
+                    site, operations -> operations.getMembership().listNodes(false)))
+            .orElse(null);
+    obstacle = "%s runs the nodes %s and reports %s".formatted(site, site.nodes, list);
+    return site.joiningNode == null
+        && list != null
+        && list.settled()
+        && list.nodes().size() == site.nodes.size();
+  }
+
+  /** Promotes a sink that still names a source which has lost its disks. */
+  private void replaceLostSource() {
+    long nowNanos = deployment.simulator.getNanoTime();
+    if (nowNanos - Math.max(startNanos, deployment.operator.getLastTakeoverNanos())
+        < FAILOVER_TIMEOUT_NANOS) {
+      return;
+    }
+    for (Site lost : deployment.sites) {
+      if (lost.dataLossNanos < 0 || history.getLog(lost, 0).role == Role.SOURCE) {
+        continue;
+      }
+      for (Site sink : deployment.getOtherSites(lost)) {
+        SiteStatus status = getStatus(sink);
+        if (status != null && lost.name.equals(status.source()) && history.hasData(sink)) {
+          deployment.operator.awaitResult(deployment.operator.promoteSite(sink, 0));
+          return;
+        }
+      }
+    }
   }
 
   /** A lag that reaches back into a fault does not show that the link has recovered. */
@@ -181,9 +226,15 @@ final class Convergence {
       }
     }
     Map<SiteNode, Set<CommitHistory.Partition>> unread = new LinkedHashMap<>();
-    deployment
-        .getNodes()
-        .forEach(node -> unread.put(node, new LinkedHashSet<>(history.partitions)));
+    for (SiteNode node : deployment.getNodes()) {
+      unread.put(node, new LinkedHashSet<>(history.partitions));
+      unread
+          .get(node)
+          .removeIf(
+              partition ->
+                  node.site.nodes.size() > node.site.initialNodeCount
+                      && !node.hasReplica(history.partitions.indexOf(partition)));
+    }
     waitUntil(() -> readReplicas(source, unread));
   }
 

@@ -12,7 +12,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /** Three simulated sites with their clients, operator and checkers. */
 final class Deployment {
@@ -47,10 +46,9 @@ final class Deployment {
     network = new SimulatedNetwork(simulator);
     wallTimeOriginMillis = new SimulatedProcess(simulator, "origin").getClock().getWallTimeMillis();
     for (int nodeCount : parameters.nodeCounts()) {
-      Site site = new Site(sites.size(), random.nextLong(-3_600_000, 3_600_000));
+      Site site = new Site(sites.size(), nodeCount, random.nextLong(-3_600_000, 3_600_000));
       sites.add(site);
-      IntStream.range(0, nodeCount)
-          .forEach(nodeId -> site.nodes.add(new SiteNode(this, site, nodeId)));
+      site.installNodes(this);
     }
     for (Site site : sites) {
       getOtherSites(site).forEach(other -> setLatency(site, other, random.nextInt(5, 75)));
@@ -99,8 +97,9 @@ final class Deployment {
   }
 
   void forEachHostPair(Site from, Site to, BiConsumer<String, String> action) {
-    from.nodes.forEach(
-        fromNode -> to.nodes.forEach(toNode -> action.accept(fromNode.name, toNode.name)));
+    List<String> toHosts = to.getHostNames();
+    from.getHostNames()
+        .forEach(fromHost -> toHosts.forEach(toHost -> action.accept(fromHost, toHost)));
   }
 
   /** Runs the simulation for {@code duration}, and throws the first {@link Violation}. */

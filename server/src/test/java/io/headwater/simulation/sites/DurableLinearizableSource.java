@@ -16,9 +16,6 @@ final class DurableLinearizableSource {
   /** By write identifier. */
   final List<ClientOperation> operations = new ArrayList<>();
 
-  /** Whether an operator has asked for lost writes to be committed a second time. */
-  boolean lostWritesApplied;
-
   private final List<EarlyRead> earlyReads = new ArrayList<>();
 
   private final CommitHistory history;
@@ -58,33 +55,41 @@ final class DurableLinearizableSource {
 
   /** Checks that a client asked for {@code write}, once, or that the key has expired. */
   void checkWriteWasSubmitted(SourceWrite write) {
-    boolean submitted;
-    if (lostWritesApplied) {
-      submitted =
-          write.record == null
-              || operations.get(Values.getWriteId(write.record)).keys.contains(write.key);
-      write.key.changedByTakeover = true;
-    } else if (write.record == null) {
-      submitted =
-          Values.hasExpiry(write.key.getRecord(write.site)) || write.key.unmatchedDeleteCount-- > 0;
-    } else {
-      ClientOperation operation = operations.get(Values.getWriteId(write.record));
-      int index = operation.keys.indexOf(write.key);
-      submitted =
-          index >= 0
-              && !operation.isRefused()
-              && Arrays.equals(operation.writtenRecords[index], write.record)
-              && !(index == 0 && operation.committed);
-      operation.committed = true;
-    }
-    if (!submitted) {
+    boolean submitted = write.record == null ? matchDelete(write) : matchRecord(write);
+    if (!submitted && !history.lostWrites.checkRepeatedWrite(write)) {
       history.log.reportViolation(
           DurableLinearizableSource.class, "no accepted operation made " + write);
     }
   }
 
+  private boolean matchRecord(SourceWrite write) {
+    ClientOperation operation = operations.get(Values.getWriteId(write.record));
+    int index = operation.keys.indexOf(write.key);
+    if (index < 0 || operation.isRefused() || operation.committedKeys.get(index)) {
+      return false;
+    }
+    operation.committedKeys.set(index);
+    return Arrays.equals(operation.writtenRecords[index], write.record);
+  }
+
+  /** A delete has no write identifier, so it is matched by the record that it removes. */
+  private static boolean matchDelete(SourceWrite write) {
+    byte[] removed = write.key.getRecord(write.site);
+    return Values.hasExpiry(removed)
+        || write.key.pendingDeletes.stream()
+            .filter(
+                operation ->
+                    operation.partitionLog.site.equals(write.site)
+                        && !operation.isRefused()
+                        && Arrays.equals(
+                            operation.readRecords[operation.keys.indexOf(write.key)], removed))
+            .findFirst()
+            .map(write.key.pendingDeletes::remove)
+            .orElse(false);
+  }
+
   void checkResult(ClientOperation operation, long nowNanos) {
-    if (operation.isRefused() && operation.committed) {
+    if (operation.isRefused() && !operation.committedKeys.isEmpty()) {
       reportViolation(
           operation.partitionLog,
           operation + " was committed and failed with " + operation.failure);
@@ -114,7 +119,7 @@ final class DurableLinearizableSource {
       }
       if (!changes) {
         timeline.observedIndex = Math.max(timeline.observedIndex, index);
-        if (operation.kind == ClientOperation.Kind.DELETE && index == states.size() - 1) {
+        if (operation.kind != ClientOperation.Kind.READ && index == states.size() - 1) {
           history.monotonicReads.recordDeleteOfMissingKey(operation, key);
         }
         return;
@@ -138,6 +143,11 @@ final class DurableLinearizableSource {
     reportViolation(
         operation.partitionLog,
         "%s matches no state of %s from index=%d".formatted(operation, key, minIndex));
+  }
+
+  /** No replica of {@code site} will apply the entries that its early reads saw. */
+  void recordDataLoss(Site site) {
+    earlyReads.removeIf(read -> read.operation().partitionLog.site.equals(site));
   }
 
   /** Call this once every committed entry is applied. */

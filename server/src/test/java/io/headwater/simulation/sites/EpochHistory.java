@@ -11,6 +11,9 @@ final class EpochHistory {
   final PartitionLog source;
   final Version start;
 
+  /** Whether the source has lost its disks since it started this epoch. */
+  boolean sourceDataLost;
+
   /** The highest epoch that the source knew before, and the epoch of its data. */
   private final List<Long> previousEpochs;
 
@@ -36,6 +39,14 @@ final class EpochHistory {
   boolean coversEpoch(long epoch) {
     return previousEpochs.contains(epoch)
         || (passesEpochs && epoch > previousEpochs.getFirst() && epoch < start.epoch());
+  }
+
+  /** Returns whether the source held {@code write} or a later one when it started this epoch. */
+  boolean startsWith(SourceWrite write) {
+    KeyHistory.State state = write.key.getTimeline(source.site).findState(changeCounts.getFirst());
+    Version version =
+        state.record == null ? write.key.deleteVersions.lower(start) : state.write.version;
+    return version != null && !write.version.isAfter(version);
   }
 
   long getLastSequence() {

@@ -6,14 +6,8 @@ import io.headwater.simulation.SimulatedDisk;
 import io.headwater.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Starts random faults and operator commands, and ends each fault after a random time. */
@@ -31,6 +25,11 @@ final class FaultInjector {
     ROLLBACK,
     LOG_DAMAGE,
     RECORD_DAMAGE,
+    MAJORITY_DISK_LOSS,
+    SITE_DISK_LOSS,
+    NODE_ADD,
+    NODE_REMOVE,
+    NODE_REPLACE,
     NODE_PARTITION,
     CLOCK_JUMP,
     LINK_CUT,
@@ -49,7 +48,9 @@ final class FaultInjector {
     SWITCHOVER,
     PROMOTION,
     SIMULTANEOUS_PROMOTIONS,
-    SOURCE_LOSS
+    UNORDERED_PROMOTIONS,
+    SOURCE_LOSS,
+    LOST_WRITES_APPLY
   }
 
   private static final int BACKLOG_WRITE_COUNT = 4300;
@@ -57,15 +58,18 @@ final class FaultInjector {
   private final Deployment deployment;
   private final RandomGenerator random;
   private final List<Fault> enabledFaults;
-  private final Set<Runnable> repairs = new LinkedHashSet<>();
-  private final Map<SiteNode, SiteNode.DataDirectory> backups = new HashMap<>();
-  private final Set<SiteNode> stoppedNodes = new HashSet<>();
+  private final RepairSchedule repairs;
+  private final DiskFaults disks;
+  private final MembershipChanges membership;
   private boolean backlogWritten;
 
   FaultInjector(Deployment deployment, List<Fault> enabledFaults) {
     this.deployment = deployment;
     this.random = deployment.random;
     this.enabledFaults = enabledFaults;
+    repairs = new RepairSchedule(deployment);
+    disks = new DiskFaults(deployment, repairs);
+    membership = new MembershipChanges(deployment);
   }
 
   static List<Fault> drawFaults(RandomGenerator random) {
@@ -73,7 +77,11 @@ final class FaultInjector {
     List<Fault> faults = new ArrayList<>(List.of(Fault.LINK_CUT));
     for (Fault fault : Fault.values()) {
       if (random.nextDouble()
-          < (fault == Fault.BACKLOG || fault == Fault.SINK_RESET ? 0.06 : share)) {
+          < switch (fault) {
+            case BACKLOG, SINK_RESET -> 0.06;
+            case MAJORITY_DISK_LOSS, SITE_DISK_LOSS, NODE_ADD, NODE_REPLACE -> share / 2;
+            default -> share;
+          }) {
         faults.add(fault);
       }
     }
@@ -93,57 +101,65 @@ final class FaultInjector {
     Site other = RunParameters.pickElement(random, deployment.getOtherSites(site));
     Site sink = RunParameters.pickElement(random, deployment.getOtherSites(source));
     SiteNode node = RunParameters.pickElement(random, site.nodes);
+    if (node.process == null) {
+      return;
+    }
     deployment.log.traceEvent(
         () -> "fault %s node=%s other=%s sink=%s".formatted(fault, node, other, sink));
     switch (fault) {
-      case KILL -> stopNodes(List.of(node), SiteNode::killProcess);
-      case POWER_LOSS -> stopNodes(List.of(node), SiteNode::losePower);
-      case SITE_POWER_LOSS -> stopNodes(site.nodes, SiteNode::losePower);
+      case KILL -> repairs.stopNodes(List.of(node), SiteNode::killProcess);
+      case POWER_LOSS -> repairs.stopNodes(List.of(node), SiteNode::losePower);
+      case SITE_POWER_LOSS -> repairs.stopNodes(site.nodes, SiteNode::losePower);
       case POWER_LOSS_DURING_SYNC ->
           losePowerDuringSync(node, random.nextBoolean() ? site.nodes : List.of(node));
       case PAUSE -> pauseNode(node);
       case SLOW_NODE -> {
         SimulatedProcess process = node.process;
         process.setMaxSchedulingDelay(Duration.ofMillis(random.nextLong(20, 600)));
-        scheduleSiteRepair(site, () -> process.setMaxSchedulingDelay(Duration.ofMillis(2)));
+        repairs.scheduleSiteRepair(site, () -> process.setMaxSchedulingDelay(Duration.ofMillis(2)));
       }
       case FULL_DISK -> {
         node.disk.setFull(true);
-        scheduleSiteRepair(site, () -> node.disk.setFull(false));
+        repairs.scheduleSiteRepair(site, () -> node.disk.setFull(false));
       }
       case SINK_PAUSE -> {
         var _ =
             deployment.operator.submitCommand(
                 source, operations -> operations.setSinkPaused(sink.name, true));
-        scheduleRepair(() -> deployment.operator.resumeSink(source, sink));
+        repairs.scheduleRepair(() -> deployment.operator.resumeSink(source, sink));
       }
-      case WIPE, ROLLBACK, LOG_DAMAGE, RECORD_DAMAGE -> damageDisk(site, fault);
+      case WIPE, ROLLBACK, LOG_DAMAGE, RECORD_DAMAGE -> disks.damageMinority(site, fault);
+      case MAJORITY_DISK_LOSS -> disks.loseMajority(site);
+      case SITE_DISK_LOSS -> disks.loseSite(site);
+      case NODE_ADD -> membership.addNode(site, null);
+      case NODE_REMOVE -> membership.removeNode(node);
+      case NODE_REPLACE -> membership.addNode(site, node);
       case NODE_PARTITION -> partitionNode(node);
       case CLOCK_JUMP -> node.jumpClock(random.nextLong(-4000, 4000) >> random.nextInt(6));
       case LINK_CUT -> {
         deployment.cutLink(site, other);
-        scheduleRepair(() -> deployment.healLink(site, other));
+        repairs.scheduleRepair(() -> deployment.healLink(site, other));
       }
       case ONE_WAY_LINK_CUT -> {
         deployment.forEachHostPair(site, other, deployment.network::block);
-        scheduleRepair(() -> deployment.healLink(site, other));
+        repairs.scheduleRepair(() -> deployment.healLink(site, other));
       }
       case SITE_ISOLATION -> isolateSite(site);
       case LINK_FLAP -> flapLink(site, other);
       case LINK_DELAY -> {
         deployment.setLatency(site, other, random.nextInt(100, 900));
-        scheduleRepair(() -> deployment.setLatency(site, other, 40));
+        repairs.scheduleRepair(() -> deployment.setLatency(site, other, 40));
       }
       case PACKET_FAULTS -> {
         deployment.packets.faultProbability =
             RunParameters.pickElement(random, List.of(0.02, 0.1, 0.3));
-        scheduleRepair(() -> deployment.packets.faultProbability = 0);
+        repairs.scheduleRepair(() -> deployment.packets.faultProbability = 0);
       }
       case PARTITION_STALL -> {
         // Only some partitions fall behind, so each sink can be ahead of the other.
         deployment.packets.filter =
             (_, toSite, partition, _) -> toSite.equals(sink) && partition % 2 == node.nodeId % 2;
-        scheduleRepair(() -> deployment.packets.filter = (_, _, _, _) -> false);
+        repairs.scheduleRepair(() -> deployment.packets.filter = (_, _, _, _) -> false);
       }
       case SINK_RESET -> {
         var _ = deployment.operator.resetSink(source, sink);
@@ -159,7 +175,7 @@ final class FaultInjector {
             new SimulatedBottleneck(deployment.simulator, random.nextLong(4 << 10, 64 << 10));
         deployment.forEachHostPair(
             site, other, (from, to) -> deployment.network.setBottleneck(from, to, bottleneck));
-        scheduleRepair(() -> bottleneck.setBytesPerSecond(1L << 30));
+        repairs.scheduleRepair(() -> bottleneck.setBytesPerSecond(1L << 30));
       }
       case BACKLOG -> writeBacklog(source, sink);
       case FULLSYNC -> {
@@ -171,8 +187,12 @@ final class FaultInjector {
       }
       case PROMOTION -> promoteSite(random.nextInt(4) == 0 ? site : sink);
       case SIMULTANEOUS_PROMOTIONS -> deployment.getOtherSites(source).forEach(this::promoteSite);
+      case UNORDERED_PROMOTIONS -> promoteBothSinks(source, sink);
+      case LOST_WRITES_APPLY -> {
+        var _ = deployment.operator.applyLostWrites(sink, false);
+      }
       case SOURCE_LOSS -> {
-        stopNodes(source.nodes, SiteNode::losePower);
+        repairs.stopNodes(source.nodes, SiteNode::losePower);
         promoteSite(sink);
       }
     }
@@ -180,56 +200,20 @@ final class FaultInjector {
 
   /** Ends all faults now. */
   void repairFaults() {
-    while (!repairs.isEmpty()) {
-      runRepair(repairs.iterator().next());
-    }
+    repairs.runAllRepairs();
     deployment.network.healAll();
-  }
-
-  private void scheduleRepair(Runnable repair) {
-    repairs.add(repair);
-    long maxMillis = RunParameters.pickElement(random, List.of(300L, 2000L, 5000L, 12_000L));
-    deployment.simulator.schedule(
-        Duration.ofMillis(random.nextLong(maxMillis)), () -> runRepair(repair));
-  }
-
-  private void runRepair(Runnable repair) {
-    if (repairs.remove(repair)) {
-      repair.run();
-    }
-  }
-
-  private void scheduleSiteRepair(Site site, Runnable repair) {
-    site.activeFaultCount++;
-    scheduleRepair(
-        () -> {
-          repair.run();
-          site.activeFaultCount--;
-          site.lastFaultEndNanos = deployment.simulator.getNanoTime();
-        });
-  }
-
-  private void stopNodes(List<SiteNode> nodes, Consumer<SiteNode> stop) {
-    nodes.forEach(stop);
-    List<SiteNode> stopped = nodes.stream().filter(stoppedNodes::add).toList();
-    scheduleSiteRepair(
-        nodes.getFirst().site,
-        () -> {
-          stopped.forEach(stoppedNodes::remove);
-          stopped.forEach(SiteNode::startProcess);
-        });
   }
 
   /** Stops {@code nodes} when {@code trigger} has written to its log and not yet synced it. */
   private void losePowerDuringSync(SiteNode trigger, List<SiteNode> nodes) {
     SimulatedDisk disk = trigger.disk;
-    scheduleRepair(() -> disk.setSyncHook(() -> {}));
+    repairs.scheduleRepair(() -> disk.setSyncHook(() -> {}));
     SimulatedProcess process = trigger.process;
     disk.setSyncHook(
         () -> {
           if (!process.isCrashed()) {
             deployment.log.countEvent("power losses during a sync");
-            stopNodes(nodes, SiteNode::losePower);
+            repairs.stopNodes(nodes, SiteNode::losePower);
           }
         });
   }
@@ -237,50 +221,7 @@ final class FaultInjector {
   private void pauseNode(SiteNode node) {
     SimulatedProcess process = node.process;
     process.pause();
-    scheduleSiteRepair(node.site, process::resume);
-  }
-
-  /** Damages only nodes of a fixed minority, which is what the product promises to survive. */
-  private void damageDisk(Site site, Fault fault) {
-    if (site.nodes.size() == 1) {
-      return;
-    }
-    int firstNodeId = Math.floorMod(deployment.simulator.getSeed(), site.nodes.size());
-    SiteNode node =
-        site.nodes.get((firstNodeId + random.nextInt(site.nodes.size() / 2)) % site.nodes.size());
-    if (fault == Fault.ROLLBACK && !backups.containsKey(node)) {
-      backups.put(node, node.copyData());
-      scheduleRepair(() -> damageDisk(site, fault, node));
-    } else {
-      damageDisk(site, fault, node);
-    }
-  }
-
-  private void damageDisk(Site site, Fault fault, SiteNode node) {
-    deployment.log.countEvent("disk faults");
-    if (fault == Fault.RECORD_DAMAGE) {
-      KeyHistory key =
-          RunParameters.pickElement(
-              random, RunParameters.pickElement(random, deployment.history.partitions).keys);
-      deployment.log.traceEvent(() -> "damage " + key + " on " + node);
-      node.engine.damageRecord(key.partition, key.key);
-      site.lastFaultEndNanos = deployment.simulator.getNanoTime();
-      return;
-    }
-    stopNodes(List.of(node), random.nextBoolean() ? SiteNode::killProcess : SiteNode::losePower);
-    if (fault == Fault.WIPE) {
-      node.wipeData();
-    } else if (fault == Fault.ROLLBACK) {
-      node.restoreData(backups.get(node));
-    } else if (!node.disk.listFiles().isEmpty()) {
-      String fileName = RunParameters.pickElement(random, node.disk.listFiles());
-      int size = node.disk.getFileSize(fileName);
-      if (size > 0 && random.nextBoolean()) {
-        node.disk.corruptByte(fileName, random.nextInt(size));
-      } else if (size > 0) {
-        node.disk.truncateFile(fileName, random.nextInt(size));
-      }
-    }
+    repairs.scheduleSiteRepair(node.site, process::resume);
   }
 
   private void partitionNode(SiteNode node) {
@@ -295,23 +236,23 @@ final class FaultInjector {
         }
       }
     }
-    scheduleSiteRepair(
+    repairs.scheduleSiteRepair(
         node.site, () -> deployment.network.heal(List.of(node.name), node.site.getHostNames()));
   }
 
   private void isolateSite(Site site) {
     deployment.isolateSite(site);
-    scheduleRepair(() -> deployment.reconnectSite(site));
+    repairs.scheduleRepair(() -> deployment.reconnectSite(site));
   }
 
   private void flapLink(Site first, Site second) {
     Runnable flapping = () -> deployment.healLink(first, second);
-    scheduleRepair(flapping);
+    repairs.scheduleRepair(flapping);
     resetLinkRepeatedly(first, second, flapping);
   }
 
   private void resetLinkRepeatedly(Site first, Site second, Runnable flapping) {
-    if (repairs.contains(flapping)) {
+    if (repairs.isPending(flapping)) {
       deployment.forEachHostPair(first, second, deployment.network::resetConnections);
       deployment.simulator.schedule(
           Duration.ofMillis(random.nextLong(100, 1500)),
@@ -325,6 +266,20 @@ final class FaultInjector {
       isolateSite(sink);
       deployment.forEachHostPair(source, sink, deployment.network::resetConnections);
       deployment.clients.submitBurst(source, 0, BACKLOG_WRITE_COUNT, true);
+    }
+  }
+
+  /** Promotes {@code first} while it is cut off, and later the other sink of {@code source}. */
+  private void promoteBothSinks(Site source, Site first) {
+    deployment.isolateSite(first);
+    repairs.scheduleRepair(
+        Duration.ofMillis(random.nextLong(3000, 12_000)), () -> deployment.reconnectSite(first));
+    for (Site sink : deployment.getOtherSites(source)) {
+      repairs.scheduleRepair(
+          Duration.ofMillis(sink.equals(first) ? 0 : random.nextLong(2000)),
+          () -> {
+            var _ = deployment.operator.promoteSite(sink, 0);
+          });
     }
   }
 

@@ -2,7 +2,6 @@ package io.headwater.simulation.sites;
 
 import io.headwater.record.Key;
 import io.headwater.record.Version;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -21,7 +20,7 @@ final class KeyHistory {
     /** Null for an absence whose delete the site does not know. */
     final SourceWrite write;
 
-    /** Whether the site has held this state only while it was rejoining. */
+    /** Whether the site has held this state only while it was rejoining or refilling. */
     boolean hidden;
 
     /** Whether the tombstone of another delete has replaced that of {@link #write}. */
@@ -58,6 +57,15 @@ final class KeyHistory {
       return states.getLast().record == null ? new Version(Long.MAX_VALUE, 0) : lastAbsentPosition;
     }
 
+    void recordDataLoss(int changeCount) {
+      states.add(new State(changeCount, null, null));
+      states.getLast().hidden = true;
+      observedIndex = states.size() - 1;
+      lastEarlyRead = null;
+      maxReceivedVersion = Version.ZERO;
+      lastAbsentPosition = Version.ZERO;
+    }
+
     State findState(int changeCount) {
       int index = states.size() - 1;
       while (states.get(index).changeCount > changeCount) {
@@ -71,16 +79,19 @@ final class KeyHistory {
   final int partition;
   final NavigableSet<Version> deleteVersions = new TreeSet<>();
 
-  /** Client deletes that were submitted and have not been matched with a committed delete. */
-  int unmatchedDeleteCount;
+  /** What all sources have written to this key. */
+  final List<SourceWrite> writes = new ArrayList<>();
 
-  /** Whether an adoption or a repeated lost write has changed this key apart from others. */
-  boolean changedByTakeover;
+  /** Operations that have deleted this key and have not been matched with a committed delete. */
+  final List<ClientOperation> pendingDeletes = new ArrayList<>();
+
+  /** Null unless this key is an account. */
+  Bank bank;
 
   private final List<Timeline> timelines = List.of(new Timeline(), new Timeline(), new Timeline());
 
-  KeyHistory(int partition, int index) {
-    this.key = new Key(("p" + partition + "k" + index).getBytes(StandardCharsets.UTF_8));
+  KeyHistory(int partition, Key key) {
+    this.key = key;
     this.partition = partition;
   }
 

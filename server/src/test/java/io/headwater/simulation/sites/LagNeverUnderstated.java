@@ -2,6 +2,7 @@ package io.headwater.simulation.sites;
 
 import io.headwater.cluster.SiteStatus;
 import io.headwater.record.Epochs;
+import io.headwater.replication.ReplicationStatus;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -9,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * acknowledged at the reported {@code complete_through}, and at the time of the report minus the
  * reported lag. A time that survives a restart is a wall-clock time, so jumps of some clocks are
  * tolerated; see {@link CommitHistory.Partition#getClockToleranceNanos}. Offsets between sites get
- * no tolerance.
+ * no tolerance. A source cannot know that a sink has lost its disks before it has reconnected.
  */
 final class LagNeverUnderstated {
   private LagNeverUnderstated() {}
@@ -46,6 +47,13 @@ final class LagNeverUnderstated {
     for (CommitHistory.Partition partition : deployment.history.partitions) {
       for (EpochHistory epoch : partition.epochs.values()) {
         if (!Epochs.formatEpoch(epoch.start.epoch()).equals(epochId)) {
+          continue;
+        }
+        PartitionLog sinkLog = partition.logs.get(sink.index);
+        if (!reporter.equals(sink)
+            && timeNanos < sink.dataLossNanos + reporter.getClockSpreadNanos()
+            && (progress.state() != ReplicationStatus.State.FULLSYNC
+                || sinkLog.position.epoch() != epoch.start.epoch())) {
           continue;
         }
         long toleranceNanos = partition.getClockToleranceNanos(reporter, epoch.start.epoch());

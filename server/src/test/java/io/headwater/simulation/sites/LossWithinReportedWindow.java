@@ -38,6 +38,7 @@ final class LossWithinReportedWindow {
               window.end().toEpochMilli() + 1 - wallTimeOriginMillis - site.minClockOffsetMillis);
       for (EpochHistory promoted : partition.epochs.values()) {
         if (!promoted.source.site.equals(site)
+            || promoted.sourceDataLost
             || Epochs.getNumber(promoted.start.epoch()) != report.epoch()) {
           continue;
         }
@@ -96,7 +97,7 @@ final class LossWithinReportedWindow {
     SourceWrite write = previous.write;
     if (write == null
         || !write.site.equals(log.site)
-        || write.replicated
+        || write.isReplicated()
         || write.equals(next.write)) {
       return;
     }
@@ -109,10 +110,23 @@ final class LossWithinReportedWindow {
     }
   }
 
+  /** The exported writes of {@code site} were on the disks that it has lost. */
+  void recordDataLoss(Site site) {
+    overwrittenWrites.removeIf(write -> write.site.equals(site));
+  }
+
+  /** An applied write leaves the list. A delete of a key that is absent needs no new write. */
+  private boolean mayHaveBeenApplied(SourceWrite lost) {
+    return history.lostWrites.applyRequested
+        && (lost.record == null
+            || lost.key.writes.stream()
+                .anyMatch(write -> write.repeated && Arrays.equals(write.record, lost.record)));
+  }
+
   /** Checks the complete output of {@code lost-writes list} at {@code site}. */
   void checkExportedWrites(Site site, List<ReplicationControl.LostWrite> exported) {
     Set<SourceWrite> missing = new LinkedHashSet<>(overwrittenWrites);
-    missing.removeIf(write -> !write.site.equals(site));
+    missing.removeIf(write -> !write.site.equals(site) || mayHaveBeenApplied(write));
     for (ReplicationControl.LostWrite lost : exported) {
       history.log.countEvent("lost writes exported");
       SourceWrite write =

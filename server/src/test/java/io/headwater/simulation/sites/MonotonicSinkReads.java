@@ -7,9 +7,9 @@ import io.headwater.record.Version;
  * across epochs too; a key becomes absent only by a later delete. {@link DurableLinearizableSource}
  * checks that reads at all nodes follow those states.
  *
- * <p>There are two exemptions, both only at the moment when a site finishes rejoining: a key whose
- * last shown write is the site's own as a source, and any key if a {@code sink reset} caused that
- * rejoining.
+ * <p>The exemptions apply only at the moment when a site finishes rejoining: a key whose last shown
+ * write is the site's own as a source, any key if a {@code sink reset} caused that rejoining, and
+ * any key if the site has lost all its disks and is refilled in another epoch.
  */
 final class MonotonicSinkReads {
   private final CommitHistory history;
@@ -51,12 +51,16 @@ final class MonotonicSinkReads {
     }
   }
 
-  /** The states that {@code log} reached while it was rejoining have become readable. */
-  void checkRejoinedPartition(PartitionLog log) {
+  /**
+   * The states that {@code log} reached while it was rejoining, or being {@code refilled}, have
+   * become readable.
+   */
+  void checkRejoinedPartition(PartitionLog log, boolean refilled) {
+    boolean discarded = log.resetInProgress || (refilled && log.position.epoch() != log.lostEpoch);
     for (KeyHistory key : history.partitions.get(log.partition).keys) {
       KeyHistory.Timeline timeline = key.getTimeline(log.site);
       KeyHistory.State state = timeline.states.getLast();
-      if (log.resetInProgress || history.isOwnEpoch(log, timeline.shownVersion.epoch())) {
+      if (discarded || history.isOwnEpoch(log, timeline.shownVersion.epoch())) {
         timeline.shownVersion = state.record == null ? Version.ZERO : state.write.version;
       } else if (state.hidden) {
         checkShownState(log, key, findLastShownState(timeline).record != null, state);

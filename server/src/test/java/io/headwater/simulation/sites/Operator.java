@@ -81,6 +81,7 @@ final class Operator {
         submitCommand(site, SiteOperations::getStatus),
         status -> {
           LagNeverUnderstated.checkStatus(deployment, site, status);
+          deployment.history.promotions.recordStatus(status);
           if (status.promotion() != null) {
             deployment.history.loss.checkReport(
                 site, status.promotion(), deployment.wallTimeOriginMillis);
@@ -113,6 +114,14 @@ final class Operator {
     deployment.log.countEvent("sink resets");
     sink.resetRequested = true;
     return trackTakeover(submitCommand(source, operations -> operations.resetSink(sink.name)));
+  }
+
+  CompletableFuture<ReplicationControl.ApplyResult> applyLostWrites(Site site, boolean overwrite) {
+    deployment.log.traceEvent(
+        () -> "apply the lost writes of " + site + ", overwrite=" + overwrite);
+    deployment.history.lostWrites.applyRequested = true;
+    deployment.history.lostWrites.overwriteRequested |= overwrite;
+    return submitCommand(site, operations -> operations.applyLostWrites(overwrite));
   }
 
   void resumeSink(Site source, Site sink) {

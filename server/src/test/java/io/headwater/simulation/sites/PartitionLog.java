@@ -19,12 +19,17 @@ final class PartitionLog {
   final Long2IntOpenHashMap changeCountsByIndex = new Long2IntOpenHashMap();
 
   long appliedIndex;
-  Role role = Role.SINK;
-  Version position = Version.ZERO;
-  StoredReplicationState replication = new StoredReplicationState(Epochs.NONE, true, false, 0);
+  Role role;
+  Version position;
+  StoredReplicationState replication;
 
-  /** The number of batches after which the partition was not a sink without a gap. */
-  long gapBatchCount;
+  /**
+   * Whether the partition was created here, or has equalled a source since its disks were empty.
+   */
+  boolean hasData;
+
+  /** The epoch of {@link #position} when the site last lost its data. */
+  long lostEpoch;
 
   long maxQueueRowBytes;
 
@@ -34,6 +39,24 @@ final class PartitionLog {
   PartitionLog(Site site, int partition) {
     this.site = site;
     this.partition = partition;
+    clearState();
+    hasData = site.index == 0;
+  }
+
+  /** Starts an empty log, whose changes are appended to {@link #changeHashes}. */
+  void clearState() {
+    changeCountsByIndex.clear();
+    changeCountsByIndex.put(0, changeHashes.size());
+    appliedIndex = 0;
+    role = Role.SINK;
+    position = Version.ZERO;
+    replication = new StoredReplicationState(Epochs.NONE, true, false, 0);
+    hasData = false;
+  }
+
+  /** Returns whether the partition may hold states that no client is allowed to see. */
+  boolean isHidden() {
+    return role == Role.REJOINING || (!hasData && site.dataLossNanos >= 0);
   }
 
   boolean isStreaming() {

@@ -14,9 +14,6 @@ import java.util.function.BooleanSupplier;
 final class ScriptedSites {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  /** Scripts use the keys after the transaction groups. */
-  private static final int FIRST_KEY_INDEX = 6;
-
   final Deployment deployment;
   final Site siteA;
   final Site siteB;
@@ -56,7 +53,17 @@ final class ScriptedSites {
   }
 
   KeyHistory getKey(int partition, int index) {
-    return deployment.history.partitions.get(partition).keys.get(FIRST_KEY_INDEX + index);
+    return deployment.history.partitions.get(partition).keys.get(KeyLayout.BANK_SIZE + index);
+  }
+
+  /** Returns one of the {@link KeyLayout#BANK_SIZE} accounts of the first bank. */
+  KeyHistory getAccount(int index) {
+    return deployment.history.partitions.getFirst().keys.get(index);
+  }
+
+  /** Returns the identifier of a transaction in which the first account pays each other one. */
+  int transferBalance(Site site, KeyHistory... accounts) {
+    return runOperation(site, Kind.TRANSFER, accounts).writeId;
   }
 
   void runForSeconds(double seconds) {
@@ -125,8 +132,8 @@ final class ScriptedSites {
   }
 
   /** Submits one operation to {@code node}, and returns it once it has completed or timed out. */
-  ClientOperation tryOperation(SiteNode node, Kind kind, KeyHistory key) {
-    ClientOperation operation = deployment.clients.submitOperation(node, kind, List.of(key));
+  ClientOperation tryOperation(SiteNode node, Kind kind, KeyHistory... keys) {
+    ClientOperation operation = deployment.clients.submitOperation(node, kind, List.of(keys));
     boolean _ = deployment.tryRunUntil(operation::isCompleted, Duration.ofSeconds(5));
     return operation;
   }
@@ -166,17 +173,18 @@ final class ScriptedSites {
     return site.findLeader(0, deployment.random);
   }
 
-  private ClientOperation runOperation(Site site, Kind kind, KeyHistory key) {
+  /** Repeats an operation at the leader until it succeeds. */
+  ClientOperation runOperation(Site site, Kind kind, KeyHistory... keys) {
     long deadlineNanos = deployment.simulator.getNanoTime() + TIMEOUT.toNanos();
     while (deployment.simulator.getNanoTime() < deadlineNanos) {
-      SiteNode leader = site.findLeader(key.partition, deployment.random);
-      ClientOperation operation = leader == null ? null : tryOperation(leader, kind, key);
+      SiteNode leader = site.findLeader(keys[0].partition, deployment.random);
+      ClientOperation operation = leader == null ? null : tryOperation(leader, kind, keys);
       if (operation != null && operation.succeeded) {
         return operation;
       }
       runForSeconds(0.1);
     }
     throw new AssertionError(
-        "%s of %s at %s did not succeed within %s".formatted(kind, key, site, TIMEOUT));
+        "%s of %s at %s did not succeed within %s".formatted(kind, List.of(keys), site, TIMEOUT));
   }
 }

@@ -46,7 +46,11 @@ final class SimulationRun {
     }
     injector.repairFaults();
     deployment.log.traceEvent(() -> "all faults have ended");
-    new Convergence(deployment).checkConvergence();
+    var convergence = new Convergence(deployment);
+    if (random.nextInt(5) == 0 && OpenFault.LOSSY_PROMOTION.isChecked()) {
+      LosslessHandover.checkHandover(deployment, convergence.waitUntilStreaming());
+    }
+    convergence.checkConvergence();
   }
 
   private void writeAllKeys() {

@@ -34,6 +34,10 @@ public final class SimulationRunner {
         numbers.size() > 2
             ? Integer.parseInt(numbers.get(2))
             : Runtime.getRuntime().availableProcessors();
+    if (!traced) {
+      // A removed node is refused until it learns of its removal, which the tests' settings log.
+      System.setProperty("org.slf4j.simpleLogger.log.io.headwater.transport.PeerSender", "off");
+    }
     var runner = new SimulationRunner();
     runner.runSeeds(
         Long.parseLong(numbers.getFirst()), seedCount, Math.max(1, threadCount), traced);

@@ -5,12 +5,28 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** The nodes of one site, and what the checkers must know about its clocks and faults. */
 final class Site {
+  private static final int MAX_ADDED_NODE_COUNT = 3;
+
   final int index;
   final String name;
+
+  /** Also the replication factor. */
+  final int initialNodeCount;
+
+  /** The members, without removed nodes. */
   final List<SiteNode> nodes = new ArrayList<>();
+
+  /** The node whose {@code node add} has not succeeded yet, or null. */
+  SiteNode joiningNode;
+
+  int nextNodeId;
+
+  /** When the site last lost the disks of a majority or of all nodes, or -1. */
+  long dataLossNanos = -1;
 
   /** The range of the wall-clock offsets that the site's nodes have had. */
   long minClockOffsetMillis;
@@ -25,7 +41,8 @@ final class Site {
 
   long lastFaultEndNanos;
 
-  Site(int index, long clockOffsetMillis) {
+  Site(int index, int initialNodeCount, long clockOffsetMillis) {
+    this.initialNodeCount = initialNodeCount;
     this.index = index;
     this.name = getName(index);
     minClockOffsetMillis = clockOffsetMillis;
@@ -36,8 +53,23 @@ final class Site {
     return "site-" + (char) ('a' + index);
   }
 
+  /** Gives the site its initial nodes, stopped and with empty disks. */
+  void installNodes(Deployment deployment) {
+    joiningNode = null;
+    for (nextNodeId = 0; nextNodeId < initialNodeCount; nextNodeId++) {
+      nodes.add(new SiteNode(deployment, this, nextNodeId));
+    }
+  }
+
+  /** Includes the hosts of future nodes, so that link faults apply to them. */
   List<String> getHostNames() {
-    return nodes.stream().map(node -> node.name).toList();
+    return IntStream.range(0, initialNodeCount + MAX_ADDED_NODE_COUNT)
+        .mapToObj(this::getHostName)
+        .toList();
+  }
+
+  String getHostName(int nodeId) {
+    return name + "-" + nodeId;
   }
 
   boolean hadFaultSince(long timeNanos) {
@@ -65,9 +97,10 @@ final class Site {
     SiteNode asked = pickActiveNode(random);
     Topology.Node leader =
         asked == null ? null : asked.core.getTopology().partitions().get(partition).leader();
-    return leader != null && nodes.get(leader.nodeId()).isRunning()
-        ? nodes.get(leader.nodeId())
-        : null;
+    return nodes.stream()
+        .filter(node -> leader != null && node.nodeId == leader.nodeId() && node.isRunning())
+        .findFirst()
+        .orElse(null);
   }
 
   @Override

@@ -42,6 +42,9 @@ final class SiteNode {
   MemoryEngine engine;
   SimulatedDisk disk = new SimulatedDisk();
 
+  /** Whether an operator has asked to remove or replace this node. */
+  boolean leaving;
+
   private final Deployment deployment;
   private MemoryEngine.Image image = MemoryEngine.Image.EMPTY;
   private HighWaterMark mark = new SimulatedHighWaterMark();
@@ -52,7 +55,7 @@ final class SiteNode {
     this.deployment = deployment;
     this.site = site;
     this.nodeId = nodeId;
-    this.name = site.name + "-" + nodeId;
+    this.name = site.getHostName(nodeId);
     this.clockOffsetMillis = site.minClockOffsetMillis;
   }
 
@@ -62,7 +65,7 @@ final class SiteNode {
 
   /** Starts a process on the node's data directory, unless one is running. */
   void startProcess() {
-    if (isRunning()) {
+    if (isRunning() || !site.nodes.contains(this)) {
       return;
     }
     deployment.log.traceEvent(() -> "start " + name);
@@ -104,6 +107,28 @@ final class SiteNode {
             createConfig(),
             resources,
             receiver -> deployment.packets.interceptPackets(this, receiver));
+    var _ =
+        core.getRemoval()
+            .thenRun(
+                () -> {
+                  deployment.log.countEvent("nodes removed");
+                  deployment.simulator.schedule(Duration.ZERO, this::decommissionNode);
+                });
+  }
+
+  /** Stops this node for good. Its host name may pass to a new node. */
+  void decommissionNode() {
+    killProcess();
+    site.nodes.remove(this);
+  }
+
+  boolean hasReplica(int partition) {
+    return core.getTopology().partitions().get(partition).replicas().stream()
+        .anyMatch(replica -> replica.nodeId() == nodeId);
+  }
+
+  NodeConfig.ClusterNode getClusterNode() {
+    return new NodeConfig.ClusterNode(name, getAddresses(), "");
   }
 
   /** Runs {@code request} on a client thread of the process, so not while it is paused. */
@@ -114,11 +139,16 @@ final class SiteNode {
 
   /** SIGKILL: the page cache and the high-water mark survive. */
   void killProcess() {
-    deployment.log.traceEvent(() -> "kill " + name);
-    process.crash();
+    if (isRunning()) {
+      deployment.log.traceEvent(() -> "kill " + name);
+      process.crash();
+    }
   }
 
   void losePower() {
+    if (process == null || !site.nodes.contains(this)) {
+      return;
+    }
     deployment.log.traceEvent(() -> "power loss at " + name);
     deployment.network.powerOff(process);
     disk.losePower(deployment.random);
@@ -158,14 +188,19 @@ final class SiteNode {
     RunParameters parameters = deployment.parameters;
     return new NodeConfig(
         new NodeConfig.Node(
-            name, OptionalInt.empty(), Path.of(name), 1L << 30, 1, null, getAddresses()),
+            name,
+            // The manual requires node.id in a site whose members have changed.
+            site.nextNodeId > site.initialNodeCount ? OptionalInt.of(nodeId) : OptionalInt.empty(),
+            Path.of(name),
+            1L << 30,
+            1,
+            null,
+            getAddresses()),
         new NodeConfig.Cluster(
             site.name,
             parameters.partitionCount(),
-            site.nodes.size(),
-            site.nodes.stream()
-                .map(node -> new NodeConfig.ClusterNode(node.name, node.getAddresses(), ""))
-                .toList(),
+            site.initialNodeCount,
+            site.nodes.stream().map(SiteNode::getClusterNode).toList(),
             NodeConfig.Rebalancing.DEFAULT),
         new NodeConfig.Replication(
             Site.getName(0),

@@ -1,6 +1,8 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.record.Version;
+import java.util.HashMap;
+import java.util.Map;
 
 /** A put or delete that a source committed for a client. Adopted changes refer to one. */
 final class SourceWrite {
@@ -17,8 +19,11 @@ final class SourceWrite {
   /** Whether the site had a fault between the submission of the write and its acknowledgement. */
   boolean replyDelayed;
 
-  /** Whether another site has ever held this write. */
-  boolean replicated;
+  /** Whether {@code lost-writes apply} made this write. */
+  boolean repeated;
+
+  /** When each site first held this write. */
+  private final Map<Site, Long> receivedNanos = new HashMap<>();
 
   SourceWrite(Site site, Version version, KeyHistory key, byte[] record, long committedNanos) {
     this.committedNanos = committedNanos;
@@ -26,6 +31,19 @@ final class SourceWrite {
     this.version = version;
     this.key = key;
     this.record = record;
+  }
+
+  void recordReceipt(Site receiver, long nowNanos) {
+    receivedNanos.putIfAbsent(receiver, nowNanos);
+  }
+
+  /** Returns {@link Long#MAX_VALUE} if {@code receiver} has never held this write. */
+  long getReceivedNanos(Site receiver) {
+    return receivedNanos.getOrDefault(receiver, Long.MAX_VALUE);
+  }
+
+  boolean isReplicated() {
+    return receivedNanos.size() > 1;
   }
 
   /**

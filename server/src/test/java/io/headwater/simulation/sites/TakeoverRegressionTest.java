@@ -342,7 +342,7 @@ final class TakeoverRegressionTest {
     assertThat(sites.getStatus(site).promotion().lossWindow().sourceFenced()).isFalse();
     sites.deployment.network.healAll();
     sites.waitUntilStreaming();
-    // checkConvergence applies the lost writes in a quarter of its runs, which empties the list.
+    // checkConvergence applies the lost writes in half of its runs, which empties the list.
     assertThat(sites.listLostWrites(sites.siteB)).containsExactly(lostWrite);
     sites.checkConvergence();
     assertThat(sites.getStatus(site).promotion().lossWindow().sourceFenced()).isTrue();

@@ -1,0 +1,144 @@
+package io.headwater.simulation.sites;
+
+import io.headwater.simulation.sites.FaultInjector.Fault;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Damages or empties the disks of a minority, of a majority or of all nodes of a site. */
+final class DiskFaults {
+  private final Deployment deployment;
+  private final RandomGenerator random;
+  private final RepairSchedule repairs;
+  private final Map<SiteNode, SiteNode.DataDirectory> backups = new HashMap<>();
+  private boolean majorityLost;
+
+  DiskFaults(Deployment deployment, RepairSchedule repairs) {
+    this.deployment = deployment;
+    this.random = deployment.random;
+    this.repairs = repairs;
+  }
+
+  /** Replaces all nodes of {@code site} by empty ones, if the other sites have their data. */
+  void loseSite(Site site) {
+    if (mayLoseData(site)) {
+      reinstallSite(site);
+    }
+  }
+
+  /**
+   * Stops a minority of {@code site}, empties the other nodes later, and starts all of them. The
+   * survivors are stale, so the checkers reject any answer from their data. In the end the operator
+   * empties them too.
+   */
+  void loseMajority(Site site) {
+    if (site.initialNodeCount == 1 || !mayLoseData(site)) {
+      return;
+    }
+    majorityLost = true;
+    site.activeFaultCount++;
+    List<SiteNode> nodes = new ArrayList<>(site.nodes);
+    Collections.shuffle(nodes, random);
+    int survivorCount = 1 + random.nextInt(site.initialNodeCount / 2);
+    nodes.subList(0, survivorCount).forEach(pickStopMethod());
+    Runnable reinstall =
+        () -> {
+          majorityLost = false;
+          site.activeFaultCount--;
+          reinstallSite(site);
+        };
+    repairs.scheduleRepair(
+        Duration.ofMillis(random.nextLong(2500)),
+        () -> {
+          deployment.log.countEvent("losses of a majority's disks");
+          site.dataLossNanos = deployment.simulator.getNanoTime();
+          nodes
+              .subList(survivorCount, nodes.size())
+              .forEach(pickStopMethod().andThen(SiteNode::wipeData));
+          nodes.forEach(SiteNode::startProcess);
+          repairs.scheduleRepair(Duration.ofMillis(random.nextLong(2000, 8000)), reinstall);
+        });
+  }
+
+  /** A site that is being reset may be about to discard its data. */
+  private boolean mayLoseData(Site site) {
+    return OpenFault.EMPTY_SOURCE_ANSWERS.isChecked()
+        && !majorityLost
+        && deployment.getOtherSites(site).stream()
+            .allMatch(other -> deployment.history.hasData(other) && !other.resetRequested);
+  }
+
+  private void reinstallSite(Site site) {
+    deployment.log.traceEvent(() -> site + " loses all its disks");
+    deployment.log.countEvent(
+        site.equals(deployment.history.findNewestSource())
+            ? "losses of a source's disks"
+            : "losses of a sink's disks");
+    site.nodes.forEach(pickStopMethod());
+    List.copyOf(site.nodes).forEach(SiteNode::decommissionNode);
+    deployment.history.recordDataLoss(site);
+    site.installNodes(deployment);
+    List<SiteNode> nodes = List.copyOf(site.nodes);
+    repairs.scheduleSiteRepair(site, () -> nodes.forEach(SiteNode::startProcess));
+  }
+
+  private Consumer<SiteNode> pickStopMethod() {
+    return random.nextBoolean() ? SiteNode::killProcess : SiteNode::losePower;
+  }
+
+  /** Damages only nodes of a fixed minority, which is what the product promises to survive. */
+  void damageMinority(Site site, Fault fault) {
+    long seed = deployment.simulator.getSeed();
+    List<SiteNode> minority =
+        site.nodes.stream()
+            .filter(
+                node ->
+                    node.process != null
+                        && node.nodeId < site.initialNodeCount
+                        && Math.floorMod(node.nodeId - seed, site.initialNodeCount)
+                            < site.initialNodeCount / 2)
+            .toList();
+    if (minority.isEmpty()) {
+      return;
+    }
+    SiteNode node = RunParameters.pickElement(random, minority);
+    if (fault == Fault.ROLLBACK && !backups.containsKey(node)) {
+      backups.put(node, node.copyData());
+      repairs.scheduleRepair(() -> damageDisk(site, fault, node));
+    } else {
+      damageDisk(site, fault, node);
+    }
+  }
+
+  private void damageDisk(Site site, Fault fault, SiteNode node) {
+    deployment.log.countEvent("disk faults");
+    if (fault == Fault.RECORD_DAMAGE) {
+      KeyHistory key =
+          RunParameters.pickElement(
+              random, RunParameters.pickElement(random, deployment.history.partitions).keys);
+      deployment.log.traceEvent(() -> "damage " + key + " on " + node);
+      node.engine.damageRecord(key.partition, key.key);
+      site.lastFaultEndNanos = deployment.simulator.getNanoTime();
+      return;
+    }
+    repairs.stopNodes(List.of(node), pickStopMethod());
+    if (fault == Fault.WIPE) {
+      node.wipeData();
+    } else if (fault == Fault.ROLLBACK) {
+      node.restoreData(backups.get(node));
+    } else if (!node.disk.listFiles().isEmpty()) {
+      String fileName = RunParameters.pickElement(random, node.disk.listFiles());
+      int size = node.disk.getFileSize(fileName);
+      if (size > 0 && random.nextBoolean()) {
+        node.disk.corruptByte(fileName, random.nextInt(size));
+      } else if (size > 0) {
+        node.disk.truncateFile(fileName, random.nextInt(size));
+      }
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.headwater.simulation.sites;
+
+import io.headwater.cluster.SiteStatus;
+import io.headwater.record.Epochs;
+import io.headwater.replication.ReplicationStatus;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Two promotions that chose the same epoch number have no order. Once the source of one reports a
+ * streaming sink, and no site has accepted the other, neither that source nor its sink changes to
+ * the other. {@link MonotonicSinkReads} cannot see this fault: it orders writes by epoch, so it
+ * accepts whichever promotion wins.
+ */
+final class FollowedSourceWins {
+  /** An epoch, and the epochs with its identifier to which its source has raised it. */
+  private static final class Promotion {
+    final long firstEpoch;
+    final Set<Site> acceptingSites = new HashSet<>();
+
+    /** The promotions that two sites had accepted when this one first reported a streaming sink. */
+    List<Promotion> acceptedRivals;
+
+    Promotion(long firstEpoch) {
+      this.firstEpoch = firstEpoch;
+    }
+  }
+
+  private final CommitHistory history;
+  private final List<Promotion> promotions = new ArrayList<>();
+
+  FollowedSourceWins(CommitHistory history) {
+    this.history = history;
+  }
+
+  void recordStatus(SiteStatus status) {
+    if (status.sinks().stream()
+        .noneMatch(sink -> sink.progress().state() == ReplicationStatus.State.STREAMING)) {
+      return;
+    }
+    for (Promotion promotion : promotions) {
+      if (promotion.acceptedRivals == null
+          && Epochs.formatEpoch(promotion.firstEpoch).equals(status.epochId())) {
+        promotion.acceptedRivals =
+            promotions.stream().filter(rival -> rival.acceptingSites.size() > 1).toList();
+      }
+    }
+  }
+
+  /** {@code log} is about to accept {@code epoch} in place of its current one. */
+  void checkEpochChange(PartitionLog log, long epoch) {
+    Promotion previous = getPromotion(log.replication.epoch());
+    Promotion next = getPromotion(epoch);
+    next.acceptingSites.add(log.site);
+    if (previous.equals(next)
+        || Epochs.getNumber(previous.firstEpoch) != Epochs.getNumber(next.firstEpoch)) {
+      return;
+    }
+    history.log.countEvent("changes between unordered promotions");
+    // With `sink reset`, an operator raises the epoch of the source that is to win.
+    boolean raisedByOperator =
+        epoch != next.firstEpoch
+            && history.partitions.get(log.partition).logs.stream()
+                .anyMatch(other -> other.site.resetRequested);
+    if (OpenFault.UNORDERED_PROMOTIONS.isChecked()
+        && previous.acceptedRivals != null
+        && !previous.acceptedRivals.contains(next)
+        && !raisedByOperator) {
+      history.log.reportViolation(
+          FollowedSourceWins.class,
+          "%s left epoch=%s, which had a streaming sink, for epoch=%s, which no sink had accepted"
+              .formatted(
+                  log, Epochs.formatEpoch(log.replication.epoch()), Epochs.formatEpoch(epoch)));
+    }
+  }
+
+  private Promotion getPromotion(long epoch) {
+    for (Promotion promotion : promotions) {
+      if (Epochs.hasSameIdentifier(promotion.firstEpoch, epoch)) {
+        return promotion;
+      }
+    }
+    promotions.add(new Promotion(epoch));
+    return promotions.getLast();
+  }
+}

@@ -1,0 +1,35 @@
+package io.headwater.simulation.sites;
+
+import io.headwater.partition.Role;
+
+/**
+ * A site that has lost its data, or has not received it yet, answers no client and is not ready. A
+ * partition has its data from its creation at the first source, or once it has equalled a source.
+ */
+final class NoAnswerWithoutData {
+  private NoAnswerWithoutData() {}
+
+  /** Checks a successful {@code operation}. */
+  static void checkAnswer(ClientOperation operation, RunLog log) {
+    if (!operation.partitionLog.hasData && isChecked(operation.partitionLog)) {
+      log.reportViolation(
+          NoAnswerWithoutData.class,
+          "%s succeeded with role=%s before the site had its data"
+              .formatted(operation, operation.partitionLog.role));
+    }
+  }
+
+  static void checkReadiness(SiteNode node, CommitHistory history) {
+    if (OpenFault.EMPTY_SINK_ANSWERS.isChecked()
+        && !history.hasData(node.site)
+        && node.core.isReady()) {
+      history.log.reportViolation(
+          NoAnswerWithoutData.class, node + " is ready before its site has its data");
+    }
+  }
+
+  private static boolean isChecked(PartitionLog log) {
+    return (log.role == Role.SOURCE ? OpenFault.EMPTY_SOURCE_ANSWERS : OpenFault.EMPTY_SINK_ANSWERS)
+        .isChecked();
+  }
+}

@@ -1,0 +1,64 @@
+package io.headwater.simulation.sites;
+
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A source repeats a write only after {@code lost-writes apply}. Without {@code --overwrite}, that
+ * never replaces a newer write or delete of a client, a delete of an absent key included.
+ */
+final class SafeLostWriteRecovery {
+  boolean applyRequested;
+  boolean overwriteRequested;
+
+  private final CommitHistory history;
+
+  SafeLostWriteRecovery(CommitHistory history) {
+    this.history = history;
+  }
+
+  /**
+   * Checks a {@code write} that no client submitted, before it is added to its key's states.
+   *
+   * @return whether it repeats an earlier write at an operator's request
+   */
+  boolean checkRepeatedWrite(SourceWrite write) {
+    // A delete has no write identifier, so it may repeat any earlier one.
+    List<SourceWrite> candidates =
+        write.key.writes.stream()
+            .filter(
+                earlier ->
+                    Arrays.equals(earlier.record, write.record)
+                        && earlier.version.epoch() != write.version.epoch())
+            .toList();
+    if (!applyRequested || candidates.isEmpty()) {
+      return false;
+    }
+    history.log.countEvent("lost writes repeated");
+    write.repeated = true;
+    if (OpenFault.PARTIAL_LOST_WRITES.isChecked()
+        && !overwriteRequested
+        && !Arrays.equals(write.record, write.key.getRecord(write.site))
+        && candidates.stream().allMatch(lost -> hasNewerChange(write.site, lost))) {
+      history.log.reportViolation(
+          SafeLostWriteRecovery.class,
+          "%s repeats %s over a client's newer %s"
+              .formatted(
+                  write,
+                  candidates.getLast(),
+                  Values.describeRecord(write.key.getRecord(write.site))));
+    }
+    return true;
+  }
+
+  /** A change is newer if it has a higher version, or if {@code source} made it later. */
+  private boolean hasNewerChange(Site source, SourceWrite lost) {
+    KeyHistory.Timeline timeline = lost.key.getTimeline(source);
+    SourceWrite current = timeline.states.getLast().write;
+    return (current == null || !current.repeated)
+        && (timeline.shownVersion.isAfter(lost.version)
+            || (current != null
+                && current.site.equals(source)
+                && current.committedNanos > lost.committedNanos));
+  }
+}
