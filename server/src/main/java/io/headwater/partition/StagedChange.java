@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A key's state that a sink has received and may not show yet, because it may lack other changes of
- * the same transaction. It is a row of {@link Table#STAGED_CHANGES}, whose key is the key's
- * big-endian hash and its bytes, and whose value is the components in order.
+ * the same transaction. It is a row of {@link Table#STAGED_CHANGES}, whose key is a zero byte, the
+ * key's big-endian hash and its bytes, and whose value is the components in order.
  *
  * @param visibleHash the hash of the record that reads return meanwhile
  * @param streamedBaseVersion the base version of the stream's change to that record, if any
@@ -35,6 +35,8 @@ public record StagedChange(
     @Nullable Version streamedBaseVersion,
     boolean delta,
     byte[] payload) {
+
+  private static final int KEY_OFFSET = 1 + Long.BYTES;
 
   /** Returns the change from {@code visible} to {@code next}. */
   public static StagedChange createChange(
@@ -54,10 +56,16 @@ public record StagedChange(
   }
 
   public static byte[] encodeRowKey(Key key) {
-    return new ByteWriter(Long.BYTES + key.getBytes().length)
-        .writeLong(key.getHash())
-        .writeBytes(key.getBytes())
-        .getBuffer();
+    return startRowKey(key.getHash()).writeBytes(key.getBytes()).toByteArray();
+  }
+
+  private static ByteWriter startRowKey(long hash) {
+    return new ByteWriter().writeByte(0).writeLong(hash);
+  }
+
+  /** Adds the deletion of all staged changes to the entry of {@code leader}. */
+  public static void deleteAllChanges(Leader leader) {
+    leader.deleteRows(Table.STAGED_CHANGES, new byte[] {0}, new byte[] {1});
   }
 
   public static @Nullable StagedChange findChange(PartitionView view, Key key) {
@@ -83,14 +91,14 @@ public record StagedChange(
       BiPredicate<Key, StagedChange> visitor) {
     byte[] firstRowKey =
         previousKey == null
-            ? new ByteWriter(Long.BYTES).writeLong(Key.getFirstHash(range.start())).getBuffer()
+            ? startRowKey(Key.getFirstHash(range.start())).toByteArray()
             : Arrays.copyOf(
-                encodeRowKey(previousKey), Long.BYTES + previousKey.getBytes().length + 1);
+                encodeRowKey(previousKey), KEY_OFFSET + previousKey.getBytes().length + 1);
     view.scanTable(
         Table.STAGED_CHANGES,
         firstRowKey,
         (rowKey, value) -> {
-          Key key = new Key(Arrays.copyOfRange(rowKey, Long.BYTES, rowKey.length));
+          Key key = new Key(Arrays.copyOfRange(rowKey, KEY_OFFSET, rowKey.length));
           return range.containsKey(key) && visitor.test(key, decodeChange(value));
         });
   }

@@ -11,6 +11,8 @@ import java.util.List;
 public record LeafRange(int start, int end) {
   public static final LeafRange ALL = new LeafRange(0, Key.LEAF_COUNT);
 
+  private static final int SLOT_GROUP_LEAF_COUNT = Key.LEAF_COUNT / Key.SLOT_GROUP_COUNT;
+
   public LeafRange {
     if (start < 0 || start >= end || end > Key.LEAF_COUNT) {
       throw new MalformedDataException(
@@ -41,6 +43,19 @@ public record LeafRange(int start, int end) {
 
   public void writeTo(ByteWriter writer) {
     writer.writeVarint(start).writeVarint(end);
+  }
+
+  public int getFirstSlotGroup() {
+    return start / SLOT_GROUP_LEAF_COUNT;
+  }
+
+  /** Returns the slot group after the last one that has a leaf in this range. */
+  public int getEndSlotGroup() {
+    return Math.ceilDiv(end, SLOT_GROUP_LEAF_COUNT);
+  }
+
+  public boolean hasWholeSlotGroups() {
+    return start % SLOT_GROUP_LEAF_COUNT == 0 && end % SLOT_GROUP_LEAF_COUNT == 0;
   }
 
   public boolean containsKey(Key key) {

@@ -16,6 +16,8 @@ final class EpochTransitions {
 
   /** Changes the evaluated state; the caller commits it. */
   static void changeEpoch(LeaderContext context, long epoch, String sourceSite) {
+    StagingArea.discardChanges(context);
+    ChangeIndex.restartIndex(context, IndexExtent.EMPTY.end());
     boolean promoted = sourceSite.equals(context.getConfig().siteName());
     boolean passesUnknownEpoch = passesUnknownEpoch(context, epoch, promoted);
     if (promoted) {

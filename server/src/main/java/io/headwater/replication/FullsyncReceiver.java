@@ -4,6 +4,8 @@ import io.headwater.binary.MalformedDataException;
 import io.headwater.codec.Statement;
 import io.headwater.partition.PartitionState;
 import io.headwater.partition.Role;
+import io.headwater.partition.StagedChange;
+import io.headwater.partition.StagedView;
 import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
@@ -12,17 +14,17 @@ import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.storage.PartitionStore;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The sink's side of {@link Fullsync}: it answers comparisons and questions, and applies repairs.
- */
+/** The sink's side of {@link Fullsync}: it answers the source's requests, and applies repairs. */
 final class FullsyncReceiver {
-  /** The keys of an {@code Ask} and, once it is answered, what the sink reported for them. */
-  private record Question(List<Key> keys, List<SinkMessage.Holding> holdings) {}
+  /** The keys of a {@code VersionRequest} and, once it is answered, their reported versions. */
+  private record RequestedKeys(List<Key> keys, List<Version> versions) {}
 
   /** What a repair is charged to the background rate limit. Most write a whole record. */
   private static final long THROTTLED_BYTES_PER_REPAIR = 4096;
@@ -32,95 +34,149 @@ final class FullsyncReceiver {
   private final SessionScope scope;
   private final InboundBatches batches;
   private final StatementApplier applier;
+  private final StagingArea staging;
   private final ReplicationState state;
-  private final Map<Long, Question> questions = new HashMap<>();
+  private final Map<Long, RequestedKeys> requestedKeys = new HashMap<>();
 
   FullsyncReceiver(
       LeaderContext context,
       SessionChannel channel,
       SessionScope scope,
       InboundBatches batches,
-      StatementApplier applier) {
+      StatementApplier applier,
+      StagingArea staging) {
     this.context = context;
     this.channel = channel;
     this.scope = scope;
     this.batches = batches;
     this.applier = applier;
+    this.staging = staging;
     this.state = context.state();
   }
 
-  void evaluateCheck(SourceMessage.Check check) {
-    PartitionState partition = context.leader().getState();
-    boolean hadGap = state.coverage.hasGap();
-    BitSet differingParts = new BitSet();
-    for (int index = 0; index < check.hashes().size(); index++) {
-      LeafRange part = check.range().getPart(index, check.hashes().size());
-      differingParts.set(
-          index,
-          !context.getStore().summarizeLeaves(part).hash().equals(check.hashes().get(index)));
-      if (check.binding() && differingParts.get(index)) {
-        state.coverage.openGap(part, partition.position());
-      } else if (check.binding()) {
-        state.coverage.closeGap(part);
-      }
+  /**
+   * Returns false if {@code check} started a publication, after which it must be evaluated again.
+   */
+  boolean evaluateCheck(SourceMessage.Check check) {
+    LeafRange range = check.range();
+    if (!range.hasWholeSlotGroups()) {
+      throw new MalformedDataException("Check of " + range + " splits a slot group");
     }
-    if (check.binding() && (hadGap || state.coverage.hasGap())) {
+    if (!check.binding()) {
+      boolean equal = context.getStore().summarizeLeaves(range).hash().equals(check.hash());
+      sendCheckReply(check, equal ? null : List.of());
+      return true;
+    }
+    boolean equal = staging.computeHash(range).equals(check.hash());
+    if (!equal || state.coverage.hasGap()) {
       state.inheritedHorizon = Version.max(state.inheritedHorizon, check.tombstoneHorizon());
       batches.requireEntry();
     }
+    if (!equal) {
+      state.coverage.openGap(range, context.leader().getState().position());
+      sendPartHashes(check);
+    } else if (staging.hasChanges(range)) {
+      staging.publishChanges(range);
+      return false;
+    } else {
+      closeGap(range);
+      sendCheckReply(check, null);
+    }
+    return true;
+  }
+
+  private void closeGap(LeafRange range) {
+    PartitionState partition = context.leader().getState();
+    boolean hadGap = state.coverage.hasGap();
+    state.coverage.closeGap(range);
     if (hadGap && !state.coverage.hasGap()) {
       state.seeded = true;
       state.restorePending = false;
       state.forgetOwnEpochs();
       context.leader().setState(partition.withRole(Role.SINK, partition.position()));
     }
+  }
+
+  private void sendCheckReply(SourceMessage.Check check, @Nullable List<Long> partHashes) {
     batches.runAfterCommit(
-        () -> channel.sendMessage(new SinkMessage.CheckReply(check.requestId(), differingParts)));
+        () -> channel.sendMessage(new SinkMessage.CheckReply(check.requestId(), partHashes)));
+  }
+
+  private void sendPartHashes(SourceMessage.Check check) {
+    LeafRange range = check.range();
+    long[] hashes = RangeComparison.readPartHashes(context.getStore(), range);
+    int partLeafCount = range.getLeafCount() / hashes.length;
+    scope.readInBackground(
+        0,
+        view -> {
+          StagedChange.scanChanges(
+              view,
+              range,
+              null,
+              (key, change) -> {
+                hashes[(key.getLeaf() - range.start()) / partLeafCount] +=
+                    change.getHashDifference().low();
+                return true;
+              });
+          return new SinkMessage.CheckReply(
+              check.requestId(), Arrays.stream(hashes).boxed().toList());
+        },
+        channel::sendMessage);
   }
 
   void answerSketch(SourceMessage.Sketch sketch) {
     PartitionStore.TreeSummary summary = context.getStore().summarizeLeaves(sketch.range());
     scope.readInBackground(
         summary.keyCount() * Fullsync.METADATA_BYTES_PER_KEY,
-        view -> RepairReader.compareSketch(view, sketch, summary.hash()),
+        view -> SketchReader.compareSketch(view, sketch, summary.hash()),
         channel::sendReply);
   }
 
-  void answerAsk(SourceMessage.Ask ask, List<Key> keys) {
-    if (questions.size() > 2 * RepairSender.MAX_ASKED_CHUNKS) {
+  void answerVersionRequest(SourceMessage.VersionRequest request, List<Key> keys) {
+    if (requestedKeys.size() > 2 * RepairSender.MAX_REQUESTED_CHUNKS) {
       throw new MalformedDataException(
-          "more than " + questions.size() + " questions await their repairs");
+          "more than " + requestedKeys.size() + " version requests await their repairs");
     }
-    questions.put(ask.requestId(), new Question(keys, List.of()));
+    requestedKeys.put(request.requestId(), new RequestedKeys(keys, List.of()));
     Coverage coverage = state.coverage.createCopy();
     Version position = context.getAppliedState().position();
+    boolean staged = staging.hasChanges(LeafRange.ALL);
     // The source sends no repair before this answer, so the background rate limit also paces
     // repairs.
     scope.readInBackground(
         keys.size() * THROTTLED_BYTES_PER_REPAIR,
-        view -> RepairReader.readHoldings(view, keys, ask, coverage, position),
-        holdings -> {
-          questions.put(ask.requestId(), new Question(keys, holdings));
+        view ->
+            RepairReader.readKeyVersions(
+                staged ? new StagedView(view, LeafRange.ALL) : view,
+                keys,
+                request,
+                coverage,
+                position),
+        keyVersions -> {
+          requestedKeys.put(
+              request.requestId(),
+              new RequestedKeys(
+                  keys, keyVersions.stream().map(SinkMessage.SinkKeyVersion::version).toList()));
           channel.sendMessage(
-              new SinkMessage.AskReply(ask.requestId(), position.epoch(), holdings));
+              new SinkMessage.VersionReply(request.requestId(), position.epoch(), keyVersions));
         });
   }
 
   /** Returns false if {@code repair} opened a gap that the source does not know of. */
   boolean evaluateRepair(SourceMessage.Repair repair, List<Statement> statements) {
-    Question question = questions.remove(repair.requestId());
+    RequestedKeys requested = requestedKeys.remove(repair.requestId());
     BitSet indexes = repair.repairedKeys();
-    if (question == null
-        || indexes.length() > question.holdings.size()
+    if (requested == null
+        || indexes.length() > requested.versions.size()
         || indexes.cardinality() != statements.size()) {
       throw new MalformedDataException(
-          "Repair with requestId=" + repair.requestId() + " matches no answered question");
+          "Repair with requestId=" + repair.requestId() + " matches no answered version request");
     }
     batches.requireEntry();
     state.inheritedHorizon = Version.max(state.inheritedHorizon, repair.tombstoneHorizon());
     return applier.applyRepairs(
-        indexes.stream().mapToObj(question.keys::get).toList(),
-        indexes.stream().mapToObj(index -> question.holdings.get(index).version()).toList(),
+        indexes.stream().mapToObj(requested.keys::get).toList(),
+        indexes.stream().mapToObj(requested.versions::get).toList(),
         statements);
   }
 }

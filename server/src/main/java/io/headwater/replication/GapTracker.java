@@ -5,42 +5,59 @@ import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The source's picture of what a sink lacks. A key <i>awaits repair</i> if it changed in a skipped
- * part of the stream and no repair has been sent since. Its further changes are withheld, because
- * the sink has no base for them and the repair will include them. A wrong picture costs bytes,
- * never a wrong answer: only a hash comparison closes a gap.
+ * What the source assumes a sink lacks. A key <i>awaits repair</i> if it changed in a skipped part
+ * of the stream and no repair has been sent since. Its further changes are withheld, because the
+ * sink has no base for them and the repair will include them. A wrong assumption costs bytes, never
+ * a wrong answer: only a hash comparison closes a gap.
  */
 final class GapTracker {
-  private static final int MAX_WITHHELD_KEYS = 1 << 18;
+  /** Bounds {@link #withheldChanges} to 8 MiB. */
+  private static final int MAX_TRACKED_CHANGES = 1 << 26;
+
+  /** Consecutive slot groups that fullsync repairs together. A skip abandons the range. */
+  static final class ActiveRange {
+    private final LeafRange leaves;
+    private final Version completePosition;
+    private RangePhase phase;
+
+    private ActiveRange(LeafRange leaves, Version completePosition, RangePhase phase) {
+      this.leaves = leaves;
+      this.completePosition = completePosition;
+      this.phase = phase;
+    }
+
+    LeafRange getLeaves() {
+      return leaves;
+    }
+
+    /** Returns the position through which the sink has every change of the range. */
+    Version getCompletePosition() {
+      return completePosition;
+    }
+
+    RangePhase getPhase() {
+      return phase;
+    }
+
+    void setPhase(RangePhase newPhase) {
+      phase = newPhase;
+    }
+  }
 
   private final Coverage coverage;
 
-  /** The leaves with a gap whose repairs have all been sent. */
-  private final BitSet repairedLeaves = new BitSet();
+  /** By slot group. */
+  private final @Nullable ActiveRange[] activeRanges = new ActiveRange[Key.SLOT_GROUP_COUNT];
 
-  /**
-   * The leaves whose hash was sent since the last skip. The sink may have closed their gap, so it
-   * must get all their changes.
-   */
-  private final BitSet checkedLeaves = new BitSet();
-
-  /**
-   * The hashes of the keys that await repair although their version is above {@link
-   * #skippedThrough}.
-   */
-  private LongSet withheldKeys = new LongOpenHashSet();
-
-  /** The last key repaired in a leaf that is not finished. Repairs of a leaf go in key order. */
-  private @Nullable Key lastRepairedKey;
+  /** By the distance of their version from {@link #skippedThrough}. */
+  private BitSet withheldChanges = new BitSet();
 
   private Version skippedThrough;
-  private int skipCount;
 
   GapTracker(Coverage coverage, Version start) {
     this.coverage = coverage;
@@ -51,31 +68,46 @@ final class GapTracker {
     return coverage;
   }
 
-  /**
-   * Returns a number that changes when the keys listed for repair so far stop being all that
-   * differ.
-   */
-  int getSkipCount() {
-    return skipCount;
+  /** Returns the position after which the stream has passed every change. */
+  Version getSkippedThrough() {
+    return skippedThrough;
   }
 
   void recordSkip(Version from, Version through) {
     coverage.openGap(LeafRange.ALL, from);
-    checkedLeaves.clear();
-    restartTracking(through);
+    skippedThrough = through;
+    Arrays.fill(activeRanges, null);
+    withheldChanges = new BitSet();
   }
 
-  void recordCheck(LeafRange range) {
-    checkedLeaves.set(range.start(), range.end());
+  /** Returns whether {@code slotGroup} has a gap and is in no active range. */
+  boolean isWaiting(int slotGroup) {
+    return activeRanges[slotGroup] == null
+        && coverage.hasGap(LeafRange.getSlotGroupLeaves(slotGroup).start());
   }
 
-  void recordRepair(Key key) {
-    lastRepairedKey = key;
-    withheldKeys.remove(key.getHash());
+  ActiveRange activateRange(LeafRange leaves, Version completePosition, RangePhase phase) {
+    var range = new ActiveRange(leaves, completePosition, phase);
+    Arrays.fill(activeRanges, leaves.getFirstSlotGroup(), leaves.getEndSlotGroup(), range);
+    return range;
   }
 
-  void recordRepairedLeaves(LeafRange range) {
-    repairedLeaves.set(range.start(), range.end());
+  boolean isActive(ActiveRange range) {
+    return range.equals(activeRanges[range.leaves.getFirstSlotGroup()]);
+  }
+
+  /** Records that the sink has found {@code range} equal at {@code position}. */
+  void recordEquality(ActiveRange range, Version position) {
+    coverage.closeGap(range.leaves);
+    if (isActive(range)) {
+      Arrays.fill(
+          activeRanges, range.leaves.getFirstSlotGroup(), range.leaves.getEndSlotGroup(), null);
+    } else {
+      coverage.openGap(range.leaves, position);
+    }
+    if (!coverage.hasGap()) {
+      withheldChanges = new BitSet();
+    }
   }
 
   /**
@@ -83,41 +115,34 @@ final class GapTracker {
    * version}.
    */
   boolean isAwaitingRepair(Key key, @Nullable Version version) {
-    int leaf = key.getLeaf();
-    if (!coverage.hasGap(leaf)
-        || repairedLeaves.get(leaf)
-        || (lastRepairedKey != null
-            && lastRepairedKey.getLeaf() == leaf
-            && key.compareTo(lastRepairedKey) <= 0)) {
+    if (version == null || !coverage.hasGap(key.getLeaf()) || isRepairSent(key)) {
       return false;
     }
-    return withheldKeys.contains(key.getHash())
-        || (version != null
-            && !version.isAfter(skippedThrough)
-            && version.isAfter(coverage.getCompletePosition(leaf, skippedThrough)));
+    if (!version.isAfter(skippedThrough)) {
+      return version.isAfter(coverage.getCompletePosition(key.getLeaf(), skippedThrough));
+    }
+    long distance = version.sequence() - skippedThrough.sequence();
+    return distance >= MAX_TRACKED_CHANGES || withheldChanges.get((int) distance);
   }
 
   /** Returns whether {@code change} must be left out of the stream, and remembers that. */
   boolean withholdChange(Change change) {
-    if (!isAwaitingRepair(change.key(), change.baseVersion())) {
+    long distance = change.version().sequence() - skippedThrough.sequence();
+    if (distance >= MAX_TRACKED_CHANGES || !isAwaitingRepair(change.key(), change.baseVersion())) {
       return false;
     }
-    if (withheldKeys.add(change.key().getHash()) && withheldKeys.size() > MAX_WITHHELD_KEYS) {
-      restartTracking(change.version());
-    }
-    return !checkedLeaves.get(change.key().getLeaf());
+    withheldChanges.set((int) distance);
+    return true;
   }
 
-  /** Releases the memory of a finished fullsync. */
-  void clearWithheldKeys() {
-    withheldKeys = new LongOpenHashSet();
-  }
-
-  private void restartTracking(Version through) {
-    skippedThrough = through;
-    skipCount++;
-    repairedLeaves.clear();
-    lastRepairedKey = null;
-    clearWithheldKeys();
+  /** Once a range's hash is sent, the sink may have closed its gap, and needs all its changes. */
+  private boolean isRepairSent(Key key) {
+    ActiveRange range = activeRanges[key.getSlotGroup()];
+    return range != null
+        && switch (range.phase) {
+          case RangePhase.Repairing repairing ->
+              repairing.lastSentKey() != null && key.compareTo(repairing.lastSentKey()) <= 0;
+          case RangePhase.Comparing _, RangePhase.Sketching _ -> true;
+        };
   }
 }

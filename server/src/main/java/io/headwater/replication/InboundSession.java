@@ -48,6 +48,7 @@ final class InboundSession {
   private final SessionScope scope;
   private final InboundBatches batches;
   private final InboundHandshake handshake;
+  private final StagingArea staging;
   private final StreamReceiver streamReceiver;
   private final FullsyncReceiver fullsyncReceiver;
   private final Deque<Received> inbox = new ArrayDeque<>();
@@ -74,9 +75,11 @@ final class InboundSession {
     this.scope = new SessionScope(context);
     this.batches = new InboundBatches(scope);
     this.handshake = new InboundHandshake(context, role, channel, scope, batches, reset);
-    var applier = new StatementApplier(context);
+    this.staging = new StagingArea(context, batches);
+    var applier = new StatementApplier(context, staging);
     this.streamReceiver = new StreamReceiver(context, role, batches, applier);
-    this.fullsyncReceiver = new FullsyncReceiver(context, channel, scope, batches, applier);
+    this.fullsyncReceiver =
+        new FullsyncReceiver(context, channel, scope, batches, applier, staging);
   }
 
   long getSessionId() {
@@ -168,6 +171,7 @@ final class InboundSession {
   private boolean isBatchAllowed() {
     // After a cut, the link back may connect a little later. It would drop the Hello until then.
     return !inbox.isEmpty()
+        && !staging.isPublishing()
         && (evaluatedOffset > 0 || channel.getLink().isConnected())
         && batches.getUnappliedCount() < (inbox.element().hasChanges() ? MAX_UNAPPLIED_ENTRIES : 1);
   }
@@ -175,7 +179,7 @@ final class InboundSession {
   /** Returns whether the next packet can be evaluated now; a throttled one starts its wait. */
   private boolean admitNextPacket() {
     Received next = inbox.peek();
-    if (next == null || failed) {
+    if (next == null || failed || staging.isPublishing()) {
       return false;
     }
     if (next.message instanceof SourceMessage.Stream stream && stream.throttled()) {
@@ -197,7 +201,7 @@ final class InboundSession {
 
   private void evaluatePacket(Received received) {
     try {
-      evaluateMessage(received.message, received.packet.statements());
+      evaluateMessage(received);
     } catch (MalformedDataException exception) {
       LOGGER.warn(
           "partition={} got an invalid message from {}: {}",
@@ -209,7 +213,9 @@ final class InboundSession {
     evaluatedOffset = received.packet.offset() + 1;
   }
 
-  private void evaluateMessage(SourceMessage message, List<Statement> statements) {
+  private void evaluateMessage(Received received) {
+    SourceMessage message = received.message;
+    List<Statement> statements = received.packet.statements();
     boolean precedesStream =
         message instanceof SourceMessage.Open
             || message instanceof SourceMessage.Pull
@@ -220,15 +226,20 @@ final class InboundSession {
           message.getClass().getSimpleName() + " arrived in the wrong phase");
     }
     switch (message) {
-      case SourceMessage.Open received -> handshake.evaluateOpen(received);
+      case SourceMessage.Open open -> handshake.evaluateOpen(open);
       case SourceMessage.Pull pull -> handshake.answerPull(pull);
       case SourceMessage.Start start -> handshake.evaluateStart(start);
       case SourceMessage.Stream stream ->
           failed = !streamReceiver.evaluateStream(stream, statements);
       case SourceMessage.Skip skip -> streamReceiver.evaluateSkip(skip.position());
-      case SourceMessage.Check check -> fullsyncReceiver.evaluateCheck(check);
+      case SourceMessage.Check check -> {
+        if (!fullsyncReceiver.evaluateCheck(check)) {
+          inbox.addFirst(received);
+        }
+      }
       case SourceMessage.Sketch sketch -> fullsyncReceiver.answerSketch(sketch);
-      case SourceMessage.Ask ask -> fullsyncReceiver.answerAsk(ask, Statements.getKeys(statements));
+      case SourceMessage.VersionRequest request ->
+          fullsyncReceiver.answerVersionRequest(request, Statements.getKeys(statements));
       case SourceMessage.Repair repair ->
           failed = !fullsyncReceiver.evaluateRepair(repair, statements);
       case SourceMessage.RestoreReply reply ->

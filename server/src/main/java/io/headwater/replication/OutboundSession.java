@@ -132,7 +132,8 @@ final class OutboundSession {
       case SinkMessage.SketchReply reply ->
           requirePhase(fullsync, message)
               .receiveSketchReply(reply, Statements.getKeys(packet.statements()));
-      case SinkMessage.AskReply reply -> requirePhase(fullsync, message).receiveAskReply(reply);
+      case SinkMessage.VersionReply reply ->
+          requirePhase(fullsync, message).receiveVersionReply(reply);
       case SinkMessage.Restore restore ->
           LostWriteRestore.applyWrites(
               context, sink.isAcceptingWrites(), restore, packet.statements(), window::sendMessage);

@@ -7,6 +7,7 @@ import io.headwater.partition.Leader;
 import io.headwater.partition.LeaderListener;
 import io.headwater.partition.PartitionState;
 import io.headwater.partition.Role;
+import io.headwater.partition.StagedChangePublisher;
 import io.headwater.record.Epochs;
 import io.headwater.replication.protocol.Message;
 import io.headwater.replication.protocol.SinkMessage;
@@ -31,6 +32,7 @@ final class PartitionReplicator implements LeaderListener {
   private final LeaderContext context;
   private final ReplicationState state;
   private final PartitionRestore restore;
+  private final StagedChangePublisher publisher;
   private final Runnable onStopped;
   private final List<CompletableFuture<?>> openRequests = new ArrayList<>();
 
@@ -46,6 +48,11 @@ final class PartitionReplicator implements LeaderListener {
     this.lastEpochReportNanos = context.getNanoTime() - EPOCH_REPORT_INTERVAL.toNanos();
     state.sinks.values().forEach(sink -> sink.closeRuns(leader.getState().position()));
     restore = new PartitionRestore(context);
+    publisher =
+        new StagedChangePublisher(
+            leader,
+            (key, next, baseVersion) ->
+                LostWriteExporter.exportIfLost(context, key, next, baseVersion));
     role = restore.isLoading() ? null : createRole(false);
     leader.scheduleRepeatedly(TICK_INTERVAL, this::runTick);
   }
@@ -69,6 +76,7 @@ final class PartitionReplicator implements LeaderListener {
 
   @Override
   public void onEntriesApplied() {
+    publisher.publishChanges();
     if (role instanceof SourceRole source) {
       source.enforceQueueBound();
     }
@@ -251,6 +259,7 @@ final class PartitionReplicator implements LeaderListener {
   }
 
   private void runTick() {
+    publisher.publishChanges();
     SiteDirective directive = context.getDirective();
     if (directive.epoch() > state.epoch && !restore.isLoading()) {
       changeEpoch(directive.epoch(), directive.sourceSite(), () -> {});
@@ -332,6 +341,10 @@ final class PartitionReplicator implements LeaderListener {
   }
 
   private void changeEpoch(long epoch, String sourceSite, Runnable onChanged) {
+    if (context.leader().getState().publishingLeaves() != null) {
+      // Reads have seen the staged changes, so they are moved first. The cause of this call recurs.
+      return;
+    }
     boolean wasSource = context.leader().getState().role() == Role.SOURCE;
     stopRole();
     EpochTransitions.changeEpoch(context, epoch, sourceSite);

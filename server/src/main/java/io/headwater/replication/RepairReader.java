@@ -4,31 +4,22 @@ import io.headwater.binary.MalformedDataException;
 import io.headwater.codec.BlockSignatures;
 import io.headwater.codec.Deltas;
 import io.headwater.codec.Statement;
-import io.headwater.hashtree.SetSketch;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
-import io.headwater.record.LeafRange;
-import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
-import io.headwater.replication.protocol.Reply;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
-import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionView;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The storage reads of fullsync. They run in the background, on snapshots. */
@@ -48,130 +39,52 @@ final class RepairReader {
   private RepairReader() {}
 
   /**
-   * Returns the records and tombstones in {@code leaves} whose version is above {@code complete}.
+   * At a sink, answers {@code request} about {@code keys}, given the sink's {@code coverage} at
+   * {@code position}.
    */
-  static List<RepairSender.Candidate> listCandidates(
-      PartitionView view, @Nullable PartitionView retained, BitSet leaves, Version complete) {
-    List<RepairSender.Candidate> candidates = new ArrayList<>();
-    for (LeafRange range : LeafRange.findRanges(leaves)) {
-      Set<Key> retainedKeys = new HashSet<>();
-      if (retained != null) {
-        retained.scanMetadata(
-            range,
-            (key, metadata) -> {
-              if (!metadata.isTombstone() && !metadata.version().isAfter(complete)) {
-                retainedKeys.add(key);
-              }
-              return true;
-            });
-      }
-      view.scanMetadata(
-          range,
-          (key, metadata) -> {
-            if (metadata.version().isAfter(complete)) {
-              // The sink needs no signatures for a key that is deleted.
-              candidates.add(
-                  new RepairSender.Candidate(
-                      key,
-                      metadata.version(),
-                      metadata.recordBytes(),
-                      metadata.isTombstone() || retainedKeys.contains(key)));
-            }
-            return true;
-          });
-    }
-    return candidates;
-  }
-
-  /**
-   * Returns the keys of {@code range} by the low half of their record hash, after checking them
-   * against the tree.
-   */
-  static Long2ObjectMap<Key> indexRecords(
-      PartitionView view, LeafRange range, RecordHash treeHash) {
-    Long2ObjectMap<Key> keysByHash = new Long2ObjectOpenHashMap<>();
-    RecordHash[] sum = {RecordHash.ZERO};
-    view.scanMetadata(
-        range,
-        (key, metadata) -> {
-          if (!metadata.isTombstone()) {
-            keysByHash.put(metadata.hash().low(), key);
-            sum[0] = sum[0].add(metadata.hash());
-          }
-          return true;
-        });
-    if (!sum[0].equals(treeHash)) {
-      throw new DamagedDataException("the keys of " + range + " do not add up to the hash tree");
-    }
-    return keysByHash;
-  }
-
-  /** At a sink, answers {@code sketch}, whose range has {@code treeHash} here. */
-  static Reply compareSketch(PartitionView view, SourceMessage.Sketch sketch, RecordHash treeHash) {
-    Long2ObjectMap<Key> keysByHash = indexRecords(view, sketch.range(), treeHash);
-    long[] difference =
-        SetSketch.decodeDifference(sketch.cells(), keysByHash.keySet().toLongArray());
-    if (difference == null) {
-      return new Reply(new SinkMessage.SketchReply(sketch.requestId(), null), List.of());
-    }
-    List<Long> missingHashes =
-        Arrays.stream(difference).filter(hash -> !keysByHash.containsKey(hash)).boxed().toList();
-    List<Key> extraKeys =
-        Arrays.stream(difference)
-            .filter(keysByHash::containsKey)
-            .mapToObj(keysByHash::get)
-            .toList();
-    return new Reply(
-        new SinkMessage.SketchReply(sketch.requestId(), missingHashes),
-        Statements.createNames(extraKeys));
-  }
-
-  /**
-   * At a sink, answers {@code ask} about {@code keys}, given the sink's {@code coverage} at {@code
-   * position}.
-   */
-  static List<SinkMessage.Holding> readHoldings(
+  static List<SinkMessage.SinkKeyVersion> readKeyVersions(
       PartitionView view,
       List<Key> keys,
-      SourceMessage.Ask ask,
+      SourceMessage.VersionRequest request,
       Coverage coverage,
       Version position) {
-    List<SinkMessage.Holding> holdings = new ArrayList<>(keys.size());
+    List<SinkMessage.SinkKeyVersion> keyVersions = new ArrayList<>(keys.size());
     for (int index = 0; index < keys.size(); index++) {
       Key key = keys.get(index);
       KeyMetadata metadata = view.getMetadata(key);
       if (metadata == null) {
-        holdings.add(SinkMessage.Holding.NOTHING);
+        keyVersions.add(SinkMessage.SinkKeyVersion.NOTHING);
         continue;
       }
       boolean sourceHasRecord =
-          ask.retainedKeys().get(index)
+          request.unsignedKeys().get(index)
               && !metadata.version().isAfter(coverage.getCompletePosition(key.getLeaf(), position));
       byte[] record =
           sourceHasRecord || metadata.recordBytes() < MIN_SIGNED_RECORD_BYTES
               ? null
               : view.getRecord(key);
-      holdings.add(
-          new SinkMessage.Holding(
+      keyVersions.add(
+          new SinkMessage.SinkKeyVersion(
               metadata.version(),
               record == null
-                  ? SinkMessage.Holding.NOTHING.signatures()
+                  ? SinkMessage.SinkKeyVersion.NOTHING.signatures()
                   : BlockSignatures.computeSignatures(record)));
     }
-    return holdings;
+    return keyVersions;
   }
 
   /**
    * Returns the state of {@code keys} in {@code view}, which is at {@code position}, for a sink
-   * with {@code holdings}.
+   * with {@code keyVersions}.
    */
   static Repairs readRepairs(
       PartitionView view,
       @Nullable PartitionView retained,
       Version position,
       List<Key> keys,
-      List<SinkMessage.Holding> holdings,
-      RepairSender.Method method) {
+      List<SinkMessage.SinkKeyVersion> keyVersions,
+      RepairSender.Method method,
+      Predicate<KeyMetadata> transactional) {
     Repairs repairs = new Repairs(new BitSet(), new ArrayList<>());
     Map<Key, @Nullable KeyState> states = new HashMap<>();
     view.loadStates(keys, states, MAX_REPAIR_BYTES);
@@ -179,21 +92,21 @@ final class RepairReader {
     for (int index = 0; index < keys.size() && recordBytes < MAX_REPAIR_BYTES; index++) {
       Key key = keys.get(index);
       KeyState state = states.containsKey(key) ? states.get(key) : view.getState(key);
-      SinkMessage.Holding holding = holdings.get(index);
+      SinkMessage.SinkKeyVersion keyVersion = keyVersions.get(index);
       if (state == null) {
         repairs.statements.add(
-            Statements.createWhole(null, position, Version.ZERO, null, OptionalInt.empty(), null));
+            Statements.createWhole(null, position, Version.ZERO, null, OptionalInt.empty(), null)
+                .withTransactional(true));
       } else if (method != RepairSender.Method.DELTA_IF_CHANGED
-          || !state.metadata().version().equals(holding.version())) {
+          || !state.metadata().version().equals(keyVersion.version())) {
         byte[] record = state.record();
         byte[] delta =
             record == null || method == RepairSender.Method.WHOLE
                 ? null
-                : encodeDelta(retained, key, holding, record);
+                : encodeDelta(retained, key, keyVersion, record);
         recordBytes += state.metadata().recordBytes();
         repairs.statements.add(
-            createStatement(state, delta)
-                .withTransactional(!state.metadata().lastTransaction().equals(Version.ZERO)));
+            createStatement(state, delta).withTransactional(transactional.test(state.metadata())));
       } else {
         continue;
       }
@@ -220,18 +133,23 @@ final class RepairReader {
   }
 
   private static byte @Nullable [] encodeDelta(
-      @Nullable PartitionView retained, Key key, SinkMessage.Holding holding, byte[] record) {
+      @Nullable PartitionView retained,
+      Key key,
+      SinkMessage.SinkKeyVersion keyVersion,
+      byte[] record) {
     KeyState base =
-        retained == null || holding.version().equals(Version.ZERO) ? null : retained.getState(key);
+        retained == null || keyVersion.version().equals(Version.ZERO)
+            ? null
+            : retained.getState(key);
     if (base != null
         && base.record() != null
-        && base.metadata().version().equals(holding.version())) {
+        && base.metadata().version().equals(keyVersion.version())) {
       return Deltas.encodeDelta(base.record(), record);
     }
     try {
-      return holding.signatures().length == 0
+      return keyVersion.signatures().length == 0
           ? null
-          : BlockSignatures.encodeDelta(holding.signatures(), record);
+          : BlockSignatures.encodeDelta(keyVersion.signatures(), record);
     } catch (MalformedDataException unusable) {
       return null;
     }

@@ -6,7 +6,6 @@ import io.headwater.codec.Statement;
 import io.headwater.link.SiteLink;
 import io.headwater.partition.RetainedSnapshot;
 import io.headwater.record.Key;
-import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
@@ -17,13 +16,11 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Repairs listed keys in chunks, in order. It asks the sink what it holds for a chunk's keys, then
- * sends their state at a later stream position, followed by the hash of the leaves that the chunk
- * finishes.
+ * Repairs listed keys in chunks, in order. It requests the versions that the sink holds of a
+ * chunk's keys, and then sends their state at a later stream position.
  */
 final class RepairSender {
   /** A chunk is one log entry at the sink, and reads there wait while it is applied. */
@@ -41,14 +38,14 @@ final class RepairSender {
   private static final int MAX_LISTED_CHUNKS = 8;
 
   /**
-   * The range of the number of questions in flight. Above the minimum, a session asks for as many
-   * chunks as it sent in the last {@link #ASK_AHEAD_PERIOD}, which hides their round trip at any
-   * rate.
+   * The range of the number of version requests in flight. Above the minimum, a session requests as
+   * many chunks as it sent in the last {@link #READ_AHEAD_PERIOD}, which hides their round trip at
+   * any rate.
    */
-  private static final int MIN_ASKED_CHUNKS = 8;
+  private static final int MIN_REQUESTED_CHUNKS = 8;
 
-  static final int MAX_ASKED_CHUNKS = 64;
-  private static final Duration ASK_AHEAD_PERIOD = Duration.ofMillis(750);
+  static final int MAX_REQUESTED_CHUNKS = 64;
+  private static final Duration READ_AHEAD_PERIOD = Duration.ofMillis(750);
 
   /** How the keys of a chunk are sent. */
   enum Method {
@@ -61,38 +58,23 @@ final class RepairSender {
   /**
    * A key that may differ.
    *
-   * @param retained whether the retained snapshot has its record as of the sink's complete position
+   * @param unsigned see {@link SourceMessage.VersionRequest#unsignedKeys}
    */
-  record Candidate(Key key, Version version, int recordBytes, boolean retained) {}
+  record Candidate(Key key, Version version, int recordBytes, boolean unsigned) {}
 
-  /** The candidates of {@code range} that are in no chunk yet. */
-  private record Listing(
-      LeafRange range,
-      List<Candidate> candidates,
-      Method method,
-      int skipCount,
-      Function<LeafRange, Runnable> checkFactory) {}
+  /** Candidates of {@code range}, and the action to run once their repairs are sent. */
+  private record Chunk(
+      GapTracker.ActiveRange range, List<Candidate> candidates, Method method, Runnable onSent) {}
 
-  private static final class Chunk {
-    private final List<Candidate> candidates;
-    private final Method method;
-    private final int skipCount;
-    private final @Nullable LeafRange finishedLeaves;
-    private final Function<LeafRange, Runnable> checkFactory;
-    private long requestId;
-    private @Nullable List<SinkMessage.Holding> holdings;
+  /** A chunk whose versions have been requested. */
+  private static final class Request {
+    private final Chunk chunk;
+    private final long id;
+    private @Nullable List<SinkMessage.SinkKeyVersion> keyVersions;
 
-    Chunk(
-        List<Candidate> candidates,
-        Method method,
-        int skipCount,
-        @Nullable LeafRange finishedLeaves,
-        Function<LeafRange, Runnable> checkFactory) {
-      this.candidates = candidates;
-      this.method = method;
-      this.skipCount = skipCount;
-      this.finishedLeaves = finishedLeaves;
-      this.checkFactory = checkFactory;
+    Request(Chunk chunk, long id) {
+      this.chunk = chunk;
+      this.id = id;
     }
   }
 
@@ -101,11 +83,11 @@ final class RepairSender {
   private final StreamSender stream;
   private final FullsyncRequests requests;
   private final Runnable onProgress;
-  private final Deque<Listing> listings = new ArrayDeque<>();
-  private final Deque<Chunk> askedChunks = new ArrayDeque<>();
+  private final Deque<Chunk> listings = new ArrayDeque<>();
+  private final Deque<Request> requestedChunks = new ArrayDeque<>();
   private final Deque<Long> recentLoadNanos = new ArrayDeque<>();
   private double linkBytesPerRecordByte = 1;
-  private int unaskedKeyCount;
+  private int listedKeyCount;
   private long lastRequestId;
   private boolean loading;
 
@@ -124,30 +106,28 @@ final class RepairSender {
 
   boolean isReadyForKeys() {
     return listings.size() < MAX_LISTED_CHUNKS
-        && unaskedKeyCount < MAX_LISTED_CHUNKS * MAX_CHUNK_KEYS;
+        && listedKeyCount < MAX_LISTED_CHUNKS * MAX_CHUNK_KEYS;
   }
 
   /**
-   * Adds the {@code candidates} of {@code range}, in key order.
-   *
-   * @param skipCount {@link GapTracker#getSkipCount} when they were listed
-   * @param checkFactory reads the hash of a range and returns the action that sends it
+   * Adds {@code candidates} of {@code range}, in key order, and runs {@code onSent} after their
+   * repairs.
    */
-  void addKeys(
-      LeafRange range,
-      List<Candidate> candidates,
-      Method method,
-      int skipCount,
-      Function<LeafRange, Runnable> checkFactory) {
-    listings.add(new Listing(range, candidates, method, skipCount, checkFactory));
-    unaskedKeyCount += candidates.size();
+  void addKeys(GapTracker.ActiveRange range, List<Candidate> candidates, Runnable onSent) {
+    Method method = Method.DELTA_IF_CHANGED;
+    if (range.getPhase() instanceof RangePhase.Sketching sketching) {
+      // A delta that failed once, for example by a signature collision, would fail again.
+      method = sketching.sketchCount() == 0 ? Method.DELTA_ALWAYS : Method.WHOLE;
+    }
+    listings.add(new Chunk(range, candidates, method, onSent));
+    listedKeyCount += candidates.size();
   }
 
   /** Cuts the next chunk as late as possible, because its size depends on the link's rate. */
   private Chunk cutChunk() {
-    Listing listing = listings.remove();
+    Chunk listing = listings.remove();
     List<Candidate> candidates = listing.candidates;
-    LeafRange range = listing.range;
+
     long maxBytes =
         (long)
             Math.clamp(
@@ -160,55 +140,49 @@ final class RepairSender {
         end++) {
       byteCount += getChunkBytes(candidates.get(end));
     }
-    int endLeaf = range.end();
-    if (end < candidates.size()) {
-      endLeaf = Math.clamp(candidates.get(end).key.getLeaf(), range.start(), range.end() - 1);
-      listings.addFirst(
-          new Listing(
-              new LeafRange(endLeaf, range.end()),
-              candidates.subList(end, candidates.size()),
-              listing.method,
-              listing.skipCount,
-              listing.checkFactory));
+    listedKeyCount -= end;
+    if (end == candidates.size()) {
+      return listing;
     }
-    unaskedKeyCount -= end;
-    return new Chunk(
-        candidates.subList(0, end),
-        listing.method,
-        listing.skipCount,
-        endLeaf > range.start() ? new LeafRange(range.start(), endLeaf) : null,
-        listing.checkFactory);
+    listings.addFirst(
+        new Chunk(
+            listing.range,
+            candidates.subList(end, candidates.size()),
+            listing.method,
+            listing.onSent));
+    return new Chunk(listing.range, candidates.subList(0, end), listing.method, () -> {});
   }
 
-  void receiveAskReply(SinkMessage.AskReply reply) {
-    for (Chunk chunk : askedChunks) {
-      if (chunk.requestId == reply.requestId()
-          && chunk.candidates.size() == reply.holdings().size()) {
-        chunk.holdings = reply.holdings();
+  void receiveVersionReply(SinkMessage.VersionReply reply) {
+    for (Request request : requestedChunks) {
+      if (request.id == reply.requestId()
+          && request.chunk.candidates.size() == reply.keyVersions().size()) {
+        request.keyVersions = reply.keyVersions();
         return;
       }
     }
     throw new MalformedDataException(
-        "no question has requestId=%d and %d keys"
-            .formatted(reply.requestId(), reply.holdings().size()));
+        "no version request has requestId=%d and %d keys"
+            .formatted(reply.requestId(), reply.keyVersions().size()));
   }
 
   void advanceRepairs() {
     while (!recentLoadNanos.isEmpty()
-        && context.hasElapsed(ASK_AHEAD_PERIOD, recentLoadNanos.element())) {
+        && context.hasElapsed(READ_AHEAD_PERIOD, recentLoadNanos.element())) {
       recentLoadNanos.remove();
     }
-    int maxAskedCount = Math.min(MAX_ASKED_CHUNKS, MIN_ASKED_CHUNKS + recentLoadNanos.size());
-    while (askedChunks.size() < maxAskedCount && !listings.isEmpty()) {
-      askChunk(cutChunk());
+    int maxRequestCount =
+        Math.min(MAX_REQUESTED_CHUNKS, MIN_REQUESTED_CHUNKS + recentLoadNanos.size());
+    while (requestedChunks.size() < maxRequestCount && !listings.isEmpty()) {
+      requestVersions(cutChunk());
     }
-    Chunk chunk = askedChunks.peek();
+    Request request = requestedChunks.peek();
     if (!loading
-        && chunk != null
-        && chunk.holdings != null
+        && request != null
+        && request.keyVersions != null
         && window.hasCapacity(SiteLink.Traffic.REPAIR)) {
       loading = true;
-      List<SinkMessage.Holding> holdings = chunk.holdings;
+      List<SinkMessage.SinkKeyVersion> keyVersions = request.keyVersions;
       window
           .getScope()
           .requestReadAdmission(
@@ -216,43 +190,44 @@ final class RepairSender {
                 // The sessions that were admitted earlier may have used the capacity.
                 loading = window.hasCapacity(SiteLink.Traffic.REPAIR);
                 if (loading) {
-                  loadChunk(askedChunks.remove(), holdings);
+                  loadChunk(requestedChunks.remove(), keyVersions);
                 }
               });
     }
   }
 
-  private void askChunk(Chunk chunk) {
-    askedChunks.add(chunk);
-    chunk.requestId = ++lastRequestId;
+  private void requestVersions(Chunk chunk) {
+    var request = new Request(chunk, ++lastRequestId);
+    requestedChunks.add(request);
     if (chunk.candidates.isEmpty()) {
-      chunk.holdings = List.of();
+      request.keyVersions = List.of();
       return;
     }
-    BitSet retainedKeys = new BitSet();
+    BitSet unsignedKeys = new BitSet();
     for (int index = 0; index < chunk.candidates.size(); index++) {
-      retainedKeys.set(index, chunk.candidates.get(index).retained);
+      unsignedKeys.set(index, chunk.candidates.get(index).unsigned);
     }
     requests.countPacket(
         window.sendPacket(
-            new SourceMessage.Ask(chunk.requestId, retainedKeys),
+            new SourceMessage.VersionRequest(request.id, unsignedKeys),
             Statements.createNames(getKeys(chunk)),
             SiteLink.Traffic.REPAIR),
         0);
   }
 
-  private void loadChunk(Chunk chunk, List<SinkMessage.Holding> holdings) {
+  private void loadChunk(Request request, List<SinkMessage.SinkKeyVersion> keyVersions) {
     recentLoadNanos.add(context.getNanoTime());
+    Chunk chunk = request.chunk;
     StreamSender.Insertion insertion = stream.reserveInsertion();
-    Runnable check =
-        chunk.finishedLeaves == null ? () -> {} : chunk.checkFactory.apply(chunk.finishedLeaves);
     RetainedSnapshot.Lease retained = context.getReplica().getRetainedSnapshot().acquireLease();
     List<Key> keys = getKeys(chunk);
-    long estimatedBytes = chunk.candidates.stream().mapToLong(Candidate::recordBytes).sum();
+    Version complete = chunk.range.getCompletePosition();
+    // A key that was re-created after the purge of its tombstone has lost its last transaction.
+    boolean markersLost = context.getTombstoneHorizon().isAfter(complete);
     window
         .getScope()
         .readInBackground(
-            estimatedBytes,
+            chunk.candidates.stream().mapToLong(Candidate::recordBytes).sum(),
             view -> {
               try (retained) {
                 return RepairReader.readRepairs(
@@ -260,34 +235,35 @@ final class RepairSender {
                     retained == null ? null : retained.getView(),
                     insertion.getPosition(),
                     keys,
-                    holdings,
-                    chunk.method);
+                    keyVersions,
+                    chunk.method,
+                    metadata -> markersLost || metadata.lastTransaction().isAfter(complete));
               }
             },
             repairs ->
                 insertion.setAction(
                     () -> {
-                      sendRepairs(chunk, keys, repairs);
-                      check.run();
+                      if (!keys.isEmpty()) {
+                        sendRepairs(request, keys, repairs);
+                      }
+                      chunk.onSent.run();
                       loading = false;
                       onProgress.run();
                     }));
   }
 
-  private void sendRepairs(Chunk chunk, List<Key> keys, RepairReader.Repairs repairs) {
-    if (!keys.isEmpty()) {
-      SourceMessage message =
-          new SourceMessage.Repair(
-              chunk.requestId, repairs.repairedKeys(), context.getTombstoneHorizon());
-      Packet packet = window.sendPacket(message, repairs.statements(), SiteLink.Traffic.REPAIR);
-      requests.countPacket(packet, repairs.statements().size());
-      double linkBytes =
-          (double) packet.estimateBytes()
-              * window.getLink().getCompressionRatio(SiteLink.Traffic.REPAIR);
-      long recordBytes = chunk.candidates.stream().mapToLong(RepairSender::getChunkBytes).sum();
-      linkBytesPerRecordByte +=
-          (linkBytes / (double) Math.max(1, recordBytes) - linkBytesPerRecordByte) / 2;
-    }
+  private void sendRepairs(Request request, List<Key> keys, RepairReader.Repairs repairs) {
+    Chunk chunk = request.chunk;
+    SourceMessage message =
+        new SourceMessage.Repair(request.id, repairs.repairedKeys(), context.getTombstoneHorizon());
+    Packet packet = window.sendPacket(message, repairs.statements(), SiteLink.Traffic.REPAIR);
+    requests.countPacket(packet, repairs.statements().size());
+    double linkBytes =
+        (double) packet.estimateBytes()
+            * window.getLink().getCompressionRatio(SiteLink.Traffic.REPAIR);
+    long recordBytes = chunk.candidates.stream().mapToLong(RepairSender::getChunkBytes).sum();
+    linkBytesPerRecordByte +=
+        (linkBytes / (double) Math.max(1, recordBytes) - linkBytesPerRecordByte) / 2;
     Iterator<Statement> statements = repairs.statements().iterator();
     repairs.repairedKeys().stream()
         .forEach(
@@ -297,12 +273,8 @@ final class RepairSender {
                 stream.recordRepair(keys.get(index), statement.version());
               }
             });
-    GapTracker gaps = stream.getGaps();
-    if (chunk.method == Method.DELTA_IF_CHANGED && chunk.skipCount == gaps.getSkipCount()) {
-      if (chunk.finishedLeaves != null) {
-        gaps.recordRepairedLeaves(chunk.finishedLeaves);
-      }
-      keys.forEach(gaps::recordRepair);
+    if (chunk.range.getPhase() instanceof RangePhase.Repairing) {
+      chunk.range.setPhase(new RangePhase.Repairing(keys.getLast()));
     }
   }
 

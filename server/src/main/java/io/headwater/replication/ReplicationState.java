@@ -4,12 +4,14 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.Epochs;
 import io.headwater.record.KeyMetadata;
+import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.History;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -90,6 +92,12 @@ final class ReplicationState {
    */
   boolean restorePending;
 
+  /** At a sink, what the staged changes add to the hash of each slot group that has any. */
+  final NavigableMap<Integer, RecordHash> stagedHashDifferences = new TreeMap<>();
+
+  /** At the source, what its change index covers. */
+  IndexExtent changeIndex = IndexExtent.EMPTY;
+
   static ReplicationState decodeState(byte[] bytes) {
     ReplicationState state = new ReplicationState();
     if (bytes.length == 0) {
@@ -124,6 +132,12 @@ final class ReplicationState {
       state.restoreId = reader.readLong();
       state.restorePending = reader.readBoolean();
     }
+    if (formatVersion > 1) {
+      reader
+          .readList(input -> Map.entry(input.readVarintAsInt(), RecordHash.readFrom(input)))
+          .forEach(group -> state.stagedHashDifferences.put(group.getKey(), group.getValue()));
+      state.changeIndex = IndexExtent.readFrom(reader);
+    }
     return state;
   }
 
@@ -145,6 +159,10 @@ final class ReplicationState {
         (sink, output) -> sink.getValue().writeTo(output.writeString(sink.getKey())));
     writer.writeVarint(drainRevision);
     writer.writeLong(restoreId).writeBoolean(restorePending);
+    writer.writeList(
+        stagedHashDifferences.entrySet(),
+        (group, output) -> group.getValue().writeTo(output.writeVarint(group.getKey())));
+    changeIndex.writeTo(writer);
     return writer.toByteArray();
   }
 

@@ -53,7 +53,8 @@ final class SinkRole implements SiteRole {
   @Override
   public void runTick() {
     ReplicationState state = context.state();
-    if (state.epoch == state.history.getLastEpoch()) {
+    if (state.epoch == state.history.getLastEpoch()
+        && context.leader().getState().publishingLeaves() == null) {
       // A tombstone above the complete position is the only evidence that a reader may have seen
       // its delete.
       purger.purgeTombstones(

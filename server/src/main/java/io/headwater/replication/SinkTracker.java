@@ -242,6 +242,17 @@ final class SinkTracker {
     return Version.max(queueStart, record.streamPosition);
   }
 
+  /**
+   * Returns the position through which the current session must find changed keys without the
+   * stream.
+   */
+  Version getSkippedThrough() {
+    StreamSender stream = getStream();
+    return stream != null && stream.getGaps().getCoverage().hasGap()
+        ? stream.getGaps().getSkippedThrough()
+        : Version.ZERO;
+  }
+
   /** Counts an overflow if the queue has newly lost changes that this sink needs. */
   void countOverflow() {
     if (!record.backlogDropped

@@ -5,46 +5,52 @@ import io.headwater.link.SiteLink;
 import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
+import io.headwater.replication.GapTracker.ActiveRange;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.storage.PartitionStore;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
- * The last resort of {@link Fullsync}: it finds the differing records of small ranges with set
- * sketches, and passes their keys to the {@link RepairSender}.
+ * The last resort of {@link Fullsync}: it finds the differing records of small parts of a range
+ * with set sketches, and passes their keys to the {@link RepairSender}.
  */
 final class SketchExchange {
   private static final int MIN_SKETCH_CELLS = 16;
   private static final int MAX_SKETCH_CELLS = 1 << 20;
   private static final int MAX_SKETCHES_IN_FLIGHT = 8;
 
-  /** Compares a range again after its repair. */
-  interface Checks {
-    /** Reads the hash of {@code range} now, and returns the action that sends it. */
-    Runnable prepareCheck(LeafRange range, int attemptCount, int skipCount);
+  /** The number of keys that one sketch covers, unless a single leaf has more. */
+  private static final int MAX_SKETCH_KEYS = 4096;
+
+  /**
+   * Differing {@code leaves} of {@code range}. {@code cellCount} is 0 before their first sketch.
+   */
+  private record Part(ActiveRange range, LeafRange leaves, int cellCount) {
+    Part withCellCount(int newCellCount) {
+      return new Part(range, leaves, Math.min(MAX_SKETCH_CELLS, newCellCount));
+    }
   }
 
-  /** A range that differs after {@code attemptCount} repairs by sketch. */
-  private record DifferingRange(LeafRange range, int attemptCount, int cellCount, int skipCount) {}
-
-  private record SentSketch(DifferingRange target, Long2ObjectMap<Key> keysByHash) {}
+  private record SentSketch(Part part, Long2ObjectMap<Key> keysByHash) {}
 
   private final LeaderContext context;
   private final SendWindow window;
   private final StreamSender stream;
   private final FullsyncRequests requests;
   private final RepairSender repairs;
-  private final Checks checks;
+  private final Consumer<ActiveRange> onPartRepaired;
   private final Map<Long, SentSketch> sentSketches = new HashMap<>();
-  private final Deque<DifferingRange> differingRanges = new ArrayDeque<>();
+  private final Deque<Part> waitingParts = new ArrayDeque<>();
   private long lastRequestId;
   private double differencesPerLeaf;
 
@@ -54,22 +60,42 @@ final class SketchExchange {
       StreamSender stream,
       FullsyncRequests requests,
       RepairSender repairs,
-      Checks checks) {
+      Consumer<ActiveRange> onPartRepaired) {
     this.context = context;
     this.window = window;
     this.stream = stream;
     this.requests = requests;
     this.repairs = repairs;
-    this.checks = checks;
+    this.onPartRepaired = onPartRepaired;
   }
 
-  /** Adds a {@code range} that differs after {@code attemptCount} repairs by sketch. */
-  void addRange(LeafRange range, int attemptCount, int skipCount) {
-    differingRanges.add(new DifferingRange(range, attemptCount, 0, skipCount));
+  /**
+   * Divides the ascending {@code differingLeaves} of {@code range} into parts, and returns their
+   * number.
+   */
+  int addParts(ActiveRange range, List<LeafRange> differingLeaves) {
+    List<LeafRange> parts = new ArrayList<>();
+    for (LeafRange differing : differingLeaves) {
+      for (int leaf = differing.start(); leaf < differing.end(); leaf++) {
+        boolean fits =
+            !parts.isEmpty()
+                && context
+                        .getStore()
+                        .summarizeLeaves(new LeafRange(parts.getLast().start(), leaf + 1))
+                        .keyCount()
+                    <= MAX_SKETCH_KEYS;
+        parts.add(new LeafRange(fits ? parts.removeLast().start() : leaf, leaf + 1));
+      }
+    }
+    parts.forEach(leaves -> waitingParts.add(new Part(range, leaves, 0)));
+    return parts.size();
   }
 
-  boolean hasRanges() {
-    return !differingRanges.isEmpty();
+  boolean hasParts() {
+    while (!waitingParts.isEmpty() && !stream.getGaps().isActive(waitingParts.element().range)) {
+      waitingParts.remove();
+    }
+    return !waitingParts.isEmpty();
   }
 
   boolean hasCapacity() {
@@ -79,83 +105,62 @@ final class SketchExchange {
 
   void receiveSketchReply(SinkMessage.SketchReply reply, List<Key> sinkKeys) {
     SentSketch sketch = Fullsync.takeRequest(sentSketches, reply.requestId());
-    DifferingRange target = sketch.target;
-    if (reply.missingHashes() == null) {
-      differingRanges.addFirst(
-          new DifferingRange(
-              target.range,
-              target.attemptCount,
-              Math.min(MAX_SKETCH_CELLS, 3 * target.cellCount),
-              target.skipCount));
-    } else {
-      differencesPerLeaf =
-          (differencesPerLeaf
-                  + (double) (sinkKeys.size() + reply.missingHashes().size())
-                      / target.range.getLeafCount())
-              / 2;
-      TreeSet<Key> keys = new TreeSet<>(sinkKeys);
-      reply.missingHashes().stream()
-          .map(hash -> sketch.keysByHash.get((long) hash))
-          .filter(Objects::nonNull)
-          .forEach(keys::add);
-      // A delta that failed once, for example by a signature collision, would fail again.
-      RepairSender.Method method =
-          target.attemptCount == 0 ? RepairSender.Method.DELTA_ALWAYS : RepairSender.Method.WHOLE;
-      List<RepairSender.Candidate> candidates =
-          keys.stream()
-              .map(
-                  key ->
-                      new RepairSender.Candidate(
-                          key, Version.ZERO, estimateRecordBytes(target.range), false))
-              .toList();
-      repairs.addKeys(
-          target.range,
-          candidates,
-          method,
-          target.skipCount,
-          range -> checks.prepareCheck(range, target.attemptCount + 1, target.skipCount));
+    Part part = sketch.part;
+    if (!stream.getGaps().isActive(part.range)) {
+      return;
     }
+    if (reply.missingHashes() == null) {
+      waitingParts.addFirst(part.withCellCount(3 * part.cellCount));
+      return;
+    }
+    differencesPerLeaf =
+        (differencesPerLeaf
+                + (double) (sinkKeys.size() + reply.missingHashes().size())
+                    / part.leaves.getLeafCount())
+            / 2;
+    TreeSet<Key> keys = new TreeSet<>(sinkKeys);
+    reply.missingHashes().stream()
+        .map(hash -> sketch.keysByHash.get((long) hash))
+        .filter(Objects::nonNull)
+        .forEach(keys::add);
+    PartitionStore.TreeSummary summary = context.getStore().summarizeLeaves(part.leaves);
+    int recordBytes = (int) (summary.recordBytes() / Math.max(1, summary.keyCount()));
+    repairs.addKeys(
+        part.range,
+        keys.stream()
+            .map(key -> new RepairSender.Candidate(key, Version.ZERO, recordBytes, false))
+            .toList(),
+        () -> onPartRepaired.accept(part.range));
   }
 
-  /** Reads and sends the sketch of the next range, and then runs {@code onSent}. */
+  /** Reads and sends the sketch of the next part, and then runs {@code onSent}. */
   void sendSketch(Runnable onSent) {
-    DifferingRange range = differingRanges.remove();
-    int cellCount =
-        range.cellCount > 0
-            ? range.cellCount
-            : MIN_SKETCH_CELLS + (int) (2 * differencesPerLeaf * range.range.getLeafCount());
-    DifferingRange target =
-        new DifferingRange(
-            range.range,
-            range.attemptCount,
-            Math.min(cellCount, MAX_SKETCH_CELLS),
-            range.skipCount);
-    PartitionStore.TreeSummary summary = context.getStore().summarizeLeaves(target.range);
+    Part next = waitingParts.remove();
+    Part part =
+        next.cellCount > 0
+            ? next
+            : next.withCellCount(
+                MIN_SKETCH_CELLS + (int) (2 * differencesPerLeaf * next.leaves.getLeafCount()));
+    PartitionStore.TreeSummary summary = context.getStore().summarizeLeaves(part.leaves);
     StreamSender.Insertion insertion = stream.reserveInsertion();
     window
         .getScope()
         .readInBackground(
             summary.keyCount() * Fullsync.METADATA_BYTES_PER_KEY,
-            view -> RepairReader.indexRecords(view, target.range, summary.hash()),
+            view -> SketchReader.indexRecords(view, part.leaves, summary.hash()),
             keysByHash ->
                 insertion.setAction(
                     () -> {
-                      sentSketches.put(++lastRequestId, new SentSketch(target, keysByHash));
+                      sentSketches.put(++lastRequestId, new SentSketch(part, keysByHash));
                       byte[] cells =
-                          SetSketch.encodeSketch(
-                              keysByHash.keySet().toLongArray(), target.cellCount);
+                          SetSketch.encodeSketch(keysByHash.keySet().toLongArray(), part.cellCount);
                       requests.countPacket(
                           window.sendPacket(
-                              new SourceMessage.Sketch(lastRequestId, target.range, cells),
+                              new SourceMessage.Sketch(lastRequestId, part.leaves, cells),
                               List.of(),
                               SiteLink.Traffic.REPAIR),
                           0);
                       onSent.run();
                     }));
-  }
-
-  private int estimateRecordBytes(LeafRange range) {
-    PartitionStore.TreeSummary summary = context.getStore().summarizeLeaves(range);
-    return (int) (summary.recordBytes() / Math.max(1, summary.keyCount()));
   }
 }

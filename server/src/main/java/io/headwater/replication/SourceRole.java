@@ -30,6 +30,7 @@ final class SourceRole implements SiteRole {
   private final LeaderContext context;
   private final Map<String, SinkTracker> sinks = new TreeMap<>();
   private final TombstonePurger purger;
+  private final ChangeIndex changeIndex;
   private final long startNanos;
   private boolean pulling;
   private long lastMarkNanos;
@@ -41,6 +42,7 @@ final class SourceRole implements SiteRole {
     this.context = context;
     this.purger =
         new TombstonePurger(context.leader(), () -> context.getConfig().tombstoneMaxBytes());
+    this.changeIndex = new ChangeIndex(context, this::findNeededIndexStart);
     this.startNanos = context.getNanoTime();
     this.lastMarkNanos = startNanos;
     this.lastCheckpointNanos = startNanos;
@@ -52,6 +54,10 @@ final class SourceRole implements SiteRole {
   public void runTick() {
     updateSinks();
     sinks.values().forEach(SinkTracker::runTick);
+    changeIndex.extendIndex(
+        sinks.values().stream()
+            .map(SinkTracker::getSkippedThrough)
+            .reduce(Version.ZERO, Version::max));
     pulling =
         pulling
             && (context.state().restorePending || !context.hasElapsed(ADOPTION_TIMEOUT, startNanos))
@@ -235,12 +241,26 @@ final class SourceRole implements SiteRole {
         .reduce(context.getAppliedState().position(), Version::min);
   }
 
+  /**
+   * Returns the lowest position, from {@code indexStart} on, at which a sink has or may get a gap.
+   */
+  private Version findNeededIndexStart(Version indexStart) {
+    return sinks.values().stream()
+        .map(
+            sink ->
+                indexStart.isAfter(sink.getRecord().completePosition)
+                    ? Version.max(indexStart, sink.getOldestQueuedPosition())
+                    : sink.getRecord().completePosition)
+        .reduce(context.getAppliedState().position(), Version::min);
+  }
+
   private QueueCursor findQueueCursor(Version position) {
     return context.getReplica().getQueue().findCursor(position, context.getAppliedState());
   }
 
   /** Stores the sinks' progress and trims the queue to {@code queueStart}. */
   private void commitCheckpoint(QueueCursor queueStart) {
+    changeIndex.prepareTrim(queueStart);
     lastCheckpointNanos = context.getNanoTime();
     PartitionState evaluated = context.leader().getState();
     Version confirmed =

@@ -4,6 +4,7 @@ import io.headwater.binary.MalformedDataException;
 import io.headwater.codec.Statement;
 import io.headwater.partition.Change;
 import io.headwater.partition.Leader;
+import io.headwater.partition.StagedChange;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -16,7 +17,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** At a sink, turns the statements of one session into changes of the leader's entry. */
@@ -33,7 +33,11 @@ final class StatementApplier {
    */
   private static final long MAX_REJOINING_ENTRY_BYTES = 4 << 20;
 
+  /** A key's state after {@code statement}, and whether that must be staged. */
+  private record Result(Key key, Statement statement, KeyState state, boolean staged) {}
+
   private final LeaderContext context;
+  private final StagingArea staging;
   private final Leader leader;
 
   /**
@@ -43,7 +47,8 @@ final class StatementApplier {
   private final @Nullable Key[] @Nullable [] recentKeys =
       new Key[KeyReferences.WINDOW_SIZE / PAGE_SIZE][];
 
-  StatementApplier(LeaderContext context) {
+  StatementApplier(LeaderContext context, StagingArea staging) {
+    this.staging = staging;
     this.context = context;
     this.leader = context.leader();
   }
@@ -68,24 +73,12 @@ final class StatementApplier {
       rememberKey(keys.getLast(), statement, statement.version());
     }
     leader.prefetchKeys(keys);
-    boolean complete = true;
-    if (stream.checksum().isPresent()) {
-      complete = applyAtomically(keys, statements, stream.checksum().getAsInt());
-      if (!complete) {
-        openGap(LeafRange.ALL, start);
-      }
+    List<Result> results = computeStreamResults(stream, keys, statements);
+    boolean complete = results != null;
+    if (results != null) {
+      results.forEach(result -> writeResult(result, result.statement.baseVersion()));
     } else {
-      for (int index = 0; index < keys.size(); index++) {
-        Statement statement = statements.get(index);
-        complete &=
-            applyStatement(
-                keys.get(index),
-                statement,
-                statement.baseVersion(),
-                statement.version(),
-                start,
-                true);
-      }
+      openGap(start);
     }
     leader.setState(leader.getState().withPosition(end));
     return complete;
@@ -105,90 +98,102 @@ final class StatementApplier {
       }
     }
     leader.prefetchKeys(keys);
-    boolean complete = true;
-    for (int index = 0; index < keys.size(); index++) {
-      rememberKey(keys.get(index), statements.get(index), position);
-      complete &=
-          applyStatement(
-              keys.get(index),
-              statements.get(index),
-              baseVersions.get(index),
-              position,
-              position,
-              false);
-    }
-    return complete;
-  }
-
-  /**
-   * Applies all of {@code statements} if their results have {@code expectedChecksum}, and otherwise
-   * none.
-   */
-  private boolean applyAtomically(
-      List<Key> keys, List<Statement> statements, int expectedChecksum) {
-    Map<Key, KeyState> staged = new HashMap<>();
-    List<KeyState> results = new ArrayList<>(keys.size());
-    int checksum = 0;
     for (int index = 0; index < keys.size(); index++) {
       Key key = keys.get(index);
-      Statement statement = statements.get(index);
-      KeyState held = staged.containsKey(key) ? staged.get(key) : leader.getKeyState(key);
-      KeyState result =
-          isNewer(held, statement.version())
-              ? null
-              : computeResult(key, held, statement, statement.baseVersion());
-      if (result == null) {
+      rememberKey(key, statements.get(index), position);
+      Result result =
+          computeResult(key, null, statements.get(index), baseVersions.get(index), position);
+      if (result != null) {
+        writeResult(result, null);
+      } else if (!hasGap(key)) {
+        openGap(position);
         return false;
       }
-      staged.put(key, result);
-      results.add(result);
-      checksum =
-          SourceMessage.Stream.extendChecksum(
-              checksum, key, result.metadata().hash().getChecksum());
-    }
-    if (checksum != expectedChecksum) {
-      return false;
-    }
-    for (int index = 0; index < keys.size(); index++) {
-      writeResult(keys.get(index), results.get(index), statements.get(index), true);
     }
     return true;
   }
 
   /**
-   * Applies a statement that is true at {@code position} and has its own checksum.
-   *
-   * @param completePosition how far the key's leaf is complete if the statement cannot be applied
-   * @return false if that opened a gap in a leaf that had none
+   * Returns the results of a stream packet, or null if it must not be applied at all. A statement
+   * that fails where there is a gap is left out, because the comparison of that range finds its
+   * key.
    */
-  private boolean applyStatement(
+  private @Nullable List<Result> computeStreamResults(
+      SourceMessage.Stream stream, List<Key> keys, List<Statement> statements) {
+    Map<Key, Result> lastResults = new HashMap<>();
+    List<Result> results = new ArrayList<>(keys.size());
+    int checksum = 0;
+    for (int index = 0; index < keys.size(); index++) {
+      Key key = keys.get(index);
+      Statement statement = statements.get(index);
+      Result result =
+          computeResult(
+              key, lastResults.get(key), statement, statement.baseVersion(), statement.version());
+      if (result != null) {
+        lastResults.put(key, result);
+        results.add(result);
+        checksum =
+            SourceMessage.Stream.extendChecksum(
+                checksum, key, result.state.metadata().hash().getChecksum());
+      } else if (stream.checksum().isPresent() || !hasGap(key)) {
+        return null;
+      }
+    }
+    return stream.checksum().orElse(checksum) == checksum ? results : null;
+  }
+
+  /**
+   * Returns the result of {@code statement}, or null if the sink holds something newer, lacks the
+   * base of its delta, or gets another checksum.
+   *
+   * @param earlier the key's last result in this packet, which is not written yet
+   * @param baseVersion the version that the source expects the sink to hold
+   * @param position the position at which the statement is true
+   */
+  private @Nullable Result computeResult(
       Key key,
+      @Nullable Result earlier,
       Statement statement,
       @Nullable Version baseVersion,
-      Version position,
-      Version completePosition,
-      boolean streamed) {
-    KeyState held = leader.getKeyState(key);
+      Version position) {
+    KeyState held = earlier != null ? earlier.state : leader.getKeyState(key);
+    StagedChange stagedChange = earlier != null ? null : staging.findChange(key);
+    if (stagedChange != null) {
+      held = stagedChange.computeState(key, held);
+    }
     if (isNewer(held, position)) {
-      return true;
+      return null;
     }
-    boolean deferred =
-        !context.state().ownEpochs.isEmpty() && leader.getEntryBytes() > MAX_REJOINING_ENTRY_BYTES;
-    KeyState result = deferred ? null : computeResult(key, held, statement, baseVersion);
-    if (result != null
-        && (result.record() == null
-            || statement
-                .checksum()
-                .equals(OptionalInt.of(result.metadata().hash().getChecksum())))) {
-      writeResult(key, result, statement, streamed);
-      return true;
+    boolean hasBase = isBase(held, baseVersion);
+    byte[] record;
+    if (statement.kind() == Statement.Kind.DELTA) {
+      record =
+          held == null || held.record() == null || (baseVersion != null && !hasBase)
+              ? null
+              : Change.tryApplyDelta(held.record(), statement.payload());
+      if (record == null) {
+        return null;
+      }
+    } else {
+      record = Statements.getWholeRecord(statement);
     }
-    // Where the leaf has a gap already, the comparison after its repair finds this key.
-    if (context.state().coverage.hasGap(key.getLeaf())) {
-      return true;
-    }
-    openGap(new LeafRange(key.getLeaf(), key.getLeaf() + 1), completePosition);
-    return false;
+    // Without the base, the sink has missed changes of the key, and any of them may be
+    // transactional.
+    boolean staged =
+        stagedChange != null
+            || (earlier != null && earlier.staged)
+            || staging.isStagingRequired(key, held, statement.transactional() || !hasBase);
+    Version lastTransaction =
+        KeyMetadata.computeLastTransaction(
+            held == null ? null : held.metadata(),
+            statement.version(),
+            staged || statement.transactional());
+    KeyState state =
+        KeyState.createState(key, statement.version(), statement.origin(), lastTransaction, record);
+    int checksum = state.metadata().hash().getChecksum();
+    return statement.checksum().orElse(checksum) == checksum
+        ? new Result(key, statement, state, staged)
+        : null;
   }
 
   /**
@@ -199,46 +204,40 @@ final class StatementApplier {
     return held != null && held.metadata().version().isAfter(position);
   }
 
-  /**
-   * Returns the key's state after {@code statement}, or null if {@code held} is not the base of its
-   * delta.
-   */
-  private static @Nullable KeyState computeResult(
-      Key key, @Nullable KeyState held, Statement statement, @Nullable Version baseVersion) {
-    byte[] record;
-    if (statement.kind() == Statement.Kind.DELTA) {
-      if (held == null
-          || held.record() == null
-          || (baseVersion != null && !baseVersion.equals(held.metadata().version()))) {
-        return null;
-      }
-      record = Change.tryApplyDelta(held.record(), statement.payload());
-      if (record == null) {
-        return null;
-      }
-    } else {
-      record = Statements.getWholeRecord(statement);
+  /** A {@code baseVersion} that is null or zero stands for a key without a record. */
+  private static boolean isBase(@Nullable KeyState held, @Nullable Version baseVersion) {
+    return baseVersion == null || baseVersion.equals(Version.ZERO)
+        ? held == null || held.record() == null
+        : held != null && held.metadata().version().equals(baseVersion);
+  }
+
+  private void writeResult(Result result, @Nullable Version streamedBaseVersion) {
+    if (!context.state().ownEpochs.isEmpty()
+        && leader.getEntryBytes() > MAX_REJOINING_ENTRY_BYTES
+        && hasGap(result.key)) {
+      return;
     }
-    return KeyState.createState(
-        key,
-        statement.version(),
-        statement.origin(),
-        KeyMetadata.computeLastTransaction(
-            held == null ? null : held.metadata(), statement.version(), statement.transactional()),
-        record);
+    if (result.staged) {
+      staging.stageChange(result.key, result.state, streamedBaseVersion);
+    } else {
+      Statement statement = result.statement;
+      LostWriteExporter.exportIfLost(context, result.key, result.state, streamedBaseVersion);
+      leader.changeKey(
+          result.key,
+          result.state,
+          statement.kind() == Statement.Kind.DELTA ? statement.payload() : null);
+    }
   }
 
-  private void writeResult(Key key, KeyState result, Statement statement, boolean streamed) {
-    LostWriteExporter.exportIfLost(context, key, result, streamed ? statement.baseVersion() : null);
-    leader.changeKey(
-        key, result, statement.kind() == Statement.Kind.DELTA ? statement.payload() : null);
+  private boolean hasGap(Key key) {
+    return context.state().coverage.hasGap(key.getLeaf());
   }
 
-  private void openGap(LeafRange range, Version completePosition) {
+  private void openGap(Version completePosition) {
     DivergenceLog.logDivergence(
         leader.getReplica().getPartition(),
-        "cannot apply a change in %s after position=%s".formatted(range, completePosition));
-    context.state().coverage.openGap(range, completePosition);
+        "cannot apply a change after position=" + completePosition);
+    context.state().coverage.openGap(LeafRange.ALL, completePosition);
   }
 
   private Key resolveKey(Statement statement) {

@@ -239,7 +239,7 @@ final class StreamSender {
         key,
         change.version(),
         change.origin(),
-        referable ? base : null,
+        referable || hasGap ? base : null,
         checksum,
         change.kind() == Change.Kind.PUT ? change.payload() : null);
   }

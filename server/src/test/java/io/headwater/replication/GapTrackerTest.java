@@ -18,9 +18,9 @@ final class GapTrackerTest {
     var gaps = new GapTracker(new Coverage(), createVersion(10));
     assertThat(gaps.withholdChange(createChange(5, 11))).isTrue();
 
-    gaps.recordCheck(LeafRange.ALL);
+    assertThat(gaps.isAwaitingRepair(KEY, createVersion(11))).isTrue();
+    gaps.activateRange(LeafRange.ALL, Version.ZERO, new RangePhase.Comparing(0));
     assertThat(gaps.withholdChange(createChange(11, 12))).isFalse();
-    assertThat(gaps.isAwaitingRepair(KEY, createVersion(12))).isTrue();
 
     gaps.recordSkip(createVersion(12), createVersion(20));
     assertThat(gaps.withholdChange(createChange(15, 21))).isTrue();

@@ -24,7 +24,7 @@ public sealed interface Message permits SourceMessage, SinkMessage {
     SKIP,
     CHECK,
     SKETCH,
-    ASK,
+    VERSION_REQUEST,
     REPAIR,
     RESTORE_REPLY,
     ANNOUNCE,
@@ -35,7 +35,7 @@ public sealed interface Message permits SourceMessage, SinkMessage {
     ACK,
     CHECK_REPLY,
     SKETCH_REPLY,
-    ASK_REPLY,
+    VERSION_REPLY,
     RESTORE
   }
 
@@ -61,7 +61,8 @@ public sealed interface Message permits SourceMessage, SinkMessage {
       case SKETCH ->
           new SourceMessage.Sketch(
               reader.readVarint(), LeafRange.readFrom(reader), reader.readSizedBytes());
-      case ASK -> new SourceMessage.Ask(reader.readVarint(), reader.readBitSet());
+      case VERSION_REQUEST ->
+          new SourceMessage.VersionRequest(reader.readVarint(), reader.readBitSet());
       case REPAIR ->
           new SourceMessage.Repair(
               reader.readVarint(), reader.readBitSet(), Version.readFrom(reader));
@@ -73,12 +74,15 @@ public sealed interface Message permits SourceMessage, SinkMessage {
       case HELLO -> SinkMessage.Hello.readFrom(reader);
       case OFFER -> SinkMessage.Offer.readFrom(reader);
       case ACK -> SinkMessage.Ack.readFrom(reader);
-      case CHECK_REPLY -> new SinkMessage.CheckReply(reader.readVarint(), reader.readBitSet());
+      case CHECK_REPLY ->
+          new SinkMessage.CheckReply(
+              reader.readVarint(),
+              reader.readNullable(input -> input.readList(ByteReader::readLong)));
       case SKETCH_REPLY ->
           new SinkMessage.SketchReply(
               reader.readVarint(),
               reader.readNullable(input -> input.readList(ByteReader::readLong)));
-      case ASK_REPLY -> SinkMessage.AskReply.readFrom(reader);
+      case VERSION_REPLY -> SinkMessage.VersionReply.readFrom(reader);
       case RESTORE -> new SinkMessage.Restore(reader.readBoolean(), reader.readBitSet());
     };
   }

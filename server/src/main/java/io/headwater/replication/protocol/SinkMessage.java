@@ -151,11 +151,18 @@ public sealed interface SinkMessage extends Message {
     }
   }
 
-  /** Answers a {@code Check} with the indexes of the parts that differ. */
-  record CheckReply(long requestId, BitSet differingParts) implements SinkMessage {
+  /**
+   * Answers a {@code Check}.
+   *
+   * @param partHashes null if the hashes are equal; otherwise, for a binding check, the low half of
+   *     the hash of each of {@link #PART_COUNT} equal parts of the range
+   */
+  record CheckReply(long requestId, @Nullable List<Long> partHashes) implements SinkMessage {
+    public static final int PART_COUNT = 64;
+
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeEnum(Type.CHECK_REPLY).writeVarint(requestId).writeBitSet(differingParts);
+      writeHashes(partHashes, writer.writeEnum(Type.CHECK_REPLY).writeVarint(requestId));
     }
   }
 
@@ -178,40 +185,44 @@ public sealed interface SinkMessage extends Message {
    * @param version that of its record or tombstone; {@link Version#ZERO} if it has neither
    * @param signatures the block signatures of its record; empty if they are not worth sending
    */
-  record Holding(Version version, byte[] signatures) {
-    public static final Holding NOTHING = new Holding(Version.ZERO, new byte[0]);
+  record SinkKeyVersion(Version version, byte[] signatures) {
+    public static final SinkKeyVersion NOTHING = new SinkKeyVersion(Version.ZERO, new byte[0]);
   }
 
   /**
-   * Answers an {@code Ask}, in the order of its keys. Versions in {@code commonEpoch} are shorter.
+   * Answers a {@code VersionRequest}, in the order of its keys. Versions in {@code commonEpoch} are
+   * shorter.
    */
-  record AskReply(long requestId, long commonEpoch, List<Holding> holdings) implements SinkMessage {
-    static AskReply readFrom(ByteReader reader) {
+  record VersionReply(long requestId, long commonEpoch, List<SinkKeyVersion> keyVersions)
+      implements SinkMessage {
+    static VersionReply readFrom(ByteReader reader) {
       long requestId = reader.readVarint();
       long epoch = reader.readLong();
-      return new AskReply(
+      return new VersionReply(
           requestId,
           epoch,
           reader.readList(
               input ->
                   input.readBoolean()
-                      ? new Holding(Version.readRelative(input, epoch), input.readSizedBytes())
-                      : Holding.NOTHING));
+                      ? new SinkKeyVersion(
+                          Version.readRelative(input, epoch), input.readSizedBytes())
+                      : SinkKeyVersion.NOTHING));
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeEnum(Type.ASK_REPLY).writeVarint(requestId).writeLong(commonEpoch);
+      writer.writeEnum(Type.VERSION_REPLY).writeVarint(requestId).writeLong(commonEpoch);
       writer.writeList(
-          holdings,
-          (holding, output) ->
+          keyVersions,
+          (keyVersion, output) ->
               output.writeNullable(
-                  holding.version.equals(Version.ZERO) ? null : holding, this::writeHolding));
+                  keyVersion.version.equals(Version.ZERO) ? null : keyVersion,
+                  this::writeKeyVersion));
     }
 
-    private void writeHolding(Holding holding, ByteWriter writer) {
-      holding.version.writeRelative(writer, commonEpoch);
-      writer.writeSizedBytes(holding.signatures);
+    private void writeKeyVersion(SinkKeyVersion keyVersion, ByteWriter writer) {
+      keyVersion.version.writeRelative(writer, commonEpoch);
+      writer.writeSizedBytes(keyVersion.signatures);
     }
   }
 

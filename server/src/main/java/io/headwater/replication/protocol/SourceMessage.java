@@ -7,7 +7,6 @@ import io.headwater.record.LeafRange;
 import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
 import java.util.BitSet;
-import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
@@ -122,24 +121,20 @@ public sealed interface SourceMessage extends Message {
   }
 
   /**
-   * Gives the hashes of equal parts of {@code range} at the stream position. This is the only way
-   * to close a gap.
+   * Gives the hash of {@code range}, which consists of whole slot groups, at the stream position.
+   * This is the only way to close a gap.
    *
-   * @param binding whether equal parts lose their gap and the others get one
+   * @param binding whether the range loses its gap if it is equal, and otherwise gets one
    * @param tombstoneHorizon the source may lack the tombstones through this position
    */
   record Check(
-      long requestId,
-      LeafRange range,
-      List<RecordHash> hashes,
-      boolean binding,
-      Version tombstoneHorizon)
+      long requestId, LeafRange range, RecordHash hash, boolean binding, Version tombstoneHorizon)
       implements SourceMessage {
     static Check readFrom(ByteReader reader) {
       return new Check(
           reader.readVarint(),
           LeafRange.readFrom(reader),
-          reader.readList(RecordHash::readFrom),
+          RecordHash.readFrom(reader),
           reader.readBoolean(),
           Version.readFrom(reader));
     }
@@ -147,7 +142,8 @@ public sealed interface SourceMessage extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       range.writeTo(writer.writeEnum(Type.CHECK).writeVarint(requestId));
-      tombstoneHorizon.writeTo(writer.writeList(hashes, RecordHash::writeTo).writeBoolean(binding));
+      hash.writeTo(writer);
+      tombstoneHorizon.writeTo(writer.writeBoolean(binding));
     }
   }
 
@@ -163,19 +159,19 @@ public sealed interface SourceMessage extends Message {
   /**
    * Asks what the sink holds for the keys that the statements name.
    *
-   * @param retainedKeys the indexes of the keys for which the source still has the record as of the
-   *     sink's complete position
+   * @param unsignedKeys the indexes of the keys that need no signatures if the sink's record is
+   *     from its complete position, because the source still has that record or has deleted the key
    */
-  record Ask(long requestId, BitSet retainedKeys) implements SourceMessage {
+  record VersionRequest(long requestId, BitSet unsignedKeys) implements SourceMessage {
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeEnum(Type.ASK).writeVarint(requestId).writeBitSet(retainedKeys);
+      writer.writeEnum(Type.VERSION_REQUEST).writeVarint(requestId).writeBitSet(unsignedKeys);
     }
   }
 
   /**
    * Gives, as its statements, the state at the stream position of the {@code repairedKeys} of an
-   * {@link Ask}.
+   * {@link VersionRequest}.
    */
   record Repair(long requestId, BitSet repairedKeys, Version tombstoneHorizon)
       implements SourceMessage {

@@ -1,8 +1,12 @@
 package io.headwater.simulation.sites;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.headwater.partition.AppliedHeader;
+import io.headwater.partition.StagedChange;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
+import io.headwater.record.LeafRange;
 import io.headwater.storage.NodeStore;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.StoreBatch;
@@ -71,6 +75,7 @@ final class ObservedStores {
       StoreBatch batch, PartitionStore store, PartitionLog log, CommitHistory history) {
     long startIndex = AppliedHeader.loadHeader(store).index();
     List<CommitHistory.KeyChange> changes = new ArrayList<>();
+    List<CommitHistory.KeyChange> recorded = listPublishedChanges(store);
     return decorate(
         StoreBatch.class,
         batch,
@@ -80,13 +85,23 @@ final class ObservedStores {
             case "changeKey" ->
                 changes.add(
                     new CommitHistory.KeyChange((Key) arguments[0], (KeyState) arguments[2]));
-            case "commit" ->
-                history.recordBatch(
-                    log,
-                    startIndex,
-                    changes,
-                    AppliedHeader.loadHeader(store),
-                    store.getTombstoneBytes());
+            case "commit" -> {
+              changes.addAll(listPublishedChanges(store));
+              assertThat(changes.subList(0, recorded.size()))
+                  .map(DurableLinearizableSource::hashChange)
+                  .isEqualTo(recorded.stream().map(DurableLinearizableSource::hashChange).toList());
+              history.recordBatch(
+                  log,
+                  startIndex,
+                  changes.subList(recorded.size(), changes.size()),
+                  AppliedHeader.loadHeader(store),
+                  store.getTombstoneBytes());
+            }
+            case "deleteRow" -> {
+              if (arguments[0] == Table.STAGED_CHANGES) {
+                history.log.countEvent("published staged changes");
+              }
+            }
             case "putRow" -> {
               if (arguments[0] == Table.QUEUE) {
                 log.maxQueueRowBytes =
@@ -97,6 +112,25 @@ final class ObservedStores {
           }
           return result;
         });
+  }
+
+  /**
+   * Returns the staged changes that reads already see. They count as changes of the batch that
+   * publishes them; the next changes of the store must be these, in this order.
+   */
+  private static List<CommitHistory.KeyChange> listPublishedChanges(PartitionStore store) {
+    List<CommitHistory.KeyChange> changes = new ArrayList<>();
+    LeafRange leaves = AppliedHeader.loadHeader(store).state().publishingLeaves();
+    if (leaves != null) {
+      StagedChange.scanChanges(
+          store,
+          leaves,
+          null,
+          (key, change) ->
+              changes.add(
+                  new CommitHistory.KeyChange(key, change.computeState(key, store.getState(key)))));
+    }
+    return changes;
   }
 
   private static Object invokeMethod(Method method, Object target, Object[] arguments) {

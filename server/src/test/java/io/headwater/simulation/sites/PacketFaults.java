@@ -66,8 +66,8 @@ final class PacketFaults {
       case SourceMessage.Skip _ -> deployment.log.countEvent("skips after an overflow");
       case SourceMessage.Repair _ -> deployment.log.countEvent("repair chunks");
       case SourceMessage.Start start -> countSkippedBacklog(node.site, packet.partition(), start);
-      case SourceMessage.Check check when check.hashes().size() > 1 ->
-          deployment.log.countEvent("tree descents");
+      case SinkMessage.CheckReply reply when reply.partHashes() != null ->
+          deployment.log.countEvent("differing ranges");
       case SinkMessage.Offer offer when offer.nextHash() != 0 ->
           deployment.log.countEvent("offers with a further page");
       case SinkMessage.Offer offer ->

@@ -27,6 +27,7 @@ final class ThreeSiteSimulationTest {
             "adopted deletes",
             "offers with key lists",
             "sketches",
+            "published staged changes",
             "skips after an overflow",
             "skips by the catch-up policy",
             "sink resets",

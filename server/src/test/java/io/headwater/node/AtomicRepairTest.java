@@ -1,0 +1,158 @@
+package io.headwater.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.partition.AppliedHeader;
+import io.headwater.record.Key;
+import io.headwater.record.Records;
+import io.headwater.simulation.SimulatedBottleneck;
+import io.headwater.storage.PartitionStore;
+import io.headwater.storage.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A sink shows a transaction whole, also when its repair takes many packets and log entries. */
+class AtomicRepairTest {
+  private static final List<String> NAMES =
+      IntStream.range(0, 3_000).mapToObj(index -> "{guild}:" + index).toList();
+  private static final int LAST_ROUND = 8;
+
+  private CoreDeployment deployment;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1GiB", "16KiB"})
+  void readsSeeWholeTransactionsDuringTheRepair(String queueBound) {
+    healAfterTransactions(queueBound);
+    boolean publicationSeen = false;
+    Set<Integer> rounds;
+    do {
+      publicationSeen |= isPublishing();
+      rounds = readRounds();
+      assertThat(rounds).hasSize(1);
+      deployment.simulator.runFor(Duration.ofMillis(5));
+    } while (!rounds.contains(LAST_ROUND));
+
+    assertThat(publicationSeen).isTrue();
+    assertThat(deployment.waitUntilStreaming("a-1").sinks().getFirst().fullsyncKeysSent())
+        .isEqualTo(NAMES.size());
+  }
+
+  @Test
+  void promotionDiscardsAnUnfinishedRepair() {
+    healAfterTransactions("16KiB");
+    deployment.simulator.runUntil(
+        () -> countStagedChanges() > NAMES.size() / 3, CoreDeployment.TIMEOUT);
+    deployment.configs.getNodeNames("a").forEach(deployment::crashNode);
+    deployment.cutSite("a");
+
+    promoteSink();
+
+    assertThat(readRounds()).containsExactly(0);
+    assertThat(countStagedChanges()).isZero();
+  }
+
+  @Test
+  void publicationSurvivesACrashOfTheSiteAndAPromotion() {
+    healAfterTransactions("16KiB");
+    deployment.simulator.runUntil(
+        () -> isPublishing() && countStagedChanges() < NAMES.size(), CoreDeployment.TIMEOUT);
+    deployment.cutSite("a");
+    deployment.configs.getNodeNames("b").forEach(deployment::crashNode);
+    deployment.configs.getNodeNames("b").forEach(deployment::startNode);
+
+    promoteSink();
+
+    assertThat(readRounds()).containsExactly(LAST_ROUND);
+    assertThat(countStagedChanges()).isZero();
+  }
+
+  private void healAfterTransactions(String queueBound) {
+    deployment =
+        new CoreDeployment(
+            1, List.of("a", "b"), 3, 1, "queue_max_bytes = \"" + queueBound + "\"\n");
+    deployment.waitUntilStreaming("a-1");
+    deployment.waitUntilReady();
+    for (String name : NAMES) {
+      assertThat(deployment.awaitResult(deployment.submitRecord("a-1", name, createRecord(0))))
+          .isNull();
+    }
+    deployment.waitUntilStreaming("a-1");
+    deployment.cutSite("a");
+    // The session must have ended, or it would resume its stream after the cut.
+    deployment.simulator.runFor(Duration.ofSeconds(10));
+    IntStream.rangeClosed(1, LAST_ROUND).forEach(this::writeRound);
+    var link = new SimulatedBottleneck(deployment.simulator, 50_000);
+    for (String source : deployment.configs.getNodeNames("a")) {
+      deployment
+          .configs
+          .getNodeNames("b")
+          .forEach(sink -> deployment.network.setBottleneck(source, sink, link));
+    }
+    deployment.network.healAll();
+  }
+
+  private void writeRound(int round) {
+    var write =
+        deployment.submitOperation(
+            "a-1",
+            NAMES,
+            true,
+            keyspace ->
+                NAMES.forEach(name -> keyspace.putRecord(createKey(name), createRecord(round))));
+    assertThat(deployment.awaitResult(write)).isNull();
+  }
+
+  /**
+   * Returns the rounds that wrote the records that one read of every tenth key gets at the sink.
+   */
+  private Set<Integer> readRounds() {
+    List<String> names = NAMES.stream().filter(name -> name.endsWith("0")).toList();
+    Set<Integer> rounds = new TreeSet<>();
+    var read =
+        deployment.submitOperation(
+            "b-1",
+            names,
+            false,
+            keyspace ->
+                names.stream()
+                    .map(name -> keyspace.getRecord(createKey(name)))
+                    .forEach(record -> rounds.add((int) record[record.length - 1])));
+    assertThat(deployment.awaitResult(read)).isNull();
+    return rounds;
+  }
+
+  private void promoteSink() {
+    deployment.waitForStatus("b-1", status -> status.unavailablePartitions().isEmpty());
+    deployment.awaitResult(deployment.getOperations("b-1").promoteSite(false, 0));
+  }
+
+  private boolean isPublishing() {
+    return AppliedHeader.loadHeader(getSinkStore()).state().publishingLeaves() != null;
+  }
+
+  private int countStagedChanges() {
+    List<byte[]> rowKeys = new ArrayList<>();
+    getSinkStore().scanTable(Table.STAGED_CHANGES, new byte[0], (rowKey, _) -> rowKeys.add(rowKey));
+    return rowKeys.size();
+  }
+
+  private PartitionStore getSinkStore() {
+    return deployment.getCore("b-1").findPartition(0).getReplica().getStore();
+  }
+
+  private static Key createKey(String name) {
+    return new Key(name.getBytes(UTF_8));
+  }
+
+  private static byte[] createRecord(int round) {
+    return Records.createRecord(0, Records.NO_EXPIRY, new byte[] {(byte) round}, 0, 1);
+  }
+}
