@@ -83,6 +83,15 @@ final class GatewayDialer {
     }
   }
 
+  /** Tries the gateway after that of {@code unresponsive}, unless an attempt is under way. */
+  void dialOtherGateway(OutboundConnection unresponsive) {
+    List<String> addresses = site.getAddresses();
+    if (addresses.size() > 1 && attempts.stream().allMatch(this::isPreferred)) {
+      int index = (addresses.indexOf(unresponsive.getAddress()) + 1) % addresses.size();
+      attempts.add(new OutboundConnection(node, site, addresses.get(index), owner));
+    }
+  }
+
   void removeAttempt(OutboundConnection connection) {
     attempts.remove(connection);
     if (connection.wasHandshakeTooSlow()) {

@@ -27,6 +27,10 @@ final class OutboundConnection implements Network.Listener {
 
   private static final int HANDSHAKE_TIMEOUT_TICKS = 12;
   private static final int SILENCE_TIMEOUT_TICKS = 8;
+
+  /** After this many silent ticks, any other gateway that answers takes over. */
+  private static final int UNRESPONSIVE_TICKS = 3;
+
   private static final int MIN_CHUNK_BYTES = 256;
   private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final int CHUNKS_PER_WINDOW = 16;
@@ -125,6 +129,10 @@ final class OutboundConnection implements Network.Listener {
     return unsentBytes == 0
         && window.getAcknowledgedBytes() >= sentBytesThroughLastFrame
         && undecodedFrameCount == 0;
+  }
+
+  boolean isUnresponsive() {
+    return silentTickCount >= UNRESPONSIVE_TICKS;
   }
 
   boolean hasHandshakeTimedOut() {

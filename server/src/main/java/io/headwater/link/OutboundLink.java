@@ -148,6 +148,9 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
     if (pump != null) {
       pump.getConnection().handleTick();
     }
+    if (pump != null && successor == null && pump.getConnection().isUnresponsive()) {
+      dialer.dialOtherGateway(pump.getConnection());
+    }
     backlogShare += ((queue.isBacklogged() ? 1 : 0) - backlogShare) * BACKLOG_WEIGHT_PER_TICK;
     publishPathState();
   }
@@ -230,9 +233,14 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
     lastRefusal = "";
     if (pump == null) {
       activateConnection(connection);
-    } else {
+    } else if (pump.getConnection().isUnresponsive()) {
+      successor = connection;
+      pump.getConnection().onClose("no reply, while " + connection.getAddress() + " answers");
+    } else if (dialer.isPreferred(connection)) {
       successor = connection;
       advance();
+    } else {
+      connection.close();
     }
   }
 

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -117,12 +118,22 @@ class LinkHubTest {
   }
 
   @Test
-  void survivesShortPauseOfTheGatewayAndItsOwn() {
-    for (String host : List.of("b1", "a1")) {
+  void replacesAHungGatewayWithinOneSecond() {
+    sites.getNode("b1").process().pause();
+    simulator.runUntil(() -> getGateway().equals("b2:link"), ONE_SECOND);
+  }
+
+  @Test
+  void survivesShortPausesOfTheGatewayOfItsSiteAndItsOwn() {
+    for (var pause :
+        List.of(
+            Map.entry(List.of("b1"), 500),
+            Map.entry(sites.getHosts("b"), 1200),
+            Map.entry(List.of("a1"), 4000))) {
       long connectionNumber = link.getConnectionNumber();
-      sites.getNode(host).process().pause();
-      simulator.runFor(Duration.ofMillis(host.equals("a1") ? 4000 : 1200));
-      sites.getNode(host).process().resume();
+      pause.getKey().forEach(host -> sites.getNode(host).process().pause());
+      simulator.runFor(Duration.ofMillis(pause.getValue()));
+      pause.getKey().forEach(host -> sites.getNode(host).process().resume());
       simulator.runFor(ONE_SECOND);
       assertThat(link.getConnectionNumber()).isEqualTo(connectionNumber);
     }
