@@ -92,7 +92,8 @@ public final class LinkHub {
             schedulerFactory.apply("link-encode-" + remoteSite),
             schedulerFactory.apply("link-decode-" + remoteSite),
             new LinkCounters(),
-            new LinkCounters());
+            new LinkCounters(),
+            new RepairBacklog());
     sites.put(remoteSite, site);
     var link =
         new OutboundLink(
@@ -141,6 +142,12 @@ public final class LinkHub {
     if (usage != null) {
       router.broadcastCapUsage(usage);
     }
+    for (SiteContext site : sites.values()) {
+      double partitionCount = site.repairBacklog().finishTick(node.clock().getNanoTime());
+      if (partitionCount > 0) {
+        router.broadcastRepairBacklog(site.name(), partitionCount);
+      }
+    }
     gateway.handleTick();
     links.values().forEach(OutboundLink::handleTick);
     OutboundLink relay = findRelay();
@@ -168,6 +175,15 @@ public final class LinkHub {
     @Override
     public void onDrainRequest() {
       node.ioScheduler().execute(LinkHub.this::pauseForDrain);
+    }
+
+    @Override
+    public void onRepairBacklog(int nodeId, SiteContext site, double partitionCount) {
+      node.ioScheduler()
+          .execute(
+              () ->
+                  site.repairBacklog()
+                      .recordReport(nodeId, partitionCount, node.clock().getNanoTime()));
     }
 
     @Override

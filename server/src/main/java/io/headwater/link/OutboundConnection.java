@@ -223,7 +223,7 @@ final class OutboundConnection implements Network.Listener {
   private void handleStatus(Status status) {
     undecodedFrameCount = status.undecodedFrameCount();
     if (status.arrivalMicros() != Status.NO_ARRIVAL) {
-      window.setWeight(node.share().getWeight());
+
       window.recordAcknowledgement(status.arrivalMicros() * 1000, node.clock().getNanoTime());
     }
     sendChunks();

@@ -101,7 +101,11 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
           "packet has %d bytes; the limit is %d"
               .formatted(packet.byteCount(), FrameEncoder.MAX_FRAME_BYTES));
     }
-    arbiter.chargeQueuedPacket(packet);
+    arbiter.chargeQueuedPacket(
+        packet,
+        packet.traffic() == Traffic.REPAIR
+            ? site.repairBacklog().getPartitionWeight(packet.packet().partition())
+            : 1);
     if (queue.addPacket(packet)) {
       node.ioScheduler().execute(this::advance);
     }
@@ -146,6 +150,9 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
       successor.handleTick();
     }
     if (pump != null) {
+      pump.getConnection()
+          .getWindow()
+          .setWeight(site.repairBacklog().getNodeWeight(node.share().getWeight()));
       pump.getConnection().handleTick();
     }
     if (pump != null && successor == null && pump.getConnection().isUnresponsive()) {

@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
  * packets:        version:u8 | 0:u8 | remoteSite:string | packets in {@link ForwardCodec}'s encoding
  * drain request:  version:u8 | 1:u8
  * cap usage:      version:u8 | 2:u8 | shareRate:varint | sentRate:varint
+ * repair backlog: version:u8 | 3:u8 | remoteSite:string | thousandths of a partition:varint
  * </pre>
  */
 final class PacketRouter {
@@ -31,6 +32,7 @@ final class PacketRouter {
   private static final int PACKETS = 0;
   private static final int DRAIN_REQUEST = 1;
   private static final int CAP_USAGE = 2;
+  private static final int REPAIR_BACKLOG = 3;
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   /** The bound of forwarded messages that wait for a decode scheduler. */
@@ -41,6 +43,8 @@ final class PacketRouter {
     void onDrainRequest();
 
     void onCapUsage(int nodeId, CapUsage usage);
+
+    void onRepairBacklog(int nodeId, SiteContext site, double partitionCount);
   }
 
   private final PeerNetwork peers;
@@ -105,11 +109,21 @@ final class PacketRouter {
         .forEach(nodeId -> peers.send(nodeId, PeerNetwork.Channel.FORWARD, message));
   }
 
-  /** Sends {@code usage} to the other nodes that lead a partition. */
   void broadcastCapUsage(CapUsage usage) {
     ByteWriter writer = startMessage(CAP_USAGE);
     usage.writeTo(writer);
-    byte[] message = writer.toByteArray();
+    sendToOtherLeaders(writer.toByteArray());
+  }
+
+  void broadcastRepairBacklog(String remoteSite, double partitionCount) {
+    sendToOtherLeaders(
+        startMessage(REPAIR_BACKLOG)
+            .writeString(remoteSite)
+            .writeVarint(Math.round(1000 * partitionCount))
+            .toByteArray());
+  }
+
+  private void sendToOtherLeaders(byte[] message) {
     countLeaders().keySet().stream()
         .filter(nodeId -> nodeId != peers.getLocalNodeId())
         .forEach(nodeId -> peers.send(nodeId, PeerNetwork.Channel.FORWARD, message));
@@ -144,16 +158,24 @@ final class PacketRouter {
     switch (type) {
       case DRAIN_REQUEST -> pacingListener.onDrainRequest();
       case CAP_USAGE -> pacingListener.onCapUsage(nodeId, CapUsage.readFrom(reader));
+      case REPAIR_BACKLOG ->
+          pacingListener.onRepairBacklog(
+              nodeId, findSite(reader.readString()), reader.readVarintAsInt() / 1000.0);
       case PACKETS -> submitForwardedPackets(reader.readString(), reader);
       default -> throw new MalformedDataException("forwarded message has unknown type=" + type);
     }
   }
 
-  private void submitForwardedPackets(String remoteSite, ByteReader reader) {
+  private SiteContext findSite(String remoteSite) {
     SiteContext site = sites.get(remoteSite);
     if (site == null) {
       throw new MalformedDataException("replication.sites does not list site " + remoteSite);
     }
+    return site;
+  }
+
+  private void submitForwardedPackets(String remoteSite, ByteReader reader) {
+    SiteContext site = findSite(remoteSite);
     int byteCount = reader.getBuffer().length;
     if (waitingBytes.get() < MAX_WAITING_BYTES) {
       waitingBytes.addAndGet(byteCount);

@@ -67,6 +67,16 @@ final class RoutedLink implements SiteLink {
   }
 
   @Override
+  public boolean isLinkLimited() {
+    return path.link.getPathState().linkLimited();
+  }
+
+  @Override
+  public void reportRepairBacklog(int partition, double fraction) {
+    site.repairBacklog().recordPartition(partition, fraction);
+  }
+
+  @Override
   public double getCompressionRatio(Traffic traffic) {
     return path.link.getCompressionRatio(traffic);
   }

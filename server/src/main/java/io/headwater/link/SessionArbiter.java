@@ -10,8 +10,8 @@ import java.util.Map;
  * Divides one connection's capacity for each kind of traffic among the sessions. Thread-safe.
  *
  * <ul>
- *   <li>Partitions get equal bytes, so a full link makes all of them lag equally instead of
- *       starving those that poll last (journal/overload.md).
+ *   <li>Partitions get equal bytes per weight, so a full link makes all of them lag equally instead
+ *       of starving those that poll last (journal/overload.md).
  *   <li>On a relay connection, the sinks of a partition get equal literal bytes. A session that
  *       trails another sends only references, so it has priority until it has caught up, and both
  *       stay within the {@link StatementCache} (journal/relay.md).
@@ -44,10 +44,12 @@ final class SessionArbiter {
         .admitSender(destinationSite, partitionAdmitted, 0, nowNanos);
   }
 
-  synchronized void chargeQueuedPacket(RoutedPacket packet) {
+  synchronized void chargeQueuedPacket(RoutedPacket packet, double weight) {
     getPartitionShare(packet.traffic())
         .chargeBytes(
-            packet.packet().partition(), packet.byteCount(), 2 * queue.getThresholdBytes());
+            packet.packet().partition(),
+            (long) (packet.byteCount() / weight),
+            2 * queue.getThresholdBytes());
   }
 
   synchronized void chargeEncodedPacket(RoutedPacket packet, long literalBytes) {

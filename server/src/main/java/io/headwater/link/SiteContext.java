@@ -16,7 +16,8 @@ record SiteContext(
     Scheduler encodeScheduler,
     Scheduler decodeScheduler,
     LinkCounters sent,
-    LinkCounters received) {
+    LinkCounters received,
+    RepairBacklog repairBacklog) {
   boolean isRemoved() {
     return getAddresses().isEmpty();
   }

@@ -47,6 +47,15 @@ public interface SiteLink {
     return Double.POSITIVE_INFINITY;
   }
 
+  /** Returns whether the link's capacity, and not a processor, has recently held packets back. */
+  boolean isLinkLimited();
+
+  /**
+   * States that the positive {@code fraction} of {@code partition} awaits repair. Repeat it with
+   * every poll.
+   */
+  void reportRepairBacklog(int partition, double fraction);
+
   /** Returns the recent ratio of link bytes to {@link Packet#estimateBytes} for {@code traffic}. */
   double getCompressionRatio(Traffic traffic);
 }

@@ -21,6 +21,7 @@ import io.headwater.partition.ReplicaContext;
 import io.headwater.raft.Membership;
 import io.headwater.raft.RaftHost;
 import io.headwater.replication.ReadAdmission;
+import io.headwater.replication.RepairCache;
 import io.headwater.replication.ReplicatedPartition;
 import io.headwater.replication.ReplicationConfig;
 import io.headwater.replication.ReplicationContext;
@@ -123,7 +124,8 @@ public final class NodeCore implements KeyValueService {
                 links::getLink,
                 controlPlane::getDirective,
                 controlPlane::observeEpoch,
-                new ReadAdmission()));
+                new ReadAdmission(),
+                new RepairCache(config.node().memoryBytes() / 64)));
     mesh.listen(config.node().listenAddresses().peer().toString());
     links.listen(config.node().listenAddresses().link().toString());
     controlPlane.start();

@@ -1,6 +1,7 @@
 package io.headwater.replication;
 
 import io.headwater.binary.MalformedDataException;
+import io.headwater.codec.Statement;
 import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
@@ -72,6 +73,9 @@ final class Fullsync {
     repairs.advanceRepairs();
     if (gaps.getCoverage().hasGap()) {
       rootCheckNeeded = true;
+      double backlog = 1 - gaps.getCoverage().getCurrentFraction();
+      window.getLink().reportRepairBacklog(context.getReplica().getPartition(), backlog);
+      window.getScope().setReadPriority(backlog);
       if (!reading && repairs.isReadyForKeys() && hasRangeToRead()) {
         reading = true;
         window.getScope().requestReadAdmission(this::readNextRange);
@@ -86,8 +90,8 @@ final class Fullsync {
     advanceFullsync();
   }
 
-  void receiveVersionReply(SinkMessage.VersionReply reply) {
-    repairs.receiveVersionReply(reply);
+  void receiveVersionReply(SinkMessage.VersionReply reply, List<Statement> records) {
+    repairs.receiveVersionReply(reply, records);
     advanceFullsync();
   }
 

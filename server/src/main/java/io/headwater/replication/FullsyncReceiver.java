@@ -1,7 +1,9 @@
 package io.headwater.replication;
 
 import io.headwater.binary.MalformedDataException;
+import io.headwater.codec.Packet;
 import io.headwater.codec.Statement;
+import io.headwater.link.SiteLink;
 import io.headwater.partition.PartitionState;
 import io.headwater.partition.Role;
 import io.headwater.partition.StagedChange;
@@ -9,7 +11,7 @@ import io.headwater.partition.StagedView;
 import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
-import io.headwater.replication.protocol.Coverage;
+import io.headwater.replication.protocol.Reply;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
@@ -37,6 +39,7 @@ final class FullsyncReceiver {
   private final StagingArea staging;
   private final ReplicationState state;
   private final Map<Long, RequestedKeys> requestedKeys = new HashMap<>();
+  private double replyCreditBytes;
 
   FullsyncReceiver(
       LeaderContext context,
@@ -138,28 +141,41 @@ final class FullsyncReceiver {
           "more than " + requestedKeys.size() + " version requests await their repairs");
     }
     requestedKeys.put(request.requestId(), new RequestedKeys(keys, List.of()));
-    Coverage coverage = state.coverage.createCopy();
+
     Version position = context.getAppliedState().position();
+
+    var reader = new SinkVersionReader(state.coverage.createCopy(), position);
     boolean staged = staging.hasChanges(LeafRange.ALL);
     // The source sends no repair before this answer, so the background rate limit also paces
     // repairs.
     scope.readInBackground(
         keys.size() * THROTTLED_BYTES_PER_REPAIR,
         view ->
-            RepairReader.readKeyVersions(
-                staged ? new StagedView(view, LeafRange.ALL) : view,
-                keys,
-                request,
-                coverage,
-                position),
-        keyVersions -> {
+            reader.readAnswer(
+                staged ? new StagedView(view, LeafRange.ALL) : view, keys, request.unsignedKeys()),
+        answer -> {
           requestedKeys.put(
               request.requestId(),
               new RequestedKeys(
-                  keys, keyVersions.stream().map(SinkMessage.SinkKeyVersion::version).toList()));
-          channel.sendMessage(
-              new SinkMessage.VersionReply(request.requestId(), position.epoch(), keyVersions));
+                  keys,
+                  answer.keyVersions().stream().map(SinkMessage.SinkKeyVersion::version).toList()));
+          sendAnswer(request, answer, position.epoch());
         });
+  }
+
+  private void sendAnswer(
+      SourceMessage.VersionRequest request, SinkVersionReader.Answer answer, long epoch) {
+    // Unused credit expires, so that no burst delays the acknowledgements behind it.
+    replyCreditBytes =
+        Math.min(replyCreditBytes, request.replyCreditBytes()) + request.replyCreditBytes();
+    Reply reply = answer.createReply(request.requestId(), epoch, replyCreditBytes > 0);
+    Packet packet =
+        channel.sendPacket(reply.message(), reply.statements(), SiteLink.Traffic.STREAM);
+    if (request.replyCreditBytes() > 0) {
+      replyCreditBytes -=
+          (double) packet.estimateBytes()
+              * channel.getLink().getCompressionRatio(SiteLink.Traffic.STREAM);
+    }
   }
 
   /** Returns false if {@code repair} opened a gap that the source does not know of. */

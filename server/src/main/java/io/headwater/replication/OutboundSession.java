@@ -133,7 +133,7 @@ final class OutboundSession {
           requirePhase(fullsync, message)
               .receiveSketchReply(reply, Statements.getKeys(packet.statements()));
       case SinkMessage.VersionReply reply ->
-          requirePhase(fullsync, message).receiveVersionReply(reply);
+          requirePhase(fullsync, message).receiveVersionReply(reply, packet.statements());
       case SinkMessage.Restore restore ->
           LostWriteRestore.applyWrites(
               context, sink.isAcceptingWrites(), restore, packet.statements(), window::sendMessage);

@@ -1,8 +1,9 @@
 package io.headwater.replication;
 
 import io.headwater.partition.Leader;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
 
 /**
  * Bounds how many of a node's fullsync reads wait for the background rate limit. A session's stream
@@ -13,17 +14,24 @@ public final class ReadAdmission {
   /** Twice the most background threads, so that they have work while partitions start reads. */
   private static final int MAX_ADMITTED_COUNT = 8;
 
-  private record Request(Leader leader, Runnable task) {}
+  /** The number of earlier requests that one of the highest priority passes. */
+  private static final int MAX_PASSED_REQUESTS = 64;
 
-  private final Deque<Request> waitingRequests = new ArrayDeque<>();
+  private record Request(double rank, Leader leader, Runnable task) {}
+
+  private final Queue<Request> waitingRequests =
+      new PriorityQueue<>(Comparator.comparingDouble(Request::rank));
+  private long requestCount;
   private int admittedCount;
 
   /**
    * Runs {@code task}, which may start one background read, as a later task of {@code leader}.
-   * Requests are admitted in their order.
+   *
+   * @param priority from 0 to 1: the share of the partition that awaits repair
    */
-  synchronized void requestAdmission(Leader leader, Runnable task) {
-    waitingRequests.add(new Request(leader, task));
+  synchronized void requestAdmission(Leader leader, double priority, Runnable task) {
+    waitingRequests.add(
+        new Request((double) requestCount++ - priority * MAX_PASSED_REQUESTS, leader, task));
     admitRequest();
   }
 

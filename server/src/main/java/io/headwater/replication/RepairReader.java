@@ -8,24 +8,33 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
-import io.headwater.replication.protocol.Coverage;
-import io.headwater.replication.protocol.SinkMessage;
-import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.replication.RepairSender.Method;
+import io.headwater.replication.protocol.SinkMessage.SinkKeyVersion;
 import io.headwater.replication.protocol.Statements;
 import io.headwater.storage.PartitionView;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The storage reads of fullsync. They run in the background, on snapshots. */
-final class RepairReader {
-  /** Below this size, a record costs no more than its signatures and a delta. */
-  private static final int MIN_SIGNED_RECORD_BYTES = 96;
+/**
+ * Reads the repairs of one chunk of keys, in the background.
+ *
+ * @param view the partition at {@code position}
+ * @param retained the retained snapshot, if there is one
+ * @param transactional tells whether a key has changed in a transaction that the sink may lack
+ */
+record RepairReader(
+    PartitionView view,
+    @Nullable PartitionView retained,
+    RepairCache cache,
+    Version position,
+    Method method,
+    Predicate<KeyMetadata> transactional) {
 
   /**
    * Records may be far larger than when their keys were listed. The keys past this size are left
@@ -33,125 +42,100 @@ final class RepairReader {
    */
   private static final int MAX_REPAIR_BYTES = 4 << 20;
 
-  /** The statements for the keys at the indexes {@code repairedKeys}. */
-  record Repairs(BitSet repairedKeys, List<Statement> statements) {}
-
-  private RepairReader() {}
-
-  /**
-   * At a sink, answers {@code request} about {@code keys}, given the sink's {@code coverage} at
-   * {@code position}.
-   */
-  static List<SinkMessage.SinkKeyVersion> readKeyVersions(
-      PartitionView view,
-      List<Key> keys,
-      SourceMessage.VersionRequest request,
-      Coverage coverage,
-      Version position) {
-    List<SinkMessage.SinkKeyVersion> keyVersions = new ArrayList<>(keys.size());
-    for (int index = 0; index < keys.size(); index++) {
-      Key key = keys.get(index);
-      KeyMetadata metadata = view.getMetadata(key);
-      if (metadata == null) {
-        keyVersions.add(SinkMessage.SinkKeyVersion.NOTHING);
-        continue;
-      }
-      boolean sourceHasRecord =
-          request.unsignedKeys().get(index)
-              && !metadata.version().isAfter(coverage.getCompletePosition(key.getLeaf(), position));
-      byte[] record =
-          sourceHasRecord || metadata.recordBytes() < MIN_SIGNED_RECORD_BYTES
-              ? null
-              : view.getRecord(key);
-      keyVersions.add(
-          new SinkMessage.SinkKeyVersion(
-              metadata.version(),
-              record == null
-                  ? SinkMessage.SinkKeyVersion.NOTHING.signatures()
-                  : BlockSignatures.computeSignatures(record)));
-    }
-    return keyVersions;
-  }
-
-  /**
-   * Returns the state of {@code keys} in {@code view}, which is at {@code position}, for a sink
-   * with {@code keyVersions}.
-   */
-  static Repairs readRepairs(
-      PartitionView view,
-      @Nullable PartitionView retained,
-      Version position,
-      List<Key> keys,
-      List<SinkMessage.SinkKeyVersion> keyVersions,
-      RepairSender.Method method,
-      Predicate<KeyMetadata> transactional) {
-    Repairs repairs = new Repairs(new BitSet(), new ArrayList<>());
+  /** Returns the repairs of {@code keys}, by index, for a sink that holds {@code keyVersions}. */
+  SortedMap<Integer, Statement> readRepairs(List<Key> keys, List<SinkKeyVersion> keyVersions) {
     Map<Key, @Nullable KeyState> states = new HashMap<>();
-    view.loadStates(keys, states, MAX_REPAIR_BYTES);
+    view.loadStates(
+        keys.stream().filter(key -> !hasCachedDelta(key)).toList(), states, MAX_REPAIR_BYTES);
+    SortedMap<Integer, Statement> repairs = new TreeMap<>();
     long recordBytes = 0;
     for (int index = 0; index < keys.size() && recordBytes < MAX_REPAIR_BYTES; index++) {
       Key key = keys.get(index);
-      KeyState state = states.containsKey(key) ? states.get(key) : view.getState(key);
-      SinkMessage.SinkKeyVersion keyVersion = keyVersions.get(index);
-      if (state == null) {
-        repairs.statements.add(
+      SinkKeyVersion held = keyVersions.get(index);
+      KeyState state =
+          states.containsKey(key) || hasCachedDelta(key) ? states.get(key) : view.getState(key);
+      KeyMetadata metadata = state != null ? state.metadata() : view.getMetadata(key);
+      if (metadata == null) {
+        repairs.put(
+            index,
             Statements.createWhole(null, position, Version.ZERO, null, OptionalInt.empty(), null)
                 .withTransactional(true));
-      } else if (method != RepairSender.Method.DELTA_IF_CHANGED
-          || !state.metadata().version().equals(keyVersion.version())) {
-        byte[] record = state.record();
-        byte[] delta =
-            record == null || method == RepairSender.Method.WHOLE
-                ? null
-                : encodeDelta(retained, key, keyVersion, record);
-        recordBytes += state.metadata().recordBytes();
-        repairs.statements.add(
-            createStatement(state, delta).withTransactional(transactional.test(state.metadata())));
-      } else {
-        continue;
+      } else if (method != Method.DELTA_IF_CHANGED || !metadata.version().equals(held.version())) {
+        recordBytes += metadata.recordBytes();
+        repairs.put(
+            index,
+            createStatement(key, metadata, state, held)
+                .withTransactional(transactional.test(metadata)));
       }
-      repairs.repairedKeys.set(index);
     }
     return repairs;
   }
 
-  /** A delta's base is the version that the sink reported, so the statement does not repeat it. */
-  private static Statement createStatement(KeyState state, byte @Nullable [] delta) {
-    KeyMetadata metadata = state.metadata();
-    OptionalInt checksum = OptionalInt.of(metadata.hash().getChecksum());
-    return delta != null && delta.length < metadata.recordBytes()
-        ? new Statement(
-            Statement.Kind.DELTA,
-            null,
-            metadata.version(),
-            metadata.origin(),
-            null,
-            checksum,
-            delta)
-        : Statements.createWhole(
-            null, metadata.version(), metadata.origin(), null, checksum, state.record());
+  private boolean hasCachedDelta(Key key) {
+    RepairCache.Entry cached = cache.findEntry(key);
+    return cached != null && cached.delta() != null;
   }
 
-  private static byte @Nullable [] encodeDelta(
-      @Nullable PartitionView retained,
-      Key key,
-      SinkMessage.SinkKeyVersion keyVersion,
-      byte[] record) {
-    KeyState base =
-        retained == null || keyVersion.version().equals(Version.ZERO)
-            ? null
-            : retained.getState(key);
-    if (base != null
-        && base.record() != null
-        && base.metadata().version().equals(keyVersion.version())) {
-      return Deltas.encodeDelta(base.record(), record);
+  /** {@code state} is null if the key's record has not been read. */
+  private Statement createStatement(
+      Key key, KeyMetadata metadata, @Nullable KeyState state, SinkKeyVersion held) {
+    RepairCache.Entry cached = cache.findEntry(key);
+    if (cached != null && !cached.baseVersion().equals(held.version())) {
+      cached = null;
+    }
+    if (method == Method.DELTA_IF_CHANGED
+        && cached != null
+        && cached.delta() != null
+        && cached.version().equals(metadata.version())) {
+      return createDeltaStatement(metadata, cached.delta());
+    }
+    byte[] record = state != null ? state.record() : view.getRecord(key);
+    byte[] sentBase = cached == null ? null : cached.base();
+    byte[] delta =
+        record == null || method == Method.WHOLE ? null : encodeDelta(key, held, sentBase, record);
+    if (delta == null || delta.length >= metadata.recordBytes()) {
+      return Statements.createWhole(
+          null,
+          metadata.version(),
+          metadata.origin(),
+          null,
+          OptionalInt.of(metadata.hash().getChecksum()),
+          record);
+    }
+    cache.putEntry(new RepairCache.Entry(key, held.version(), sentBase, metadata.version(), delta));
+    return createDeltaStatement(metadata, delta);
+  }
+
+  /** A delta's base is the version that the sink reported, so the statement does not repeat it. */
+  private static Statement createDeltaStatement(KeyMetadata metadata, byte[] delta) {
+    return new Statement(
+        Statement.Kind.DELTA,
+        null,
+        metadata.version(),
+        metadata.origin(),
+        null,
+        OptionalInt.of(metadata.hash().getChecksum()),
+        delta);
+  }
+
+  private byte @Nullable [] encodeDelta(
+      Key key, SinkKeyVersion held, byte @Nullable [] sentBase, byte[] record) {
+    byte[] base = sentBase != null ? sentBase : readRetainedRecord(key, held.version());
+    if (base != null) {
+      return Deltas.encodeDelta(base, record);
     }
     try {
-      return keyVersion.signatures().length == 0
+      return held.signatures().length == 0
           ? null
-          : BlockSignatures.encodeDelta(keyVersion.signatures(), record);
+          : BlockSignatures.encodeDelta(held.signatures(), record);
     } catch (MalformedDataException unusable) {
       return null;
     }
+  }
+
+  private byte @Nullable [] readRetainedRecord(Key key, Version version) {
+    KeyState base =
+        retained == null || version.equals(Version.ZERO) ? null : retained.getState(key);
+    return base != null && base.metadata().version().equals(version) ? base.record() : null;
   }
 }

@@ -14,8 +14,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +46,13 @@ final class RepairSender {
 
   static final int MAX_REQUESTED_CHUNKS = 64;
   private static final Duration READ_AHEAD_PERIOD = Duration.ofMillis(750);
+
+  /**
+   * A sink's record gives a smaller delta than its signatures, and travels in the idle direction.
+   * Its replies may take this share of the repairs' bytes; a full reverse link would delay
+   * acknowledgements and slow the repairs (journal/repair-bases.md).
+   */
+  private static final double REPLY_SHARE = 0.55;
 
   /** How the keys of a chunk are sent. */
   enum Method {
@@ -138,7 +145,7 @@ final class RepairSender {
     for (long byteCount = 0;
         end < candidates.size() && byteCount < maxBytes && end < MAX_CHUNK_KEYS;
         end++) {
-      byteCount += getChunkBytes(candidates.get(end));
+      byteCount += getCandidateBytes(candidates.get(end));
     }
     listedKeyCount -= end;
     if (end == candidates.size()) {
@@ -153,17 +160,45 @@ final class RepairSender {
     return new Chunk(listing.range, candidates.subList(0, end), listing.method, () -> {});
   }
 
-  void receiveVersionReply(SinkMessage.VersionReply reply) {
+  void receiveVersionReply(SinkMessage.VersionReply reply, List<Statement> records) {
     for (Request request : requestedChunks) {
       if (request.id == reply.requestId()
           && request.chunk.candidates.size() == reply.keyVersions().size()) {
         request.keyVersions = reply.keyVersions();
+        records.forEach(record -> cacheSinkRecord(request.chunk, reply, record));
         return;
       }
     }
     throw new MalformedDataException(
         "no version request has requestId=%d and %d keys"
             .formatted(reply.requestId(), reply.keyVersions().size()));
+  }
+
+  private void cacheSinkRecord(Chunk chunk, SinkMessage.VersionReply reply, Statement record) {
+    long index = record.version().sequence();
+    if (index < 0 || index >= chunk.candidates.size()) {
+      throw new MalformedDataException("VersionReply has a record for index=" + index);
+    }
+    context
+        .site()
+        .repairCache()
+        .putEntry(
+            new RepairCache.Entry(
+                chunk.candidates.get((int) index).key,
+                reply.keyVersions().get((int) index).version(),
+                Statements.getWholeRecord(record),
+                Version.ZERO,
+                null));
+  }
+
+  /** Returns whether another sink has sent the record that this one probably holds. */
+  private boolean hasCachedBase(Key key, Chunk chunk) {
+    RepairCache.Entry cached = context.site().repairCache().findEntry(key);
+    return chunk.method == Method.DELTA_IF_CHANGED
+        && cached != null
+        && cached.base() != null
+        && !cached.baseVersion().isAfter(chunk.range.getCompletePosition())
+        && (cached.delta() == null || cached.version().isAfter(chunk.range.getCompletePosition()));
   }
 
   void advanceRepairs() {
@@ -205,11 +240,17 @@ final class RepairSender {
     }
     BitSet unsignedKeys = new BitSet();
     for (int index = 0; index < chunk.candidates.size(); index++) {
-      unsignedKeys.set(index, chunk.candidates.get(index).unsigned);
+      Candidate candidate = chunk.candidates.get(index);
+      unsignedKeys.set(index, candidate.unsigned || hasCachedBase(candidate.key, chunk));
     }
+    // Records cost CPU time at both sites, which pays only while the link is the bottleneck.
+    int replyCreditBytes =
+        window.getLink().isLinkLimited()
+            ? (int) (REPLY_SHARE * linkBytesPerRecordByte * getChunkBytes(chunk))
+            : 0;
     requests.countPacket(
         window.sendPacket(
-            new SourceMessage.VersionRequest(request.id, unsignedKeys),
+            new SourceMessage.VersionRequest(request.id, unsignedKeys, replyCreditBytes),
             Statements.createNames(getKeys(chunk)),
             SiteLink.Traffic.REPAIR),
         0);
@@ -230,14 +271,14 @@ final class RepairSender {
             chunk.candidates.stream().mapToLong(Candidate::recordBytes).sum(),
             view -> {
               try (retained) {
-                return RepairReader.readRepairs(
-                    view,
-                    retained == null ? null : retained.getView(),
-                    insertion.getPosition(),
-                    keys,
-                    keyVersions,
-                    chunk.method,
-                    metadata -> markersLost || metadata.lastTransaction().isAfter(complete));
+                return new RepairReader(
+                        view,
+                        retained == null ? null : retained.getView(),
+                        context.site().repairCache(),
+                        insertion.getPosition(),
+                        chunk.method,
+                        metadata -> markersLost || metadata.lastTransaction().isAfter(complete))
+                    .readRepairs(keys, keyVersions);
               }
             },
             repairs ->
@@ -252,33 +293,37 @@ final class RepairSender {
                     }));
   }
 
-  private void sendRepairs(Request request, List<Key> keys, RepairReader.Repairs repairs) {
+  private void sendRepairs(Request request, List<Key> keys, SortedMap<Integer, Statement> repairs) {
     Chunk chunk = request.chunk;
+    BitSet repairedKeys = new BitSet();
+    repairs.keySet().forEach(repairedKeys::set);
     SourceMessage message =
-        new SourceMessage.Repair(request.id, repairs.repairedKeys(), context.getTombstoneHorizon());
-    Packet packet = window.sendPacket(message, repairs.statements(), SiteLink.Traffic.REPAIR);
-    requests.countPacket(packet, repairs.statements().size());
+        new SourceMessage.Repair(request.id, repairedKeys, context.getTombstoneHorizon());
+    Packet packet =
+        window.sendPacket(message, List.copyOf(repairs.values()), SiteLink.Traffic.REPAIR);
+    requests.countPacket(packet, repairs.size());
     double linkBytes =
         (double) packet.estimateBytes()
             * window.getLink().getCompressionRatio(SiteLink.Traffic.REPAIR);
-    long recordBytes = chunk.candidates.stream().mapToLong(RepairSender::getChunkBytes).sum();
+    long recordBytes = getChunkBytes(chunk);
     linkBytesPerRecordByte +=
         (linkBytes / (double) Math.max(1, recordBytes) - linkBytesPerRecordByte) / 2;
-    Iterator<Statement> statements = repairs.statements().iterator();
-    repairs.repairedKeys().stream()
-        .forEach(
-            index -> {
-              Statement statement = statements.next();
-              if (statement.kind() != Statement.Kind.DELETE) {
-                stream.recordRepair(keys.get(index), statement.version());
-              }
-            });
+    repairs.forEach(
+        (index, statement) -> {
+          if (statement.kind() != Statement.Kind.DELETE) {
+            stream.recordRepair(keys.get(index), statement.version());
+          }
+        });
     if (chunk.range.getPhase() instanceof RangePhase.Repairing) {
       chunk.range.setPhase(new RangePhase.Repairing(keys.getLast()));
     }
   }
 
-  private static long getChunkBytes(Candidate candidate) {
+  private static long getChunkBytes(Chunk chunk) {
+    return chunk.candidates.stream().mapToLong(RepairSender::getCandidateBytes).sum();
+  }
+
+  private static long getCandidateBytes(Candidate candidate) {
     return (long) candidate.recordBytes + candidate.key.getBytes().length;
   }
 

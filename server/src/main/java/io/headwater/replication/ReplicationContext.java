@@ -15,7 +15,8 @@ public record ReplicationContext(
     Function<String, SiteLink> links,
     Supplier<SiteDirective> directive,
     EpochListener epochListener,
-    ReadAdmission readAdmission) {
+    ReadAdmission readAdmission,
+    RepairCache repairCache) {
   /** Learns of epochs above that of the directive. */
   public interface EpochListener {
     /** Called on any thread, and again until the directive has caught up. */

@@ -9,6 +9,7 @@ import java.util.function.Function;
 final class SessionScope {
   private final LeaderContext context;
   private boolean closed;
+  private double readPriority;
 
   SessionScope(LeaderContext context) {
     this.context = context;
@@ -33,8 +34,16 @@ final class SessionScope {
   }
 
   /** See {@link ReadAdmission#requestAdmission}. */
+  void setReadPriority(double priority) {
+    readPriority = priority;
+  }
+
+  /** See {@link ReadAdmission#requestAdmission}. */
   void requestReadAdmission(Runnable task) {
-    context.site().readAdmission().requestAdmission(context.leader(), () -> runIfOpen(task));
+    context
+        .site()
+        .readAdmission()
+        .requestAdmission(context.leader(), readPriority, () -> runIfOpen(task));
   }
 
   /** See {@link Leader#readInBackground}. */

@@ -62,7 +62,8 @@ public sealed interface Message permits SourceMessage, SinkMessage {
           new SourceMessage.Sketch(
               reader.readVarint(), LeafRange.readFrom(reader), reader.readSizedBytes());
       case VERSION_REQUEST ->
-          new SourceMessage.VersionRequest(reader.readVarint(), reader.readBitSet());
+          new SourceMessage.VersionRequest(
+              reader.readVarint(), reader.readBitSet(), reader.readVarintAsInt());
       case REPAIR ->
           new SourceMessage.Repair(
               reader.readVarint(), reader.readBitSet(), Version.readFrom(reader));

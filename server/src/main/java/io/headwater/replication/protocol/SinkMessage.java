@@ -190,8 +190,9 @@ public sealed interface SinkMessage extends Message {
   }
 
   /**
-   * Answers a {@code VersionRequest}, in the order of its keys. Versions in {@code commonEpoch} are
-   * shorter.
+   * Answers a {@code VersionRequest}, in the order of its keys. The statements are the records that
+   * replace signatures, each with its key's index as its sequence. Versions in {@code commonEpoch}
+   * are shorter.
    */
   record VersionReply(long requestId, long commonEpoch, List<SinkKeyVersion> keyVersions)
       implements SinkMessage {

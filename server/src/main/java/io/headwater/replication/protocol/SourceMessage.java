@@ -161,11 +161,18 @@ public sealed interface SourceMessage extends Message {
    *
    * @param unsignedKeys the indexes of the keys that need no signatures if the sink's record is
    *     from its complete position, because the source still has that record or has deleted the key
+   * @param replyCreditBytes link bytes that the sink may add to its replies by sending records
+   *     instead of signatures
    */
-  record VersionRequest(long requestId, BitSet unsignedKeys) implements SourceMessage {
+  record VersionRequest(long requestId, BitSet unsignedKeys, int replyCreditBytes)
+      implements SourceMessage {
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeEnum(Type.VERSION_REQUEST).writeVarint(requestId).writeBitSet(unsignedKeys);
+      writer
+          .writeEnum(Type.VERSION_REQUEST)
+          .writeVarint(requestId)
+          .writeBitSet(unsignedKeys)
+          .writeVarint(replyCreditBytes);
     }
   }
 
