@@ -206,7 +206,7 @@ final class StatementApplier {
 
   /** A {@code baseVersion} that is null or zero stands for a key without a record. */
   private static boolean isBase(@Nullable KeyState held, @Nullable Version baseVersion) {
-    return baseVersion == null || baseVersion.equals(Version.ZERO)
+    return (baseVersion == null || baseVersion.equals(Version.ZERO))
         ? held == null || held.record() == null
         : held != null && held.metadata().version().equals(baseVersion);
   }
