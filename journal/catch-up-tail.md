@@ -1,0 +1,30 @@
+# The end of a catch-up, and a hung gateway
+
+## Shares
+
+Nodes shared the link by leader count and partitions equally, so the one with the most work finished last, alone, at whatever rate one
+node reaches.
+
+Each session now reports the share of its partition that has a gap. A partition's weight on its connection, and a node's weight
+on the link, is its backlog over the mean for that sink, between 0.5 and 4. No byte estimate is needed: a partition with more
+work falls behind in share, and so gains weight. Background reads are admitted by the same figure, with a bounded lead.
+
+Weights are not compared between sinks. A 13-hour first fullsync would otherwise take three quarters of the link from a sink that is nearly current.
+
+`CatchUpScenario nodes=10 partitions=64 writers=ZIPF writes_per_second=3000 players=25000 queue=256KiB`, one run each:
+
+| Limit | Equal shares | By backlog |
+|---|---|---|
+| The link | 23.9 s, 93.3% | 23.3 s, 94.9% |
+| The background rate (`link_factor=2 background_mib=1.5`) | 22.5 s, 59.7% | 22.5 s, 59.9% |
+
+The gain is small where CPU is free, because the last node can fill the link alone. A limit per node cannot be helped by any share.
+
+## A hung gateway
+
+One hung sink node raised the lag to 2.2 to 2.4 s, because a silent gateway was given up after 2 s. A shorter timeout would
+drop all sessions at every short stall of the link. Now a sender dials the next gateway after three silent ticks, and moves only
+if that one answers. The reported lag peaks at 1.51 to 1.94 s in six seeds of `HungNodeLagTest`, with a round trip of 150 ms. The rest is the
+sink's election, 0.9 to 1.15 s, and the new session's three round trips, so the goal of 1.5 s is missed.
+
+A gateway that pauses for 1.2 s used to keep its connection, and now loses it. That costs one handshake per session.
