@@ -52,6 +52,13 @@ groups:
         annotations:
           summary: "No site accepts writes in all its partitions."
           runbook: docs/runbooks.md#failover
+      - alert: HeadwaterUnresolvedWrites
+        expr: max by (site) (headwater_lost_writes + headwater_conflicts) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} knows of {{ $value }} keys in lost writes or conflicts. Apply or discard them."
+          runbook: docs/runbooks.md#failback
   - name: headwater-sites
     rules:
       - alert: HeadwaterPartitionsUnavailable

@@ -1,59 +1,128 @@
 package io.headwater.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "lost-writes",
-    description = "Recovers, at a former source, the writes that it did not replicate.",
-    subcommands = {LostWritesCommand.ListWrites.class, LostWritesCommand.ApplyWrites.class})
+    description = "Resolves what a takeover left at a site: lost writes and adoption conflicts.",
+    subcommands = {
+      LostWritesCommand.ListWrites.class,
+      LostWritesCommand.ApplyWrites.class,
+      LostWritesCommand.DiscardWrites.class
+    })
 final class LostWritesCommand {
   private LostWritesCommand() {}
 
+  abstract static class SelectingCommand extends AdminCommand {
+    @Option(names = "--epoch", paramLabel = "NUMBER", description = "Select only this epoch.")
+    @Nullable Integer epoch;
+
+    @Option(
+        names = "--key",
+        paramLabel = "KEY",
+        description = "Select only the groups with this key, as 'list' prints it. Repeatable.")
+    List<String> keys = new ArrayList<>();
+
+    final ObjectNode createSelection() {
+      ObjectNode options = createOptions().put("epoch", epoch);
+      if (!keys.isEmpty()) {
+        ArrayNode array = options.putArray("keys");
+        keys.forEach(array::add);
+      }
+      return options;
+    }
+
+    /** Returns the exit code: a failure if an explicit selection matched no key. */
+    final int checkSelection(long selectedCount) {
+      if (selectedCount > 0 || (epoch == null && keys.isEmpty())) {
+        return ExitCode.OK;
+      }
+      spec.commandLine().getErr().println("Nothing at this site matches --epoch and --key.");
+      return ExitCode.SOFTWARE;
+    }
+  }
+
   @Command(
       name = "list",
-      description = "Lists the last lost write of each key; --json adds values.")
-  static final class ListWrites extends AdminCommand {
-    /** Prints each page as it arrives, because the whole list can exceed the memory. */
+      description = "Lists the keys of lost writes and conflicts by group; --json adds values.")
+  static final class ListWrites extends SelectingCommand {
+    private static final String ROW_FORMAT = "%-8s %-5s %-18s %-7s %-10s %s%n";
+
+    private boolean headerPrinted;
+
     @Override
     public Integer call() throws IOException {
       PrintWriter output = spec.commandLine().getOut();
-      JsonNode page = runOperation("/v1/lost-writes/list", createOptions());
-      output.print(json ? "{\"writes\":[" : "");
-      long count = 0;
-      while (true) {
-        for (JsonNode write : page.path("writes")) {
-          output.print(json ? (count == 0 ? "" : ",") + write : formatWrite(write));
-          count++;
-        }
-        if (!page.has("next_cursor")) {
-          break;
-        }
-        String cursor = page.path("next_cursor").asText();
-        page = runOperation("/v1/lost-writes/list", createOptions().put("cursor", cursor));
-      }
-      output.println(json ? "],\"count\":" + count + "}" : "Lost writes: " + count);
+      long lostWriteCount = printWrites(output, false, "{\"writes\":[");
+      long conflictCount = printWrites(output, true, "],\"conflicts\":[");
+      output.println(
+          json
+              ? "],\"count\":" + lostWriteCount + ",\"conflict_count\":" + conflictCount + "}"
+              : "Lost writes: "
+                  + lostWriteCount
+                  + (conflictCount == 0 ? "" : "\nKeys in conflicts: " + conflictCount));
       output.flush();
       return ExitCode.OK;
     }
 
-    private static String formatWrite(JsonNode write) {
+    /** Prints each page as it arrives, because the whole list can exceed the memory. */
+    private long printWrites(PrintWriter output, boolean conflicts, String jsonPrefix)
+        throws IOException {
+      ObjectNode options = createSelection().put("conflicts", conflicts);
+      JsonNode page = runOperation("/v1/lost-writes/list", options);
+      output.print(json ? jsonPrefix : "");
+      long count = 0;
+      while (true) {
+        for (JsonNode write : page.path("writes")) {
+          output.print(json ? (count == 0 ? "" : ",") + write : formatWrite(write, conflicts));
+          count++;
+        }
+        if (!page.has("next_cursor")) {
+          return count;
+        }
+        page =
+            runOperation(
+                "/v1/lost-writes/list", options.put("cursor", page.path("next_cursor").asText()));
+      }
+    }
+
+    private String formatWrite(JsonNode write, boolean conflict) {
+      String header =
+          headerPrinted
+              ? ""
+              : ROW_FORMAT.formatted("KIND", "EPOCH", "GROUP", "TYPE", "STATE", "KEY");
+      headerPrinted = true;
       String type = write.path("type").asText();
-      return "%-7s %-10s %s%n"
-          .formatted(
+      String keptState = conflict ? "adopted" : "-";
+      return header
+          + ROW_FORMAT.formatted(
+              conflict ? "conflict" : "lost",
+              write.path("epoch").asText(),
+              write.path("group").asText(),
               type.equals("none") ? "deleted" : type,
-              write.path("superseded").asBoolean() ? "superseded" : "-",
+              write.path("superseded").asBoolean() ? "superseded" : keptState,
               write.path("key").asText());
     }
   }
 
-  @Command(name = "apply", description = "Repeats the lost writes at the current source.")
-  static final class ApplyWrites extends AdminCommand {
+  @Command(
+      name = "apply",
+      description = {
+        "Repeats each group of lost writes at the current source, whole or not at all.",
+        "Without --epoch it selects only this site's last period as the source."
+      })
+  static final class ApplyWrites extends SelectingCommand {
     @Option(names = "--yes", description = "Confirm the writes to the current source.")
     boolean confirmed;
 
@@ -65,15 +134,55 @@ final class LostWritesCommand {
       JsonNode result =
           runOperation(
               "/v1/lost-writes/apply",
-              createOptions().put("yes", confirmed).put("overwrite", overwrite));
-      return printResult(
+              createSelection().put("yes", confirmed).put("overwrite", overwrite));
+      printResult(result, ApplyWrites::formatResult);
+      return result.path("conflict_count").asLong() + result.path("refused_count").asLong() > 0
+          ? ExitCode.SOFTWARE
+          : checkSelection(result.path("applied_count").asLong());
+    }
+
+    private static String formatResult(JsonNode result) {
+      return String.format(Locale.ROOT, "Applied: %,d.%n", result.path("applied_count").asLong())
+          + formatKeptCount(
+              result.path("conflict_count"), "a key of their group may have changed since")
+          + formatKeptCount(
+              result.path("refused_count"),
+              "their group exceeds the limits of one write or may lack a purged delete")
+          + formatKeptCount(
+              result.path("unselected_count"),
+              "they were not selected (earlier incidents need --epoch)");
+    }
+
+    private static String formatKeptCount(JsonNode count, String cause) {
+      return count.asLong() == 0
+          ? ""
+          : String.format(
+              Locale.ROOT, "Kept in the list because %s: %,d.%n", cause, count.asLong());
+    }
+  }
+
+  @Command(
+      name = "discard",
+      description = "Forgets what 'list' shows with the same options. It changes no key.")
+  static final class DiscardWrites extends SelectingCommand {
+    @Option(names = "--yes", description = "Confirm that the listed values are not needed.")
+    boolean confirmed;
+
+    @Override
+    public Integer call() throws IOException {
+      JsonNode result =
+          runOperation("/v1/lost-writes/discard", createSelection().put("yes", confirmed));
+      long lostWriteCount = result.path("lost_write_count").asLong();
+      long conflictCount = result.path("conflict_count").asLong();
+      printResult(
           result,
-          report ->
+          _ ->
               String.format(
                   Locale.ROOT,
-                  "Applied: %,d. Kept in the list because the key may have changed since: %,d.",
-                  report.path("applied_count").asLong(),
-                  report.path("conflict_count").asLong()));
+                  "Discarded lost writes: %,d. Discarded keys in conflicts: %,d.",
+                  lostWriteCount,
+                  conflictCount));
+      return checkSelection(lostWriteCount + conflictCount);
     }
   }
 }

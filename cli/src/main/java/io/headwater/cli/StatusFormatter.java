@@ -6,6 +6,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Renders the JSON of {@code status} and {@code promote} for a terminal. */
@@ -29,6 +31,8 @@ final class StatusFormatter {
     if (!status.path("unavailable_partitions").isEmpty()) {
       text.append("Partitions without a leader: " + status.path("unavailable_partitions") + "\n");
     }
+    text.append(formatUnresolvedKeys(status, "lost_write_count", "lost writes"));
+    text.append(formatUnresolvedKeys(status, "conflict_count", "conflicts"));
     if (status.has("state")) {
       text.append('\n').append(formatUpstream(status));
     } else if (!status.path("sinks").isEmpty()) {
@@ -77,6 +81,24 @@ final class StatusFormatter {
       table.append(line.toString().stripTrailing()).append('\n');
     }
     return table.toString();
+  }
+
+  /** Returns a line with the sites whose {@code field} is above 0, or an empty string. */
+  private static String formatUnresolvedKeys(JsonNode status, String field, String label) {
+    Map<String, Long> counts = new TreeMap<>();
+    status
+        .path("sinks")
+        .forEach(sink -> counts.put(sink.path("name").asText(), sink.path(field).asLong()));
+    long sinkCount = counts.values().stream().mapToLong(Long::longValue).sum();
+    counts.put(status.path("site").asText(), status.path(field).asLong() - sinkCount);
+    String sites =
+        counts.entrySet().stream()
+            .filter(count -> count.getValue() > 0)
+            .map(count -> String.format(Locale.ROOT, "%,d at %s", count.getValue(), count.getKey()))
+            .collect(Collectors.joining(", "));
+    return sites.isEmpty()
+        ? ""
+        : "Keys of unresolved %s: %s. Run `lost-writes list` there.\n".formatted(label, sites);
   }
 
   private static String formatUpstream(JsonNode status) {

@@ -1,10 +1,12 @@
 package io.headwater.admin;
 
 import io.headwater.cluster.DataOperations;
+import io.headwater.cluster.LostWriteOperations;
 import io.headwater.cluster.MembershipOperations;
 import io.headwater.cluster.SiteOperations;
 import io.headwater.config.Addresses;
 import io.headwater.config.NodeConfig;
+import io.headwater.replication.UnresolvedWrite;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
@@ -62,7 +64,7 @@ final class AdminApi {
     addRoleOperations(operations);
     addSinkOperations(operations);
     addMembershipOperations(operations.getMembership());
-    addLostWriteOperations(operations);
+    addLostWriteOperations(operations.getLostWrites());
     addDataOperations(operations.getDataOperations());
   }
 
@@ -182,20 +184,32 @@ final class AdminApi {
         options.findString("zone") == null ? "" : options.requireName("zone"));
   }
 
-  private void addLostWriteOperations(SiteOperations operations) {
+  private void addLostWriteOperations(LostWriteOperations operations) {
     addOperation(
         "/v1/lost-writes/list",
-        List.of("cursor"),
+        List.of("conflicts", "epoch", "keys", "cursor"),
         options ->
             operations
-                .listLostWrites(options.findString("cursor"))
+                .listWrites(
+                    options.getFlag("conflicts")
+                        ? UnresolvedWrite.Kind.CONFLICT
+                        : UnresolvedWrite.Kind.LOST,
+                    options.getWriteSelection(),
+                    options.findString("cursor"))
                 .thenApply(LostWriteExport::convertPage));
     addOperation(
         "/v1/lost-writes/apply",
-        List.of("yes", "overwrite"),
+        List.of("yes", "overwrite", "epoch", "keys"),
         options -> {
           options.requireConfirmation("applying lost writes changes keys at the current source");
-          return operations.applyLostWrites(options.getFlag("overwrite"));
+          return operations.applyWrites(options.getWriteSelection(), options.getFlag("overwrite"));
+        });
+    addOperation(
+        "/v1/lost-writes/discard",
+        List.of("yes", "epoch", "keys"),
+        options -> {
+          options.requireConfirmation("discarded lost writes and conflicts cannot be recovered");
+          return operations.discardWrites(options.getWriteSelection());
         });
   }
 

@@ -1,16 +1,21 @@
 package io.headwater.admin;
 
-import io.headwater.cluster.TakeoverRecords.LostWritePage;
+import io.headwater.cluster.LostWriteOperations;
 import io.headwater.command.RecordContents;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
-import io.headwater.replication.ReplicationControl.LostWrite;
+import io.headwater.replication.UnresolvedWrite;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A page of {@code lost-writes list}. Byte arrays appear as Base64. */
 record LostWriteExport(List<Write> writes, @Nullable String nextCursor) {
+  private static final Pattern ESCAPED_BYTE = Pattern.compile("\\\\x(\\p{XDigit}{2})");
+
   /**
    * One lost write.
    *
@@ -22,17 +27,31 @@ record LostWriteExport(List<Write> writes, @Nullable String nextCursor) {
       String key,
       byte[] keyBase64,
       String version,
+      int epoch,
+      String group,
       boolean superseded,
       String type,
       @Nullable Instant expiresAt,
       List<byte[]> elementsBase64) {}
 
-  static LostWriteExport convertPage(LostWritePage page) {
+  /** Returns the key that {@link Write#key} shows as {@code text}. Other characters are UTF-8. */
+  static byte[] parseKey(String text) {
+    String oneCharacterPerByte =
+        new String(text.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);
+    return ESCAPED_BYTE
+        .matcher(oneCharacterPerByte)
+        .replaceAll(
+            match ->
+                Matcher.quoteReplacement(Character.toString(Integer.parseInt(match.group(1), 16))))
+        .getBytes(StandardCharsets.ISO_8859_1);
+  }
+
+  static LostWriteExport convertPage(LostWriteOperations.Page page) {
     return new LostWriteExport(
         page.writes().stream().map(LostWriteExport::convertWrite).toList(), page.nextCursor());
   }
 
-  private static Write convertWrite(LostWrite write) {
+  private static Write convertWrite(UnresolvedWrite write) {
     byte[] record = write.record();
     RecordContents contents =
         record == null
@@ -43,6 +62,8 @@ record LostWriteExport(List<Write> writes, @Nullable String nextCursor) {
         new Key(write.key()).toString(),
         write.key(),
         write.version().toString(),
+        write.epoch(),
+        write.group(),
         write.superseded(),
         contents.type(),
         expiryMillis == Records.NO_EXPIRY ? null : Instant.ofEpochMilli(expiryMillis),

@@ -142,6 +142,16 @@ final class MetricsExporter {
     samples.addGauge(
         "tombstone_bytes", "One copy of all tombstones", labels, (double) status.tombstoneBytes());
     samples.addGauge(
+        "lost_writes",
+        "Keys of unresolved lost writes; a source includes its sinks",
+        labels,
+        (double) status.unresolvedWrites().lostWriteCount());
+    samples.addGauge(
+        "conflicts",
+        "Keys of unresolved adoption conflicts; a source includes its sinks",
+        labels,
+        (double) status.unresolvedWrites().conflictCount());
+    samples.addGauge(
         "unavailable_partitions",
         "Partitions whose leader did not answer",
         labels,

@@ -8,6 +8,7 @@ import io.headwater.cluster.OperationException;
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
 import io.headwater.config.Units;
+import io.headwater.replication.WriteSelection;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -116,6 +117,16 @@ final class RequestOptions {
     } catch (IllegalArgumentException e) {
       throw createError(name + ": " + e.getMessage());
     }
+  }
+
+  /** Returns the options {@code epoch} and {@code keys}. */
+  WriteSelection getWriteSelection() {
+    int epoch = getInteger("epoch", WriteSelection.NO_EPOCH);
+    if (options.hasNonNull("epoch") && epoch < 1) {
+      throw createError("epoch=%d; expected at least 1".formatted(epoch));
+    }
+    List<String> keys = options.hasNonNull("keys") ? requireStrings("keys") : List.of();
+    return new WriteSelection(epoch, keys.stream().map(LostWriteExport::parseKey).toList());
   }
 
   /** Throws unless the caller has confirmed the {@code consequence} of the operation. */

@@ -58,15 +58,7 @@ final class Procedures {
         VERIFY_SINK, (partition, sink) -> getControl(partition).verifySink(sink));
     server.registerProcedure(
         GET_NODE_REPORT, (_, _) -> CompletableFuture.completedFuture(createNodeReport()));
-    server.registerProcedure(
-        TakeoverRecords.LIST_LOST_WRITES,
-        (partition, after) ->
-            getControl(partition)
-                .listLostWrites(after, TakeoverRecords.PAGE_LIMIT)
-                .thenApply(TakeoverRecords.LostWrites::new));
-    server.registerProcedure(
-        TakeoverRecords.APPLY_LOST_WRITES,
-        (partition, overwrite) -> getControl(partition).applyLostWrites(overwrite));
+    LostWriteOperations.registerHandlers(server, this::getControl);
     server.registerProcedure(
         TakeoverRecords.LIST_ADOPTED_KEYS,
         (partition, limit) ->

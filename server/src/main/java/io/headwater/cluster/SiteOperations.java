@@ -4,7 +4,6 @@ import static io.headwater.cluster.OperationException.Kind.INVALID_REQUEST;
 import static io.headwater.cluster.OperationException.Kind.REFUSED;
 
 import io.headwater.cluster.LocalNode.ScrubTotals;
-import io.headwater.replication.ReplicationControl.ApplyResult;
 import io.headwater.replication.ReplicationControl.FullsyncResult;
 import io.headwater.replication.ReplicationControl.VerifyResult;
 import io.headwater.replication.ReplicationStatus.State;
@@ -96,6 +95,10 @@ public final class SiteOperations {
 
   public DataOperations getDataOperations() {
     return dataOperations;
+  }
+
+  public LostWriteOperations getLostWrites() {
+    return new LostWriteOperations(context, group, calls);
   }
 
   public MembershipOperations getMembership() {
@@ -221,19 +224,6 @@ public final class SiteOperations {
                         new SwitchoverCoordinator(context, metadata, collector, calls)
                             .switchSource(
                                 document, selectSinks(document, target).getFirst(), drainTimeout)));
-  }
-
-  /** At a former source, returns the page of lost writes at {@code cursor}; null is the first. */
-  public CompletableFuture<TakeoverRecords.LostWritePage> listLostWrites(@Nullable String cursor) {
-    return context.runOperation(() -> takeoverRecords.listLostWrites(cursor));
-  }
-
-  /**
-   * At a former source, repeats its lost writes at the current source. A key that has changed since
-   * is replaced only if {@code overwrite} is set.
-   */
-  public CompletableFuture<ApplyResult> applyLostWrites(boolean overwrite) {
-    return context.runOperation(() -> takeoverRecords.applyLostWrites(overwrite));
   }
 
   /**

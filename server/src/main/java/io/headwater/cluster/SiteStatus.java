@@ -3,6 +3,7 @@ package io.headwater.cluster;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.headwater.link.TrafficTotals;
 import io.headwater.replication.ReplicationStatus.State;
+import io.headwater.replication.UnresolvedWrite;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param epochId the epoch's number and random identifier
  * @param upstream at a sink, how current this site is; null at the source
  * @param sinks empty at a sink
+ * @param unresolvedWrites those of this site and, at the source, of its sinks
  * @param unavailablePartitions partitions whose leader did not answer; their figures are aged
  */
 public record SiteStatus(
@@ -28,6 +30,7 @@ public record SiteStatus(
     boolean draining,
     long keyCount,
     long tombstoneBytes,
+    @JsonUnwrapped UnresolvedWrite.Counts unresolvedWrites,
     int partitionCount,
     List<Integer> unavailablePartitions,
     List<Node> nodes,
@@ -50,6 +53,7 @@ public record SiteStatus(
         draining,
         keyCount,
         tombstoneBytes,
+        unresolvedWrites,
         partitionCount,
         unavailablePartitions,
         nodes,
@@ -121,7 +125,8 @@ public record SiteStatus(
       long queueBytes,
       long queueOverflowCount,
       long fullsyncCount,
-      long fullsyncKeysSent) {}
+      long fullsyncKeysSent,
+      @JsonUnwrapped UnresolvedWrite.Counts unresolvedWrites) {}
 
   /**
    * One node of the site.

@@ -5,6 +5,7 @@ import io.headwater.record.Epochs;
 import io.headwater.replication.ReplicationStatus;
 import io.headwater.replication.ReplicationStatus.State;
 import io.headwater.replication.SiteDirective;
+import io.headwater.replication.UnresolvedWrite;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,6 +89,8 @@ final class StatusAggregator {
     }
     boolean isSource = source.equals(siteName);
     PromotionReport promotion = isSource ? combinePromotions() : null;
+    List<SiteStatus.Sink> sinks =
+        isSource ? directive.remoteSites().stream().map(this::combineSink).toList() : List.of();
     return new SiteStatus(
         siteName,
         isSource ? SiteStatus.Role.SOURCE : SiteStatus.Role.SINK,
@@ -98,17 +101,25 @@ final class StatusAggregator {
             ? null
             : combineProgress(
                 source, /* isSource= */ false, ReplicationStatus::upstream, /* paused= */ false),
-        isSource ? directive.remoteSites().stream().map(this::combineSink).toList() : List.of(),
+        sinks,
         unavailable.isEmpty()
             && samples.values().stream().allMatch(sample -> sample.status().acceptingWrites()),
         directive.draining(),
         sumOverPartitions(ReplicationStatus::keyCount),
         sumOverPartitions(ReplicationStatus::tombstoneBytes),
+        sumCounts(
+            Stream.concat(
+                samples.values().stream().map(sample -> sample.status().unresolvedWrites()),
+                sinks.stream().map(SiteStatus.Sink::unresolvedWrites))),
         partitionCount,
         unavailable,
         nodes,
         // A document that lags the partitions may have missed a later promotion.
         promotion == null && epoch == directive.epoch() ? storedPromotion : promotion);
+  }
+
+  private static UnresolvedWrite.Counts sumCounts(Stream<UnresolvedWrite.Counts> counts) {
+    return counts.reduce(UnresolvedWrite.Counts.ZERO, UnresolvedWrite.Counts::addCounts);
   }
 
   private long sumOverPartitions(ToLongFunction<ReplicationStatus> getter) {
@@ -151,7 +162,8 @@ final class StatusAggregator {
         reports.stream().mapToLong(ReplicationStatus.Sink::queueBytes).sum(),
         reports.stream().mapToLong(ReplicationStatus.Sink::queueOverflowCount).sum(),
         reports.stream().mapToLong(ReplicationStatus.Sink::fullsyncCount).min().orElse(0),
-        reports.stream().mapToLong(ReplicationStatus.Sink::fullsyncKeysSent).sum());
+        reports.stream().mapToLong(ReplicationStatus.Sink::fullsyncKeysSent).sum(),
+        sumCounts(reports.stream().map(ReplicationStatus.Sink::unresolvedWrites)));
   }
 
   private SiteStatus.Progress combineProgress(

@@ -34,7 +34,18 @@ final class CollectionCommands {
         indexes.set(index);
       }
     }
-    call.reply.writeInteger(removeEntries(call, collection, indexes));
+    call.reply.writeInteger(removeSelectedEntries(call, collection, indexes));
+  }
+
+  /**
+   * Like {@link #removeEntries}, for a command whose reply states that the selected entries are
+   * gone.
+   */
+  static int removeSelectedEntries(Call call, PackedCollection collection, BitSet indexes) {
+    if (indexes.isEmpty()) {
+      call.keyspace.recordMissedRemoval(call.getKey());
+    }
+    return removeEntries(call, collection, indexes);
   }
 
   /** Removes {@code indexes} from the first key's {@code collection} and returns their number. */

@@ -67,6 +67,9 @@ final class KeyCommands {
     long expiryMillis = unit.convertToExpiry(call, call.parseLong(2));
     byte[] record = call.keyspace.getRecord(call.getKey());
     if (record == null) {
+      if (expiryMillis <= call.keyspace.getTimeMillis()) {
+        call.keyspace.recordMissedRemoval(call.getKey());
+      }
       call.reply.writeFlag(false);
       return;
     }

@@ -158,7 +158,7 @@ final class ListCommands {
     findMatches(list, call.getBytes(3), count < 0, 0)
         .limit(count == 0 ? Long.MAX_VALUE : Math.abs(count))
         .forEach(indexes::set);
-    call.reply.writeInteger(CollectionCommands.removeEntries(call, list, indexes));
+    call.reply.writeInteger(CollectionCommands.removeSelectedEntries(call, list, indexes));
   }
 
   private static void trimList(Call call) {
@@ -167,7 +167,7 @@ final class ListCommands {
     PackedCollection list = getList(call);
     BitSet indexes = IndexRange.resolveIndexes(first, last, list.getCount()).toBitSet();
     indexes.flip(0, list.getCount());
-    CollectionCommands.removeEntries(call, list, indexes);
+    CollectionCommands.removeSelectedEntries(call, list, indexes);
     call.reply.writeOk();
   }
 

@@ -178,7 +178,7 @@ final class SortedSetCommands {
   private static void removeMembers(Call call) {
     PackedCollection set = getSortedSet(call);
     BitSet indexes = toBitSet(findMembers(set, call.getRemaining(2)).values());
-    call.reply.writeInteger(CollectionCommands.removeEntries(call, set, indexes));
+    call.reply.writeInteger(CollectionCommands.removeSelectedEntries(call, set, indexes));
   }
 
   private static void popMembers(Call call, boolean lowest) {

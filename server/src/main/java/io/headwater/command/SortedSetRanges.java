@@ -84,7 +84,7 @@ final class SortedSetRanges {
     Function<PackedCollection, IndexRange> selector = parseRange(call, kind, false);
     PackedCollection set = SortedSetCommands.getSortedSet(call);
     call.reply.writeInteger(
-        CollectionCommands.removeEntries(call, set, selector.apply(set).toBitSet()));
+        CollectionCommands.removeSelectedEntries(call, set, selector.apply(set).toBitSet()));
   }
 
   /** Parses arguments 2 and 3. With {@code reversed} they count, or are given, from the top. */

@@ -76,6 +76,11 @@ public final class StagedKeyspace implements Keyspace {
     putRecord(key, DELETED);
   }
 
+  @Override
+  public void recordMissedRemoval(Key key) {
+    parent.recordMissedRemoval(key);
+  }
+
   /** Returns the parent's token, which ignores staged changes. */
   @Override
   public Version getChangeToken(Key key) {

@@ -141,6 +141,8 @@ final class StringCommands {
     boolean equal = hasValue(getString(call), call.getBytes(2));
     if (equal) {
       call.keyspace.deleteRecord(call.getKey());
+    } else {
+      call.keyspace.recordMissedRemoval(call.getKey());
     }
     call.reply.writeFlag(equal);
   }

@@ -31,6 +31,12 @@ public interface Keyspace {
   void deleteRecord(Key key);
 
   /**
+   * Notes that a write would have removed data of {@code key}, had it been there. A lost write may
+   * contain that data.
+   */
+  default void recordMissedRemoval(Key key) {}
+
+  /**
    * Visits at least {@code minimumCount} keys, if there are that many, from {@code cursor} on. Only
    * an operation submitted as a read may call this.
    *

@@ -12,6 +12,7 @@ import io.headwater.storage.Table;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -159,6 +160,13 @@ public final class Leader {
   public void deleteRows(Table table, byte[] firstKey, byte[] endKey) {
     rows.add(new LogEntry.RowChange(table, firstKey, LogEntry.RowChange.Kind.DELETE_RANGE, endKey));
     entryBytes += firstKey.length + endKey.length;
+  }
+
+  /** Returns whether a proposed entry that is not applied yet changes the row {@code key}. */
+  public boolean hasUnappliedRow(Table table, byte[] key) {
+    return proposals.stream()
+        .flatMap(proposal -> proposal.entry().rows().stream())
+        .anyMatch(row -> row.table() == table && Arrays.equals(row.key(), key));
   }
 
   /** Returns the size of the keys, records and rows that the uncommitted entry writes. */

@@ -1,6 +1,7 @@
 package io.headwater.partition;
 
 import io.headwater.keyspace.Failure;
+import io.headwater.record.Key;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a {@link Leader} takes writes, and follows its progress for one Raft term. */
@@ -10,6 +11,9 @@ public interface LeaderListener {
 
   /** Returns whether the delete of a missing key must leave a tombstone. */
   boolean isEveryDeleteRecorded();
+
+  /** A write of the entry that is being collected found nothing to remove from {@code key}. */
+  void onMissedRemoval(Key key);
 
   void onEntriesApplied();
 

@@ -92,6 +92,18 @@ public record PartitionState(
         publishingLeaves);
   }
 
+  /** Returns the state of a former source. It keeps its queue, which delimits its transactions. */
+  public PartitionState beginRejoining() {
+    return new PartitionState(
+        Role.REJOINING,
+        position,
+        queueStart,
+        queueEndOffset,
+        confirmedPosition,
+        purgedThrough,
+        publishingLeaves);
+  }
+
   public PartitionState withPosition(Version newPosition) {
     return withQueueEnd(newPosition, queueEndOffset);
   }

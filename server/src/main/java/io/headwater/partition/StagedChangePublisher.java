@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +28,12 @@ public final class StagedChangePublisher {
 
   private final Leader leader;
   private final Listener listener;
+  private final Consumer<Runnable> committer;
   private boolean committing;
 
-  public StagedChangePublisher(Leader leader, Listener listener) {
+  /** {@code committer} commits the entry, with the state that {@code listener} has changed. */
+  public StagedChangePublisher(Leader leader, Listener listener, Consumer<Runnable> committer) {
+    this.committer = committer;
     this.leader = leader;
     this.listener = listener;
   }
@@ -63,7 +67,7 @@ public final class StagedChangePublisher {
       leader.setState(leader.getState().withPublishingLeaves(null));
     }
     committing = true;
-    leader.commitEntry(() -> committing = false);
+    committer.accept(() -> committing = false);
   }
 
   private NavigableMap<Key, StagedChange> readChanges(LeafRange leaves) {

@@ -19,11 +19,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteKeyspace implements Keyspace {
   private final Leader leader;
+  private final LeaderListener listener;
   private final long timeMillis;
   private final Map<Key, byte @Nullable []> stagedRecords = new LinkedHashMap<>();
 
-  WriteKeyspace(Leader leader, long timeMillis) {
+  WriteKeyspace(Leader leader, LeaderListener listener, long timeMillis) {
     this.leader = leader;
+    this.listener = listener;
     this.timeMillis = timeMillis;
   }
 
@@ -75,6 +77,14 @@ final class WriteKeyspace implements Keyspace {
   @Override
   public void deleteRecord(Key key) {
     stagedRecords.put(key, null);
+    if (!hasStoredRecord(key)) {
+      recordMissedRemoval(key);
+    }
+  }
+
+  @Override
+  public void recordMissedRemoval(Key key) {
+    listener.onMissedRemoval(key);
   }
 
   @Override

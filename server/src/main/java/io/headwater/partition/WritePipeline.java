@@ -136,7 +136,7 @@ final class WritePipeline {
   }
 
   private @Nullable Failure executeOperation(Operation operation, long timeMillis) {
-    WriteKeyspace keyspace = new WriteKeyspace(leader, timeMillis);
+    WriteKeyspace keyspace = new WriteKeyspace(leader, listener, timeMillis);
     try {
       operation.execute(keyspace);
     } catch (DamagedDataException exception) {

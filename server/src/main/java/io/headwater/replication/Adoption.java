@@ -1,28 +1,24 @@
 package io.headwater.replication;
 
-import io.headwater.binary.ByteReader;
-import io.headwater.binary.ByteWriter;
 import io.headwater.codec.Statement;
 import io.headwater.record.Key;
-import io.headwater.record.KeyMetadata;
-import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
+import io.headwater.replication.AdoptionRule.Decision;
+import io.headwater.replication.AdoptionRule.Outcome;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
-import io.headwater.storage.Table;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes over the changes of earlier epochs that a sink has shown and this source lacks, so that no
- * read at that sink goes back. For each key, the change with the higher origin wins, so a write of
- * the new epoch always does.
+ * read at that sink goes back. A change that no transaction can link to another key is adopted on
+ * arrival. The others wait in the {@link OfferTable} until their slot group is complete.
  */
 final class Adoption {
   /**
@@ -35,12 +31,10 @@ final class Adoption {
   private final SendWindow window;
   private final SinkMessage.Hello hello;
   private final Runnable onFinished;
+  private final OfferTable table;
+  private @Nullable OfferPublisher publisher;
   private long firstHash;
-  private boolean absenceAdopted;
-
-  /**
-   * Set when purged tombstones make it impossible to tell which site has the newer state of a key.
-   */
+  private boolean absenceAccepted;
   private @Nullable Key undecidableKey;
 
   Adoption(
@@ -54,169 +48,143 @@ final class Adoption {
     this.window = window;
     this.hello = hello;
     this.onFinished = onFinished;
+    this.table = new OfferTable(context, sink.getName());
     window.sendMessage(new SourceMessage.Pull(firstHash));
   }
 
-  /**
-   * A row of {@link Table#ADOPTED_KEYS} has the adopting epoch and the key as its key, and the
-   * origin as its value.
-   */
-  static List<ReplicationControl.AdoptedKey> listAdoptedKeys(LeaderContext context, int limit) {
-    List<ReplicationControl.AdoptedKey> keys = new ArrayList<>();
-    if (!context.state().ownEpochs.isEmpty()) {
-      context
-          .getStore()
-          .scanTable(
-              Table.ADOPTED_KEYS,
-              new ByteWriter().writeLong(context.state().ownEpochs.getFirst()).toByteArray(),
-              (rowKey, value) ->
-                  keys.size() < limit
-                      && keys.add(
-                          new ReplicationControl.AdoptedKey(
-                              Arrays.copyOfRange(rowKey, Long.BYTES, rowKey.length),
-                              Version.readFrom(new ByteReader(value)))));
-    }
-    return keys;
-  }
-
   void receiveOffer(SinkMessage.Offer offer, List<Statement> statements) {
-    if (context.getDirective().draining()) {
-      // A switchover needs the position to stand still. The next source adopts instead.
-      sink.closeSession();
+    if (closeIfDraining()) {
       return;
     }
     List<Key> keys = Statements.getKeys(statements);
     statements.forEach(Statements::getWholeRecord);
+    var rule =
+        new AdoptionRule(hello.history(), hello.tombstoneHorizon(), offer.keyHashes() != null);
+    if (publisher == null) {
+      table.clearRows();
+      publisher =
+          new OfferPublisher(
+              context, new OfferPublisher.Progress(sink.getName(), rule), false, this::commitEntry);
+    }
     context.leader().prefetchKeys(keys);
-    for (Statement statement : statements) {
-      if (statement.origin().equals(Version.ZERO)) {
-        adoptAbsence(Statements.getKey(statement), statement.version());
-      } else {
-        adoptChange(statement);
-      }
+    for (int index = 0; index < statements.size(); index++) {
+      Statement statement = statements.get(index);
+      var change =
+          new OfferedChange(
+              keys.get(index),
+              statement.version(),
+              statement.origin(),
+              Statements.getWholeRecord(statement),
+              offer.lostWrites().get(index));
+      receiveChange(rule, change, statement.transactional());
     }
     firstHash =
         offer.keyHashes() == null
             ? offer.nextHash()
-            : adoptUnlistedKeys(new LongOpenHashSet(offer.keyHashes()), offer.nextHash());
-    // What was adopted before a refusal stays, and so does the doubt about its purged deletes.
-    if (undecidableKey == null ? firstHash == 0 : absenceAdopted) {
-      context.state().inheritedHorizon =
-          Version.max(context.state().inheritedHorizon, hello.tombstoneHorizon());
-    }
-    window
-        .getScope()
-        .commitState(
-            () -> {
-              if (undecidableKey != null) {
-                sink.refuseSession(
-                    "tombstones were purged beyond replication.tombstone_max_bytes or by a reset, so it may have shown a newer state of key "
-                        + undecidableKey
-                        + "; discard its data with `sink reset`");
-              } else if (firstHash == 0) {
-                onFinished.run();
-              } else {
-                window.sendMessage(new SourceMessage.Pull(firstHash));
-              }
-            });
+            : receiveUnlistedKeys(rule, new LongOpenHashSet(offer.keyHashes()), offer.nextHash());
+    OfferPublisher current = publisher;
+    commitEntry(
+        () -> current.publishSlots(countCompleteSlotGroups(), () -> continueAdoption(current)));
   }
 
-  private void adoptChange(Statement statement) {
-    Key key = Statements.getKey(statement);
-    Version origin = statement.origin();
-    byte[] record = Statements.getWholeRecord(statement);
-    KeyState local = context.leader().getKeyState(key);
-    boolean localLive = local != null && local.record() != null;
-    if (local != null && !isOlder(local.metadata(), origin, record == null)) {
-      // An adopted delete may stand for a purged one, which is newer than its origin says.
-      if (localLive
-          && record == null
-          && !origin.equals(statement.version())
-          && hello.tombstoneHorizon().isAfter(local.metadata().origin())) {
-        undecidableKey = key;
-      }
-      return;
-    }
-    if (record != null && !localLive && context.getTombstoneHorizon().isAfter(origin)) {
-      undecidableKey = key;
-    } else {
-      writeAdoptedChange(key, origin, record);
-    }
+  private int countCompleteSlotGroups() {
+    return firstHash == 0
+        ? Key.SLOT_GROUP_COUNT
+        : Key.getLeaf(firstHash) * Key.SLOT_GROUP_COUNT / Key.LEAF_COUNT;
   }
 
-  private boolean isOlder(KeyMetadata local, Version origin, boolean delete) {
-    if (local.origin().equals(Version.ZERO)) {
-      return !context.state().history.isSupersededByAbsence(origin, local.version());
+  private void receiveChange(AdoptionRule rule, OfferedChange change, boolean marked) {
+    Decision decision = rule.decideChange(context, change);
+    absenceAccepted |= decision.isAdopted() && change.origin().equals(Version.ZERO);
+    if (decision.outcome() == Outcome.UNDECIDABLE && !change.lost()) {
+      undecidableKey = change.key();
     }
-    // A delete that was adopted by absence has the origin of the record that it removed.
-    return origin.isAfter(local.origin())
-        || (origin.equals(local.origin()) && delete && !local.isTombstone());
-  }
-
-  /**
-   * The sink knows that {@code key} was absent at {@code position}, but not when it was deleted.
-   */
-  private void adoptAbsence(Key key, Version position) {
-    KeyState local = context.leader().getKeyState(key);
-    if (local == null || local.record() == null) {
-      return;
-    }
-    Version origin = local.metadata().origin();
-    if (hello.history().isSupersededByAbsence(origin, position)) {
-      writeAdoptedChange(key, origin, null);
-      absenceAdopted = true;
-    } else if (hello.tombstoneHorizon().isAfter(origin)) {
-      undecidableKey = key;
+    if (marked
+        ? decision.outcome() != Outcome.KNOWN
+        : decision.isAdopted() && decision.concurrent()) {
+      table.addChange(change);
+    } else if (decision.isAdopted()) {
+      AdoptedKeys.writeChange(context, change, decision.origin(), false);
     }
   }
 
   /**
    * Treats each local key of the offered part that the sink lacks as absent at the sink's complete
-   * position.
+   * position. A transaction may have deleted it.
    *
    * @return the hash at which the next pull starts, or 0 after the last key
    */
-  private long adoptUnlistedKeys(LongSet sinkKeyHashes, long endHash) {
+  private long receiveUnlistedKeys(AdoptionRule rule, LongSet sinkKeyHashes, long endHash) {
     List<Key> unlistedKeys = new ArrayList<>();
     long[] byteCount = {0};
+    long[] nextHash = {endHash};
     context
         .getStore()
         .scanMetadata(
             new LeafRange(Key.getLeaf(firstHash), Key.LEAF_COUNT),
-            (key, metadata) -> {
-              if (Long.compareUnsigned(key.getHash(), endHash - 1) > 0) {
+            (key, _) -> {
+              long hash = key.getHash();
+              if (Long.compareUnsigned(hash, endHash - 1) > 0) {
                 return false;
               }
-              if (Long.compareUnsigned(key.getHash(), firstHash) >= 0
-                  && !metadata.isTombstone()
-                  && !metadata.origin().isAfter(hello.position())
-                  && !sinkKeyHashes.contains(key.getHash())) {
+              if (byteCount[0] >= MAX_UNLISTED_BYTES && hash != unlistedKeys.getLast().getHash()) {
+                nextHash[0] = hash;
+                return false;
+              }
+              if (Long.compareUnsigned(hash, firstHash) >= 0 && !sinkKeyHashes.contains(hash)) {
                 unlistedKeys.add(key);
                 byteCount[0] += key.getBytes().length + Fullsync.METADATA_BYTES_PER_KEY;
               }
-              return byteCount[0] < MAX_UNLISTED_BYTES;
+              return true;
             });
-    unlistedKeys.forEach(
-        key ->
-            adoptAbsence(
-                key, hello.coverage().getCompletePosition(key.getLeaf(), hello.position())));
-    return byteCount[0] < MAX_UNLISTED_BYTES ? endHash : unlistedKeys.getLast().getHash();
+    for (Key key : unlistedKeys) {
+      Version position = hello.coverage().getCompletePosition(key.getLeaf(), hello.position());
+      receiveChange(rule, new OfferedChange(key, position, Version.ZERO, null, false), true);
+    }
+    return nextHash[0];
   }
 
-  private void writeAdoptedChange(Key key, Version origin, byte @Nullable [] record) {
-    context.leader().writeRecord(key, record, origin, true);
-    ByteWriter value = new ByteWriter();
-    origin.writeTo(value);
-    context
-        .leader()
-        .changeRow(
-            Table.ADOPTED_KEYS,
-            new ByteWriter()
-                .writeLong(context.state().epoch)
-                .writeBytes(key.getBytes())
-                .toByteArray(),
-            value.toByteArray());
-    context.state().adoptedKeyCount++;
-    context.state().lastForeignPosition = context.leader().getState().position();
+  private void continueAdoption(OfferPublisher current) {
+    Key refusedKey = undecidableKey != null ? undecidableKey : current.getUndecidableKey();
+    ReplicationState state = context.state();
+    if (refusedKey == null && firstHash != 0) {
+      window.sendMessage(new SourceMessage.Pull(firstHash));
+    } else if (refusedKey == null && current.hasSkippedLargeSlot()) {
+      // That ends this session. The next one finds nothing to adopt.
+      state.exclusiveAdoption = current.getProgress();
+    } else {
+      // What was adopted before a refusal stays, and so does the doubt about its purged deletes.
+      if (refusedKey == null || absenceAccepted) {
+        state.inheritedHorizon = Version.max(state.inheritedHorizon, hello.tombstoneHorizon());
+      }
+      commitEntry(refusedKey == null ? onFinished : () -> refuseSink(refusedKey));
+    }
+  }
+
+  private void refuseSink(Key key) {
+    sink.refuseSession(
+        "tombstones were purged beyond replication.tombstone_max_bytes or by a reset, so it may have shown a newer state of key "
+            + key
+            + "; discard its data with `sink reset`");
+  }
+
+  private void commitEntry(Runnable continuation) {
+    window
+        .getScope()
+        .commitState(
+            () -> {
+              if (!closeIfDraining()) {
+                continuation.run();
+              }
+            });
+  }
+
+  /** A switchover needs the position to stand still. The next source adopts instead. */
+  private boolean closeIfDraining() {
+    boolean draining = context.getDirective().draining();
+    if (draining) {
+      sink.closeSession();
+    }
+    return draining;
   }
 }

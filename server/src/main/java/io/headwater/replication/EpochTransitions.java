@@ -89,6 +89,7 @@ final class EpochTransitions {
     state.coverage.closeGap(LeafRange.ALL);
     state.seeded = true;
     if (partition.role() != Role.SOURCE) {
+      state.incidents.closeCurrentIncident();
       state.unexportedEpochs.addAll(state.ownEpochs);
       state.lastForeignPosition = partition.position();
       state.ownEpochs.clear();
@@ -146,10 +147,15 @@ final class EpochTransitions {
       // sink.
       state.forgetOwnEpochs();
     }
+    state.sinks.keySet().forEach(sink -> new OfferTable(context, sink).clearRows());
     state.sinks.clear();
+    MissedRemovals.releaseRows(context);
     state.previousSource = "";
     context
         .leader()
-        .setState(partition.withRole(lossless ? Role.SINK : Role.REJOINING, partition.position()));
+        .setState(
+            lossless
+                ? partition.withRole(Role.SINK, partition.position())
+                : partition.beginRejoining());
   }
 }

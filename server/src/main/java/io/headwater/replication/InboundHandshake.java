@@ -96,6 +96,7 @@ final class InboundHandshake {
       throw new MalformedDataException(
           "Start at position=" + start.position() + " does not answer this session's Hello");
     }
+    LostWriteExporter.beginExport(context, open.history());
     PartitionState partition = context.leader().getState();
     if (reset) {
       state.resetId = open.resetId();

@@ -3,7 +3,6 @@ package io.headwater.replication;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.codec.Packet;
 import io.headwater.codec.Statement;
-import io.headwater.partition.Role;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
@@ -54,9 +53,6 @@ final class InboundSession {
   private final Deque<Received> inbox = new ArrayDeque<>();
   private @Nullable LostWriteRestore restore;
 
-  /** Null until the lost writes of a rejoined site have been read. */
-  private @Nullable Boolean hasCheckableLostWrites;
-
   private long lastReceiveNanos;
   private long evaluatedOffset;
 
@@ -101,15 +97,14 @@ final class InboundSession {
     }
   }
 
-  void applyLostWrites(
+  /** Returns a restore that receives this session's replies and fails when it ends. */
+  LostWriteRestore createRestore(
       boolean overwrite, CompletableFuture<ReplicationControl.ApplyResult> result) {
     if (!handshake.isStarted() || !context.state().ownEpochs.isEmpty()) {
-      throw new RequestRefusedException("this site has not finished rejoining its source");
+      throw new RequestRefusedException(LostWriteRestore.NOT_REJOINED);
     }
-    if (restore != null && !restore.isDone()) {
-      throw new RequestRefusedException("lost writes are already being applied");
-    }
-    restore = new LostWriteRestore(context, channel, overwrite, result);
+    restore = new LostWriteRestore(context, channel, scope, overwrite, result);
+    return restore;
   }
 
   void receiveMessage(Packet packet, SourceMessage message) {
@@ -128,13 +123,7 @@ final class InboundSession {
   }
 
   private boolean needsTombstones() {
-    if (!handshake.isStarted() || context.getAppliedState().role() == Role.REJOINING) {
-      return true;
-    }
-    if (hasCheckableLostWrites == null) {
-      hasCheckableLostWrites = LostWriteRestore.hasCheckableWrites(context);
-    }
-    return hasCheckableLostWrites && (restore == null || !restore.hasSucceeded());
+    return !handshake.isStarted() || context.state().incidents.needsTombstones();
   }
 
   private void resetSession() {

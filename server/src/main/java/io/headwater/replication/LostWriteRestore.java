@@ -2,131 +2,61 @@ package io.headwater.replication;
 
 import io.headwater.codec.Statement;
 import io.headwater.link.SiteLink;
-import io.headwater.record.Key;
-import io.headwater.record.KeyState;
-import io.headwater.record.Version;
-import io.headwater.replication.protocol.History;
+import io.headwater.replication.ReplicationControl.ApplyResult;
+import io.headwater.replication.UnresolvedWriteTable.Groups;
+import io.headwater.replication.UnresolvedWriteTable.Row;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
+import io.headwater.storage.Table;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** Repeats a former source's lost writes at the current source, one page per round trip. */
+/**
+ * Sends a former source's lost writes to the {@link LostWriteReceiver}, one page per round trip,
+ * and deletes the groups that it has applied.
+ */
 final class LostWriteRestore {
-  private static final int PAGE_SIZE = 256;
+  static final String NOT_REJOINED = "this site has not finished rejoining its source";
 
   private final LeaderContext context;
   private final SessionChannel channel;
+  private final SessionScope scope;
   private final boolean overwrite;
-  private final CompletableFuture<ReplicationControl.ApplyResult> result;
-  private List<LostWriteTable.Row> page = List.of();
+  private final CompletableFuture<ApplyResult> result;
+  private final Deque<Groups> remainingGroups = new ArrayDeque<>();
+  private List<List<Row>> sentGroups = List.of();
+  private boolean wholeIncidents;
   private long appliedCount;
   private long conflictCount;
+  private long refusedCount;
 
-  /** At the former source, starts sending. */
   LostWriteRestore(
       LeaderContext context,
       SessionChannel channel,
+      SessionScope scope,
       boolean overwrite,
-      CompletableFuture<ReplicationControl.ApplyResult> result) {
+      CompletableFuture<ApplyResult> result) {
     this.context = context;
     this.channel = channel;
+    this.scope = scope;
     this.overwrite = overwrite;
     this.result = result;
-    sendPage(Version.ZERO);
   }
 
   /**
-   * At the current source, writes those of {@code statements} that do not conflict, and replies
-   * once they are durable.
+   * Starts sending {@code selected}, each of which is a whole incident if {@code allKeys} is set.
    */
-  static void applyWrites(
-      LeaderContext context,
-      boolean acceptingWrites,
-      SinkMessage.Restore restore,
-      List<Statement> statements,
-      Consumer<SourceMessage> reply) {
-    BitSet appliedWrites = new BitSet();
-    if (!acceptingWrites) {
-      reply.accept(new SourceMessage.RestoreReply(false, appliedWrites));
-      return;
-    }
-    statements.forEach(Statements::getWholeRecord);
-    context.leader().prefetchKeys(Statements.getKeys(statements));
-    for (int index = 0; index < statements.size(); index++) {
-      Statement statement = statements.get(index);
-      Key key = Statements.getKey(statement);
-      byte[] record = Statements.getWholeRecord(statement);
-      KeyState current = context.leader().getKeyState(key);
-      byte[] currentRecord = current == null ? null : current.record();
-      boolean unchanged =
-          !restore.supersededWrites().get(index) && isUnchanged(context, current, statement);
-      if (Arrays.equals(currentRecord, record)) {
-        appliedWrites.set(index);
-      } else if (unchanged || restore.overwrite()) {
-        context.leader().writeRecord(key, record, null, true);
-        appliedWrites.set(index);
-      }
-    }
-    context
-        .leader()
-        .commitEntry(() -> reply.accept(new SourceMessage.RestoreReply(true, appliedWrites)));
-  }
-
-  /**
-   * Returns whether the key still has the record at the base version of {@code lostWrite} or, if
-   * that is null, has no record and provably no newer delete.
-   */
-  private static boolean isUnchanged(
-      LeaderContext context, @Nullable KeyState current, Statement lostWrite) {
-    if (current != null && current.record() != null) {
-      return current.metadata().version().equals(lostWrite.baseVersion());
-    }
-    Version deleteOrigin = current == null ? Version.ZERO : current.metadata().origin();
-    return lostWrite.baseVersion() == null
-        && !context.state().isOwnEpoch(deleteOrigin.epoch())
-        && !deleteOrigin.isAfter(lostWrite.version())
-        && hasAllTombstonesAfter(context, lostWrite.version());
-  }
-
-  /** Only the source of an epoch is certain to have had a tombstone for each of its deletes. */
-  private static boolean hasAllTombstonesAfter(LeaderContext context, Version version) {
-    ReplicationState state = context.state();
-    return !context.getTombstoneHorizon().isAfter(version)
-        && state.history.branches().stream()
-            .allMatch(
-                branch -> branch.epoch() <= version.epoch() || state.isOwnEpoch(branch.epoch()));
-  }
-
-  /**
-   * At a sink, returns whether it has a lost write that the source can check against the tombstones
-   * of the current epoch.
-   */
-  static boolean hasCheckableWrites(LeaderContext context) {
-    List<History.Branch> branches = context.state().history.branches();
-    if (branches.size() < 2) {
-      return false;
-    }
-    var previousEpochStart = new Version(branches.get(branches.size() - 2).epoch(), 0);
-    return !LostWriteTable.readRows(context.getStore(), previousEpochStart, 1).isEmpty();
-  }
-
-  /** Returns whether every remaining lost write has been found to conflict. */
-  boolean hasSucceeded() {
-    return result.state() == Future.State.SUCCESS;
-  }
-
-  boolean isDone() {
-    return result.isDone();
+  void sendGroups(List<Groups> selected, boolean allKeys) {
+    remainingGroups.addAll(selected);
+    wholeIncidents = allKeys;
+    scope.executeTask(this::readPage);
   }
 
   void failRestore(String cause) {
@@ -136,49 +66,78 @@ final class LostWriteRestore {
   }
 
   void receiveReply(SourceMessage.RestoreReply reply) {
-    if (!reply.accepted() || page.isEmpty()) {
+    if (!reply.accepted() || sentGroups.isEmpty()) {
       failRestore("the source stopped accepting writes");
       return;
     }
-    for (int index = 0; index < page.size(); index++) {
-      if (reply.appliedWrites().get(index)) {
-        LostWriteTable.deleteRow(context.leader(), page.get(index));
-        appliedCount++;
+    for (int index = 0; index < sentGroups.size(); index++) {
+      List<Row> group = sentGroups.get(index);
+      if (reply.appliedGroups().get(index)) {
+        group.forEach(
+            row -> context.leader().changeRow(Table.UNRESOLVED_WRITES, row.rowKey(), null));
+        context
+            .state()
+            .incidents
+            .subtractWrites(UnresolvedWrite.Kind.LOST, group.getFirst().epoch(), group.size());
+        appliedCount += group.size();
       } else {
-        conflictCount++;
+        conflictCount += group.size();
       }
     }
-    context
-        .leader()
-        .commitEntry(
-            () -> {
-              if (!isDone()) {
-                sendPage(page.getLast().write().version());
-              }
-            });
+    sentGroups = List.of();
+    scope.commitState(this::readPage);
   }
 
-  private void sendPage(Version after) {
-    page = LostWriteTable.readRows(context.getStore(), after, PAGE_SIZE);
-    if (page.isEmpty()) {
-      result.complete(new ReplicationControl.ApplyResult(appliedCount, conflictCount));
+  private void readPage() {
+    Groups groups = remainingGroups.poll();
+    if (groups != null) {
+      scope.readInBackground(
+          0, view -> new RestorePage(view, groups), page -> sendPage(groups, page));
       return;
     }
+    long remainingCount = context.state().incidents.countWrites(UnresolvedWrite.Kind.LOST);
+    var totals =
+        new ApplyResult(
+            appliedCount,
+            conflictCount,
+            refusedCount,
+            remainingCount - conflictCount - refusedCount);
+    scope.commitState(() -> result.complete(totals));
+  }
+
+  private void sendPage(Groups groups, RestorePage page) {
+    if (page.lastRow != null) {
+      remainingGroups.addFirst(groups.withRange(groups.range().skipThrough(page.lastRow.rowKey())));
+    } else if (wholeIncidents) {
+      context.state().incidents.getOrCreateIncident(groups.kind(), groups.epoch()).checked = true;
+    }
+    refusedCount += page.refusedCount;
+    sentGroups = page.groups;
+    if (sentGroups.isEmpty()) {
+      readPage();
+      return;
+    }
+    BitSet groupEnds = new BitSet();
     BitSet supersededWrites = new BitSet();
     List<Statement> statements = new ArrayList<>();
-    for (LostWriteTable.Row row : page) {
-      ReplicationControl.LostWrite write = row.write();
-      supersededWrites.set(statements.size(), write.superseded());
-      statements.add(
-          Statements.createWhole(
-              new Key(write.key()),
-              write.version(),
-              write.version(),
-              row.replacedBy(),
-              OptionalInt.empty(),
-              write.record()));
+    for (List<Row> group : sentGroups) {
+      for (Row row : group) {
+        UnresolvedWriteTable.Content write = row.content();
+        supersededWrites.set(statements.size(), write.superseded());
+        statements.add(
+            Statements.createWhole(
+                write.key(),
+                write.version(),
+                write.version(),
+                write.replacedBy(),
+                OptionalInt.empty(),
+                write.record()));
+      }
+      groupEnds.set(statements.size() - 1);
     }
     channel.sendPacket(
-        new SinkMessage.Restore(overwrite, supersededWrites), statements, SiteLink.Traffic.STREAM);
+        new SinkMessage.Restore(overwrite, groupEnds, supersededWrites),
+        statements,
+        SiteLink.Traffic.STREAM);
   }
 }

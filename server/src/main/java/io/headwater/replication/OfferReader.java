@@ -94,7 +94,8 @@ final class OfferReader {
       }
     }
     return new Reply(
-        new SinkMessage.Offer(scan.nextHash, listsKeys ? scan.keyHashes : null), scan.statements);
+        new SinkMessage.Offer(scan.nextHash, listsKeys ? scan.keyHashes : null, scan.lostWrites),
+        scan.statements);
   }
 
   /** The source has every change of {@code leaf} through the returned position. */
@@ -102,6 +103,7 @@ final class OfferReader {
     return state.coverage.getCompletePosition(leaf, commonPrefix);
   }
 
+  /** See {@link OfferedChange#lost} for why a lost write can be offered. */
   private boolean isOffered(Key key, KeyMetadata metadata) {
     Version origin =
         metadata.origin().equals(Version.ZERO) ? metadata.version() : metadata.origin();
@@ -111,7 +113,14 @@ final class OfferReader {
         sourceHistory.containsVersion(metadata.isTombstone() ? metadata.version() : origin);
     return metadata.version().isAfter(getThreshold(key.getLeaf()))
         && !known
-        && !state.isLostWrite(metadata, sourceHistory);
+        && (!state.isLostWrite(metadata, sourceHistory)
+            || (isMarked(key, metadata)
+                && (listsKeys || state.lastForeignPosition.isAfter(commonPrefix))));
+  }
+
+  /** Returns whether {@code key} may be part of a transaction that the source lacks. */
+  private boolean isMarked(Key key, KeyMetadata metadata) {
+    return listsKeys || metadata.lastTransaction().isAfter(getThreshold(key.getLeaf()));
   }
 
   private final class Scan implements BiPredicate<Key, KeyMetadata> {
@@ -119,6 +128,7 @@ final class OfferReader {
     private final long firstHash;
     private final List<Statement> statements = new ArrayList<>();
     private final LongList keyHashes = new LongArrayList();
+    private final BitSet lostWrites = new BitSet();
     private long byteCount;
     private long nextHash;
 
@@ -144,9 +154,11 @@ final class OfferReader {
         if ((record == null) != metadata.isTombstone()) {
           throw new DamagedDataException("the record of key=" + key + " contradicts its metadata");
         }
+        lostWrites.set(statements.size(), state.isLostWrite(metadata, sourceHistory));
         statements.add(
             Statements.createWhole(
-                key, metadata.version(), metadata.origin(), null, OptionalInt.empty(), record));
+                    key, metadata.version(), metadata.origin(), null, OptionalInt.empty(), record)
+                .withTransactional(isMarked(key, metadata)));
         byteCount += statements.getLast().estimateBytes();
       }
       return true;

@@ -135,8 +135,9 @@ final class OutboundSession {
       case SinkMessage.VersionReply reply ->
           requirePhase(fullsync, message).receiveVersionReply(reply, packet.statements());
       case SinkMessage.Restore restore ->
-          LostWriteRestore.applyWrites(
-              context, sink.isAcceptingWrites(), restore, packet.statements(), window::sendMessage);
+          sink.getLostWriteReceiver()
+              .applyGroups(
+                  sink.isAcceptingWrites(), restore, packet.statements(), window::sendMessage);
     }
   }
 

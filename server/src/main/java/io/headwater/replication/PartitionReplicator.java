@@ -9,6 +9,7 @@ import io.headwater.partition.PartitionState;
 import io.headwater.partition.Role;
 import io.headwater.partition.StagedChangePublisher;
 import io.headwater.record.Epochs;
+import io.headwater.record.Key;
 import io.headwater.replication.protocol.Message;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
@@ -33,6 +34,8 @@ final class PartitionReplicator implements LeaderListener {
   private final ReplicationState state;
   private final PartitionRestore restore;
   private final StagedChangePublisher publisher;
+  private final ExclusiveAdoption exclusiveAdoption;
+  private final LostWriteRequests lostWrites;
   private final Runnable onStopped;
   private final List<CompletableFuture<?>> openRequests = new ArrayList<>();
 
@@ -52,8 +55,12 @@ final class PartitionReplicator implements LeaderListener {
         new StagedChangePublisher(
             leader,
             (key, next, baseVersion) ->
-                LostWriteExporter.exportIfLost(context, key, next, baseVersion));
-    role = restore.isLoading() ? null : createRole(false);
+                LostWriteExporter.exportIfLost(context, key, next, baseVersion),
+            context::commitState);
+
+    exclusiveAdoption = new ExclusiveAdoption(context);
+    lostWrites = new LostWriteRequests(context);
+    role = restore.isLoading() || exclusiveAdoption.isPending() ? null : createRole(false);
     leader.scheduleRepeatedly(TICK_INTERVAL, this::runTick);
   }
 
@@ -72,6 +79,13 @@ final class PartitionReplicator implements LeaderListener {
   @Override
   public boolean isEveryDeleteRecorded() {
     return role instanceof SourceRole source && source.hasSinkWithUnknownRecords();
+  }
+
+  @Override
+  public void onMissedRemoval(Key key) {
+    if (role instanceof SourceRole) {
+      MissedRemovals.recordRemoval(context, key);
+    }
   }
 
   @Override
@@ -97,6 +111,10 @@ final class PartitionReplicator implements LeaderListener {
     if (role instanceof SourceRole source) {
       context.leader().runTask(source::commitSinkProgress);
     }
+  }
+
+  LostWriteRequests getLostWrites() {
+    return lostWrites;
   }
 
   LeaderContext getContext() {
@@ -212,13 +230,16 @@ final class PartitionReplicator implements LeaderListener {
         context.getStore().getKeyCount(),
         applied.getQueueBytes() + context.getReplica().getRetainedSnapshot().getRetainedBytes(),
         context.getStore().getTombstoneBytes(),
+        durable.incidents.countWrites(),
         upstream,
         sinks,
         promotion);
   }
 
   void receivePacket(String remoteSite, Packet packet) {
-    if (context.getDirective().findRemoteSite(remoteSite) == null || restore.isLoading()) {
+    if (context.getDirective().findRemoteSite(remoteSite) == null
+        || restore.isLoading()
+        || exclusiveAdoption.isPending()) {
       return;
     }
     context
@@ -261,7 +282,11 @@ final class PartitionReplicator implements LeaderListener {
   private void runTick() {
     publisher.publishChanges();
     SiteDirective directive = context.getDirective();
-    if (directive.epoch() > state.epoch && !restore.isLoading()) {
+    lostWrites.prepareTable();
+    if (exclusiveAdoption.isPending()) {
+      stopRole();
+      exclusiveAdoption.startAdoption(() -> role = createRole(false));
+    } else if (directive.epoch() > state.epoch && !restore.isLoading()) {
       changeEpoch(directive.epoch(), directive.sourceSite(), () -> {});
     } else if (role != null) {
       reportEpoch();

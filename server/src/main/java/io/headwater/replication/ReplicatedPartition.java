@@ -5,7 +5,6 @@ import io.headwater.partition.Replica;
 import io.headwater.partition.ReplicaContext;
 import io.headwater.raft.Membership;
 import io.headwater.record.Key;
-import io.headwater.record.Version;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.PartitionStore;
 import java.util.List;
@@ -89,26 +88,34 @@ public final class ReplicatedPartition implements ReplicationControl {
   }
 
   @Override
-  public CompletableFuture<List<LostWrite>> listLostWrites(Version after, int limit) {
+  public CompletableFuture<WritePage> listUnresolvedWrites(
+      UnresolvedWrite.Kind kind, WriteSelection selection, byte[] cursor) {
     return submitRequest(
-        (_, result) ->
-            result.complete(
-                LostWriteTable.readRows(replica.getStore(), after, limit).stream()
-                    .map(LostWriteTable.Row::write)
-                    .toList()));
+        (leading, result) -> leading.getLostWrites().listWrites(kind, selection, cursor, result));
   }
 
   @Override
-  public CompletableFuture<ApplyResult> applyLostWrites(boolean overwrite) {
+  public CompletableFuture<ApplyResult> applyLostWrites(
+      WriteSelection selection, boolean overwrite) {
     return submitRequest(
-        (leading, result) -> leading.getInboundSession().applyLostWrites(overwrite, result));
+        (leading, result) ->
+            leading
+                .getLostWrites()
+                .applyWrites(selection, overwrite, leading::getInboundSession, result));
+  }
+
+  @Override
+  public CompletableFuture<UnresolvedWrite.Counts> discardUnresolvedWrites(
+      WriteSelection selection) {
+    return submitRequest(
+        (leading, result) -> leading.getLostWrites().discardWrites(selection, result));
   }
 
   @Override
   public CompletableFuture<List<AdoptedKey>> listAdoptedKeys(int limit) {
     return submitRequest(
         (leading, result) ->
-            result.complete(Adoption.listAdoptedKeys(leading.getContext(), limit)));
+            result.complete(AdoptedKeys.listAdoptedKeys(leading.getContext(), limit)));
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.headwater.replication;
 import io.headwater.record.Version;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Operator requests to one partition. Methods are thread-safe. A future fails with {@link
@@ -30,18 +29,27 @@ public interface ReplicationControl {
    */
   record VerifyResult(boolean equal, boolean knownGap) {}
 
-  /**
-   * The last write to a key that a former source acknowledged and did not replicate.
-   *
-   * @param record null for a delete
-   * @param superseded whether the new source had already written the key when this site rejoined
-   */
-  record LostWrite(byte[] key, Version version, byte @Nullable [] record, boolean superseded) {}
+  /** Unresolved writes, and the cursor that continues after them. Only the last page is empty. */
+  record WritePage(List<UnresolvedWrite> writes, byte[] cursor) {}
 
   /**
-   * How many lost writes were applied, and how many were kept because their key has changed since.
+   * What happened to a site's lost writes, in keys.
+   *
+   * @param conflictCount kept because a key of their group may have changed since
+   * @param refusedCount kept because their group exceeds the limits of one write, or may be
+   *     incomplete
+   * @param unselectedCount kept because they were not selected
    */
-  record ApplyResult(long appliedCount, long conflictCount) {}
+  record ApplyResult(
+      long appliedCount, long conflictCount, long refusedCount, long unselectedCount) {
+    public ApplyResult addResult(ApplyResult other) {
+      return new ApplyResult(
+          appliedCount + other.appliedCount,
+          conflictCount + other.conflictCount,
+          refusedCount + other.refusedCount,
+          unselectedCount + other.unselectedCount);
+    }
+  }
 
   /** A key that a promoted site took from another sink, and the position of the adopted change. */
   record AdoptedKey(byte[] key, Version origin) {}
@@ -49,17 +57,20 @@ public interface ReplicationControl {
   CompletableFuture<ReplicationStatus> getStatus();
 
   /**
-   * Returns up to {@code limit} lost writes, and about 1 MiB, with versions above {@code after}, in
-   * version order.
+   * Returns the page after {@code cursor}, which is empty at first. A group's keys are consecutive.
    */
-  CompletableFuture<List<LostWrite>> listLostWrites(Version after, int limit);
+  CompletableFuture<WritePage> listUnresolvedWrites(
+      UnresolvedWrite.Kind kind, WriteSelection selection, byte[] cursor);
 
   /**
-   * At a former source, repeats its lost writes at the current source as new writes, and forgets
-   * those that were applied. A key that has changed since is overwritten only if {@code overwrite}
-   * is set.
+   * At a former source, repeats each selected group of lost writes at the current source as one new
+   * write, and forgets those that were applied. A group with a key that has changed since is
+   * applied only if {@code overwrite} is set.
    */
-  CompletableFuture<ApplyResult> applyLostWrites(boolean overwrite);
+  CompletableFuture<ApplyResult> applyLostWrites(WriteSelection selection, boolean overwrite);
+
+  /** Forgets the selected lost writes and conflicts, and returns their numbers. */
+  CompletableFuture<UnresolvedWrite.Counts> discardUnresolvedWrites(WriteSelection selection);
 
   /** Returns up to {@code limit} keys that this site adopted since its last promotion. */
   CompletableFuture<List<AdoptedKey>> listAdoptedKeys(int limit);

@@ -15,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable replication state of one partition. Its leader changes the fields and then commits
@@ -98,6 +99,11 @@ final class ReplicationState {
   /** At the source, what its change index covers. */
   IndexExtent changeIndex = IndexExtent.EMPTY;
 
+  Incidents incidents = new Incidents();
+
+  /** At the source, set until an {@link ExclusiveAdoption} has finished. */
+  OfferPublisher.@Nullable Progress exclusiveAdoption;
+
   static ReplicationState decodeState(byte[] bytes) {
     ReplicationState state = new ReplicationState();
     if (bytes.length == 0) {
@@ -124,7 +130,7 @@ final class ReplicationState {
     state.unfencedSources.addAll(reader.readList(ByteReader::readString));
     state.adoptedKeyCount = reader.readVarint();
     reader
-        .readList(input -> Map.entry(input.readString(), SinkRecord.readFrom(input)))
+        .readList(input -> Map.entry(input.readString(), SinkRecord.readFrom(input, formatVersion)))
         .forEach(sink -> state.sinks.put(sink.getKey(), sink.getValue()));
     state.drainRevision = reader.readVarint();
     // Version 1 omits these two fields if nothing was restored, and has no later field.
@@ -137,6 +143,8 @@ final class ReplicationState {
           .readList(input -> Map.entry(input.readVarintAsInt(), RecordHash.readFrom(input)))
           .forEach(group -> state.stagedHashDifferences.put(group.getKey(), group.getValue()));
       state.changeIndex = IndexExtent.readFrom(reader);
+      state.incidents = Incidents.readFrom(reader);
+      state.exclusiveAdoption = reader.readNullable(OfferPublisher.Progress::readFrom);
     }
     return state;
   }
@@ -163,6 +171,8 @@ final class ReplicationState {
         stagedHashDifferences.entrySet(),
         (group, output) -> group.getValue().writeTo(output.writeVarint(group.getKey())));
     changeIndex.writeTo(writer);
+    incidents.writeTo(writer);
+    writer.writeNullable(exclusiveAdoption, OfferPublisher.Progress::writeTo);
     return writer.toByteArray();
   }
 

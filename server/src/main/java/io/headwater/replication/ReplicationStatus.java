@@ -26,6 +26,7 @@ public record ReplicationStatus(
     long keyCount,
     long queueBytes,
     long tombstoneBytes,
+    UnresolvedWrite.Counts unresolvedWrites,
     @Nullable Progress upstream,
     List<Sink> sinks,
     @Nullable Promotion promotion) {
@@ -69,7 +70,8 @@ public record ReplicationStatus(
       long queueBytes,
       long queueOverflowCount,
       long fullsyncCount,
-      long fullsyncKeysSent) {}
+      long fullsyncKeysSent,
+      UnresolvedWrite.Counts unresolvedWrites) {}
 
   /**
    * The loss window of a promotion.

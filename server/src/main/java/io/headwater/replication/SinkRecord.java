@@ -43,7 +43,18 @@ final class SinkRecord {
 
   List<Run> runs = List.of();
 
-  static SinkRecord readFrom(ByteReader reader) {
+  /** The sink's unresolved keys, as of its last acknowledgement. */
+  long lostWriteCount;
+
+  long conflictCount;
+
+  /**
+   * False while every delete since this site became the source has left a tombstone that is kept
+   * for the sink's lost writes.
+   */
+  boolean tombstonesReleased;
+
+  static SinkRecord readFrom(ByteReader reader, int formatVersion) {
     SinkRecord record = new SinkRecord();
     record.completePosition = Version.readFrom(reader);
     record.streamPosition = Version.readFrom(reader);
@@ -56,6 +67,11 @@ final class SinkRecord {
     record.lastFullsyncMillis = reader.readVarint();
     record.resetId = reader.readVarint();
     record.runs = reader.readList(input -> new Run(input.readLong(), Version.readFrom(input)));
+    if (formatVersion > 1) {
+      record.lostWriteCount = reader.readVarint();
+      record.conflictCount = reader.readVarint();
+      record.tombstonesReleased = reader.readBoolean();
+    }
     return record;
   }
 
@@ -69,6 +85,7 @@ final class SinkRecord {
     writer.writeVarint(overflowCount).writeVarint(fullsyncCount).writeVarint(fullsyncKeysSent);
     writer.writeVarint(lastFullsyncMillis).writeVarint(resetId);
     writer.writeList(runs, (run, output) -> run.end.writeTo(output.writeLong(run.id)));
+    writer.writeVarint(lostWriteCount).writeVarint(conflictCount).writeBoolean(tombstonesReleased);
   }
 
   /** Ends the runs of earlier leaders, which cannot have sent anything after {@code position}. */

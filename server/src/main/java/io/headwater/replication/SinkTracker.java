@@ -43,6 +43,7 @@ final class SinkTracker {
   private final SinkRecord record;
   private final SiteLink link;
   private final FullsyncRequests requests;
+  private final LostWriteReceiver lostWriteReceiver;
   private final Deque<TimeMark> marks = new ArrayDeque<>();
   private Watermark completeThrough;
   private @Nullable OutboundSession session;
@@ -55,15 +56,12 @@ final class SinkTracker {
 
   private @Nullable String refusal;
 
-  /** As in the sink's last acknowledgement; assumed if an earlier leader received that. */
-  private boolean needsTombstones;
-
   SinkTracker(LeaderContext context, String name, SourceRole source) {
     this.context = context;
     this.name = name;
     this.source = source;
     this.record = context.state().sinks.computeIfAbsent(name, _ -> createRecord(context));
-    this.needsTombstones = record.completePosition.epoch() == context.state().epoch;
+    this.lostWriteReceiver = new LostWriteReceiver(context, name, record);
     this.link = context.site().links().apply(name);
     this.requests = new FullsyncRequests(context, record, link);
     this.completeThrough =
@@ -74,6 +72,7 @@ final class SinkTracker {
 
   private static SinkRecord createRecord(LeaderContext context) {
     SinkRecord record = new SinkRecord();
+    record.tombstonesReleased = true;
     ReplicationState state = context.state();
     // The creation time is on the clock of the first source.
     record.completeThroughMillis =
@@ -94,8 +93,8 @@ final class SinkTracker {
     return requests;
   }
 
-  boolean needsTombstones() {
-    return needsTombstones;
+  LostWriteReceiver getLostWriteReceiver() {
+    return lostWriteReceiver;
   }
 
   boolean isAcceptingWrites() {
@@ -179,7 +178,7 @@ final class SinkTracker {
   /** {@code sentMillis} is not after the time at which the last confirmed packet was sent. */
   void recordAck(SinkMessage.Ack ack, long sentMillis) {
     followedMillis = sentMillis;
-    needsTombstones = ack.needsTombstones();
+    lostWriteReceiver.recordAck(ack);
     refusal = null;
     record.streamPosition = Version.max(record.streamPosition, ack.position());
     record.completePosition = ack.completePosition();
@@ -309,7 +308,8 @@ final class SinkTracker {
                 .byteOffset(),
         record.overflowCount,
         record.fullsyncCount,
-        record.fullsyncKeysSent);
+        record.fullsyncKeysSent,
+        new UnresolvedWrite.Counts(record.lostWriteCount, record.conflictCount));
   }
 
   private @Nullable StreamSender getStream() {

@@ -77,17 +77,21 @@ final class SourceRole implements SiteRole {
   }
 
   /**
-   * Keeps this epoch's tombstones while a sink has lost writes to check against them. Once one of
+   * Keeps this source's tombstones while a sink has lost writes to check against them. Once one of
    * them is purged, the others no longer prove that an absent key is unchanged.
    */
   private Version getReleasedTombstonePosition() {
     Version confirmed = context.getAppliedState().confirmedPosition();
-    var epochStart = new Version(context.state().epoch, 0);
+    var firstOwnPosition = new Version(context.state().ownEpochs.getFirst(), 0);
     boolean retained =
-        context.state().history.branches().size() > 1
-            && epochStart.isAfter(context.getTombstoneHorizon())
-            && sinks.values().stream().anyMatch(SinkTracker::needsTombstones);
-    return retained ? Version.min(confirmed, epochStart) : confirmed;
+        firstOwnPosition.isAfter(context.getTombstoneHorizon())
+            && context.state().sinks.values().stream().anyMatch(this::needsTombstones);
+    return retained ? Version.min(confirmed, firstOwnPosition) : confirmed;
+  }
+
+  /** Until a sink is complete in an epoch of this source, the confirmed position keeps them. */
+  private boolean needsTombstones(SinkRecord sink) {
+    return !sink.tombstonesReleased && context.state().isOwnEpoch(sink.completePosition.epoch());
   }
 
   @Override

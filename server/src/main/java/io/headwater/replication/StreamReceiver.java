@@ -44,7 +44,9 @@ final class StreamReceiver {
             position,
             completePosition,
             TimeUnit.NANOSECONDS.toMillis(context.getNanoTime() - openNanos),
-            needsTombstones.getAsBoolean());
+            needsTombstones.getAsBoolean(),
+            state.incidents.countWrites(UnresolvedWrite.Kind.LOST),
+            state.incidents.countWrites(UnresolvedWrite.Kind.CONFLICT));
   }
 
   /** Returns false if {@code stream} opened a gap that the source does not know of. */

@@ -33,7 +33,12 @@ public final class RowKeys {
     LOST_WRITES,
     ADOPTED_KEYS,
     STAGED_CHANGES,
-    CHANGE_INDEX;
+    CHANGE_INDEX,
+    UNRESOLVED_WRITES,
+    LOST_TRANSACTIONS,
+    APPLIED_GROUPS,
+    MISSED_REMOVALS,
+    OFFERED_CHANGES;
 
     static Section getSection(Table table) {
       return switch (table) {
@@ -42,6 +47,11 @@ public final class RowKeys {
         case ADOPTED_KEYS -> ADOPTED_KEYS;
         case STAGED_CHANGES -> STAGED_CHANGES;
         case CHANGE_INDEX -> CHANGE_INDEX;
+        case UNRESOLVED_WRITES -> UNRESOLVED_WRITES;
+        case LOST_TRANSACTIONS -> LOST_TRANSACTIONS;
+        case APPLIED_GROUPS -> APPLIED_GROUPS;
+        case MISSED_REMOVALS -> MISSED_REMOVALS;
+        case OFFERED_CHANGES -> OFFERED_CHANGES;
       };
     }
   }

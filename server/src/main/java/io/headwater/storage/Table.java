@@ -4,12 +4,22 @@ package io.headwater.storage;
 public enum Table {
   /** The real-time queue: appended in key order, read once soon after, and deleted by range. */
   QUEUE,
-  /** Writes that a former source did not replicate. */
+  /** Lost writes that release 0.1.0 stored, until a leader has migrated them. */
   LOST_WRITES,
   /** Keys that a promoted site took from other sinks. */
   ADOPTED_KEYS,
   /** At a sink, changes that fullsync has received and may not show yet. */
   STAGED_CHANGES,
   /** At the source, the keys that have changed since the position of a sink that lags. */
-  CHANGE_INDEX
+  CHANGE_INDEX,
+  /** Lost writes and adoption conflicts. */
+  UNRESOLVED_WRITES,
+  /** At a rejoining site, which of its lost transactions share keys. */
+  LOST_TRANSACTIONS,
+  /** At the source, the groups of lost writes that it has applied. */
+  APPLIED_GROUPS,
+  /** At the source, the keys of removals that found nothing while lost writes existed. */
+  MISSED_REMOVALS,
+  /** At the source, changes that a sink has offered and that may not be adopted yet. */
+  OFFERED_CHANGES
 }

@@ -8,6 +8,7 @@ import io.headwater.record.Version;
 import io.headwater.replication.ReplicationStatus;
 import io.headwater.replication.ReplicationStatus.State;
 import io.headwater.replication.SiteDirective;
+import io.headwater.replication.UnresolvedWrite;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -65,9 +66,23 @@ class StatusAggregatorTest {
     var progress =
         new ReplicationStatus.Progress(
             State.STREAMING, "", NOW_MILLIS - ageMillis - lagMillis, lagMillis, 1);
-    var sink = new ReplicationStatus.Sink("b", progress, 10, 0, count, count, 0);
+    var sink =
+        new ReplicationStatus.Sink(
+            "b", progress, 10, 0, count, count, 0, UnresolvedWrite.Counts.ZERO);
     return new Sample(
-        new ReplicationStatus(1, "a", Version.ZERO, true, true, 0, 0, 0, null, List.of(sink), null),
+        new ReplicationStatus(
+            1,
+            "a",
+            Version.ZERO,
+            true,
+            true,
+            0,
+            0,
+            0,
+            UnresolvedWrite.Counts.ZERO,
+            null,
+            List.of(sink),
+            null),
         ageMillis,
         fresh);
   }

@@ -2,6 +2,7 @@ package io.headwater.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.replication.UnresolvedWrite;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +57,7 @@ class StoreReplacementOrderTest {
             false,
             0,
             0,
+            UnresolvedWrite.Counts.ZERO,
             2,
             List.of(),
             nodes,

@@ -2,6 +2,7 @@ package io.headwater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.replication.WriteSelection;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -80,7 +81,11 @@ class LostWriteConflictTest {
 
   private long applyLostWrites(boolean overwrite) {
     return deployment
-        .awaitResult(deployment.getOperations("a-1").applyLostWrites(overwrite))
+        .awaitResult(
+            deployment
+                .getOperations("a-1")
+                .getLostWrites()
+                .applyWrites(WriteSelection.DEFAULT, overwrite))
         .appliedCount();
   }
 }

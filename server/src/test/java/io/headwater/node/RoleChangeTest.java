@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.headwater.cluster.LostWriteOperations;
 import io.headwater.cluster.PromotionReport;
 import io.headwater.cluster.SiteStatus;
-import io.headwater.cluster.TakeoverRecords.LostWritePage;
 import io.headwater.keyspace.Failure;
 import io.headwater.record.Records;
 import io.headwater.replication.ReplicationStatus.State;
+import io.headwater.replication.UnresolvedWrite;
+import io.headwater.replication.WriteSelection;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -52,7 +54,12 @@ class RoleChangeTest {
         .isTrue();
     assertThat(deployment.getStatus("a-1").source()).isEqualTo("b");
     assertThat(listLostKeys(deployment, "a-2")).containsExactly("lost");
-    var applied = deployment.awaitResult(deployment.getOperations("a-3").applyLostWrites(false));
+    var applied =
+        deployment.awaitResult(
+            deployment
+                .getOperations("a-3")
+                .getLostWrites()
+                .applyWrites(WriteSelection.DEFAULT, false));
     assertThat(applied.appliedCount()).isEqualTo(1);
     assertThat(deployment.hasKey("b-1", "lost")).isTrue();
   }
@@ -73,7 +80,7 @@ class RoleChangeTest {
     deployment.network.healAll();
     deployment.waitUntilStreaming("b-1");
 
-    assertThat(listLostKeys(deployment, "a-1")).isEqualTo(names);
+    assertThat(listLostKeys(deployment, "a-1")).containsExactlyInAnyOrderElementsOf(names);
     assertThat(deployment.getStatus("a-1").keyCount()).isZero();
   }
 
@@ -265,8 +272,12 @@ class RoleChangeTest {
     List<String> keys = new ArrayList<>();
     String cursor = null;
     do {
-      LostWritePage page =
-          deployment.awaitResult(deployment.getOperations(node).listLostWrites(cursor));
+      LostWriteOperations.Page page =
+          deployment.awaitResult(
+              deployment
+                  .getOperations(node)
+                  .getLostWrites()
+                  .listWrites(UnresolvedWrite.Kind.LOST, WriteSelection.DEFAULT, cursor));
       page.writes().forEach(write -> keys.add(new String(write.key(), UTF_8)));
       cursor = page.nextCursor();
     } while (cursor != null);

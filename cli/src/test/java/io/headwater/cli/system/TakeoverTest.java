@@ -139,7 +139,7 @@ class TakeoverTest {
     assertThat(listLostKeys())
         .containsExactlyInAnyOrder("updated", "created", "deleted", "conflicting");
 
-    deployment.runAdmin(SOURCE, "lost-writes", "apply", "--yes").assertSuccess();
+    assertThat(deployment.runAdmin(SOURCE, "lost-writes", "apply", "--yes").exitCode()).isOne();
     assertThat(promoted.readAllData())
         .isEqualTo(Map.of("updated", "lost", "created", "lost", "conflicting", "new"));
     assertThat(listLostKeys()).containsExactly("conflicting");

@@ -84,7 +84,9 @@ public sealed interface Message permits SourceMessage, SinkMessage {
               reader.readVarint(),
               reader.readNullable(input -> input.readList(ByteReader::readLong)));
       case VERSION_REPLY -> SinkMessage.VersionReply.readFrom(reader);
-      case RESTORE -> new SinkMessage.Restore(reader.readBoolean(), reader.readBitSet());
+
+      case RESTORE ->
+          new SinkMessage.Restore(reader.readBoolean(), reader.readBitSet(), reader.readBitSet());
     };
   }
 }

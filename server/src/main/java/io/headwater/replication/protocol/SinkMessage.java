@@ -100,16 +100,21 @@ public sealed interface SinkMessage extends Message {
    * @param nextHash where the next {@code Pull} starts; 0 after the last key
    * @param keyHashes if the sink has purged tombstones that the source lacks, all its keys of this
    *     part
+   * @param lostWrites the indexes of the statements that must not be adopted
    */
-  record Offer(long nextHash, @Nullable List<Long> keyHashes) implements SinkMessage {
+  record Offer(long nextHash, @Nullable List<Long> keyHashes, BitSet lostWrites)
+      implements SinkMessage {
     static Offer readFrom(ByteReader reader) {
       return new Offer(
-          reader.readLong(), reader.readNullable(input -> input.readList(ByteReader::readLong)));
+          reader.readLong(),
+          reader.readNullable(input -> input.readList(ByteReader::readLong)),
+          reader.readBitSet());
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
       writeHashes(keyHashes, writer.writeEnum(Type.OFFER).writeLong(nextHash));
+      writer.writeBitSet(lostWrites);
     }
   }
 
@@ -118,24 +123,32 @@ public sealed interface SinkMessage extends Message {
    *
    * @param probeMillis the sink's monotonic time, which comes back in a {@code Mark}
    * @param needsTombstones whether the sink may have lost writes to check against the source's
-   *     tombstones; encoded only if true
+   *     tombstones. It and the counts of unresolved keys are encoded only if one of them is set.
    */
   record Ack(
       long offset,
       Version position,
       Version completePosition,
       long probeMillis,
-      boolean needsTombstones)
+      boolean needsTombstones,
+      long lostWriteCount,
+      long conflictCount)
       implements SinkMessage {
     static Ack readFrom(ByteReader reader) {
       long offset = reader.readVarint();
       Version position = Version.readFrom(reader);
-      return new Ack(
-          offset,
-          position,
-          reader.readBoolean() ? Version.readFrom(reader) : position,
-          reader.readVarint(),
-          reader.getRemaining() > 0 && reader.readBoolean());
+      Version completePosition = reader.readBoolean() ? Version.readFrom(reader) : position;
+      long probeMillis = reader.readVarint();
+      return reader.getRemaining() == 0
+          ? new Ack(offset, position, completePosition, probeMillis, false, 0, 0)
+          : new Ack(
+              offset,
+              position,
+              completePosition,
+              probeMillis,
+              reader.readBoolean(),
+              reader.readVarint(),
+              reader.readVarint());
     }
 
     @Override
@@ -145,8 +158,8 @@ public sealed interface SinkMessage extends Message {
           .writeNullable(
               completePosition.equals(position) ? null : completePosition, Version::writeTo)
           .writeVarint(probeMillis);
-      if (needsTombstones) {
-        writer.writeBoolean(true);
+      if (needsTombstones || lostWriteCount > 0 || conflictCount > 0) {
+        writer.writeBoolean(needsTombstones).writeVarint(lostWriteCount).writeVarint(conflictCount);
       }
     }
   }
@@ -231,12 +244,16 @@ public sealed interface SinkMessage extends Message {
    * Asks the source to repeat lost writes, which are the statements. A statement's base version is
    * that of the record that the source must still have, or null if it must have none.
    *
+   * @param groupEnds the index of the last statement of each group, which is applied whole or not
+   *     at all
    * @param supersededWrites the indexes of the writes that conflict whatever the source has now
    */
-  record Restore(boolean overwrite, BitSet supersededWrites) implements SinkMessage {
+  record Restore(boolean overwrite, BitSet groupEnds, BitSet supersededWrites)
+      implements SinkMessage {
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeEnum(Type.RESTORE).writeBoolean(overwrite).writeBitSet(supersededWrites);
+      writer.writeEnum(Type.RESTORE).writeBoolean(overwrite);
+      writer.writeBitSet(groupEnds).writeBitSet(supersededWrites);
     }
   }
 

@@ -189,11 +189,11 @@ public sealed interface SourceMessage extends Message {
     }
   }
 
-  /** Answers a {@link SinkMessage.Restore} with the indexes of the writes that are now durable. */
-  record RestoreReply(boolean accepted, BitSet appliedWrites) implements SourceMessage {
+  /** Answers a {@link SinkMessage.Restore} with the indexes of the groups that are now durable. */
+  record RestoreReply(boolean accepted, BitSet appliedGroups) implements SourceMessage {
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeEnum(Type.RESTORE_REPLY).writeBoolean(accepted).writeBitSet(appliedWrites);
+      writer.writeEnum(Type.RESTORE_REPLY).writeBoolean(accepted).writeBitSet(appliedGroups);
     }
   }
 }

@@ -1,9 +1,15 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.record.Key;
+import io.headwater.replication.UnresolvedWrite;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * A transaction is atomic at every site: each readable state of a {@link Bank}, and each read of
@@ -126,6 +132,20 @@ final class AtomicTransactions {
     if (!bank.validSums.contains(sum)) {
       reportViolation(
           "%s saw sum=%d; expected one of %s".formatted(operation, sum, bank.validSums));
+    }
+  }
+
+  /** A conflict is reported if one group of {@code reported} has all its adopted keys. */
+  void recordReportedConflicts(Site site, List<UnresolvedWrite> reported) {
+    Map<String, Set<Key>> groups = new HashMap<>();
+    reported.forEach(
+        write ->
+            groups.computeIfAbsent(write.group(), _ -> new HashSet<>()).add(new Key(write.key())));
+    for (Set<Key> group : groups.values()) {
+      unreportedConflicts.removeIf(
+          conflict ->
+              conflict.site.equals(site)
+                  && conflict.keys.stream().allMatch(key -> group.contains(key.key)));
     }
   }
 

@@ -3,8 +3,8 @@ package io.headwater.simulation.sites;
 import io.headwater.cluster.MembershipOperations;
 import io.headwater.cluster.SiteStatus;
 import io.headwater.partition.Role;
-import io.headwater.replication.ReplicationControl;
 import io.headwater.replication.ReplicationStatus.State;
+import io.headwater.replication.UnresolvedWrite;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,11 +52,13 @@ final class Convergence {
     compareReplicas(source);
     history.durability.checkEarlyReads();
     for (Site site : deployment.sites) {
-      List<ReplicationControl.LostWrite> exported =
+      List<UnresolvedWrite> exported =
           history.partitions.getFirst().epochs.size() > 1
               ? deployment.operator.listLostWrites(site)
               : List.of();
       history.loss.checkExportedWrites(site, exported);
+      history.transactions.recordReportedConflicts(
+          site, deployment.operator.listWrites(site, UnresolvedWrite.Kind.CONFLICT));
       if (!exported.isEmpty() && !site.equals(source) && deployment.random.nextBoolean()) {
         deployment
             .operator

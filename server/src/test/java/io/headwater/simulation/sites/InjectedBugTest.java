@@ -156,7 +156,7 @@ final class InjectedBugTest {
         InjectedBugTest.class,
         "promoteDuringCut",
         new MethodReplacingLoader(
-            "replication.LostWriteTable", "exportWrite", CodeBuilder::return_));
+            "replication.LostWriteExporter", "exportWrite", CodeBuilder::return_));
   }
 
   @Test

@@ -4,7 +4,7 @@ import io.headwater.cluster.PromotionReport;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
-import io.headwater.replication.ReplicationControl;
+import io.headwater.replication.UnresolvedWrite;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -124,10 +124,10 @@ final class LossWithinReportedWindow {
   }
 
   /** Checks the complete output of {@code lost-writes list} at {@code site}. */
-  void checkExportedWrites(Site site, List<ReplicationControl.LostWrite> exported) {
+  void checkExportedWrites(Site site, List<UnresolvedWrite> exported) {
     Set<SourceWrite> missing = new LinkedHashSet<>(overwrittenWrites);
     missing.removeIf(write -> !write.site.equals(site) || mayHaveBeenApplied(write));
-    for (ReplicationControl.LostWrite lost : exported) {
+    for (UnresolvedWrite lost : exported) {
       history.log.countEvent("lost writes exported");
       SourceWrite write =
           history.partitions.stream()

@@ -1,11 +1,13 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.cluster.LostWriteOperations;
 import io.headwater.cluster.OperationException;
 import io.headwater.cluster.PromotionReport;
 import io.headwater.cluster.SiteOperations;
 import io.headwater.cluster.SiteStatus;
-import io.headwater.cluster.TakeoverRecords;
 import io.headwater.replication.ReplicationControl;
+import io.headwater.replication.UnresolvedWrite;
+import io.headwater.replication.WriteSelection;
 import io.headwater.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -121,20 +123,32 @@ final class Operator {
         () -> "apply the lost writes of " + site + ", overwrite=" + overwrite);
     deployment.history.lostWrites.applyRequested = true;
     deployment.history.lostWrites.overwriteRequested |= overwrite;
-    return submitCommand(site, operations -> operations.applyLostWrites(overwrite));
+    return submitCommand(
+        site,
+        operations -> operations.getLostWrites().applyWrites(WriteSelection.DEFAULT, overwrite));
   }
 
   void resumeSink(Site source, Site sink) {
     var _ = submitCommand(source, operations -> operations.setSinkPaused(sink.name, false));
   }
 
-  List<ReplicationControl.LostWrite> listLostWrites(Site site) {
-    List<ReplicationControl.LostWrite> writes = new ArrayList<>();
+  List<UnresolvedWrite> listLostWrites(Site site) {
+    return listWrites(site, UnresolvedWrite.Kind.LOST);
+  }
+
+  List<UnresolvedWrite> listWrites(Site site, UnresolvedWrite.Kind kind) {
+    List<UnresolvedWrite> writes = new ArrayList<>();
     String nextCursor = null;
     do {
       String cursor = nextCursor;
-      TakeoverRecords.LostWritePage page =
-          awaitResult(submitCommand(site, operations -> operations.listLostWrites(cursor)))
+      LostWriteOperations.Page page =
+          awaitResult(
+                  submitCommand(
+                      site,
+                      operations ->
+                          operations
+                              .getLostWrites()
+                              .listWrites(kind, WriteSelection.DEFAULT, cursor)))
               .orElseThrow();
       writes.addAll(page.writes());
       nextCursor = page.nextCursor();

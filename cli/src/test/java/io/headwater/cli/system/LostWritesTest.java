@@ -1,0 +1,99 @@
+package io.headwater.cli.system;
+
+import static io.headwater.cli.system.TestDeployment.SOURCE;
+import static io.headwater.cli.system.TestDeployment.awaitCondition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class LostWritesTest {
+  private static final String TARGET = "site-b";
+
+  /** Lost writes, and the commands at the new source that find nothing to remove. */
+  private static final Map<String, String> REMOVALS =
+      Map.of(
+          "SET del lost", "DEL del",
+          "SET unlink lost", "UNLINK unlink",
+          "SET getdel lost", "GETDEL getdel",
+          "SET lock token", "DELIFEQ lock token",
+          "SET expire lost", "EXPIRE expire 0",
+          "HSET hash field lost", "HDEL hash field",
+          "SADD set lost", "SREM set lost",
+          "SADD existing lost", "SREM existing lost",
+          "ZADD zset 1 lost", "ZREM zset lost",
+          "RPUSH list lost", "LREM list 0 lost");
+
+  @RegisterExtension final TestDeployment deployment = new TestDeployment();
+
+  @Test
+  void resolvesLostTransactionsWithoutDuplicatesOrRevivals() throws IOException {
+    deployment.start(2, 1, "--set=cluster.partition_count=4");
+    sendCommands(
+        SOURCE, List.of("SADD {t}:1 sword potion", "SADD {t}:2 shield", "SADD existing old"));
+    awaitCondition().until(() -> deployment.getSiteStatus(TARGET).path("key_count").asInt() == 3);
+    deployment.runLocal("link", "cut", "--reset");
+    deployment.runAdmin(TARGET, "promote", "--yes").assertSuccess();
+    sendCommands(SOURCE, List.of("SMOVE {t}:1 {t}:2 sword", "MSET {t}:é 3 {t}:4 4"));
+    sendCommands(SOURCE, REMOVALS.keySet());
+    sendCommands(TARGET, List.of("SADD {t}:1 bow"));
+    deployment.runLocal("link", "heal");
+    awaitLostWriteCount(14);
+    awaitCondition()
+        .until(() -> deployment.getSiteStatus(SOURCE).path("state").asText().equals("streaming"));
+    sendCommands(TARGET, REMOVALS.values());
+
+    assertThat(deployment.runAdmin(TARGET, "status").output())
+        .contains("unresolved lost writes: 14 at site-a");
+    assertThat(deployment.runAdmin(SOURCE, "lost-writes", "list", "--key={t}:2").output())
+        .containsPattern(
+            "lost +1 +(\\S+) +set +superseded \\{t}:1\\Rlost +1 +\\1 +set +- +\\{t}:2\\RLost writes: 2");
+    JsonNode applied =
+        deployment
+            .runAdmin(SOURCE, "lost-writes", "apply", "--yes", "--json", "--key={t}:\\xe9")
+            .parseJson();
+    assertThat(applied.required("applied_count").asInt()).isEqualTo(2);
+
+    CommandResult conflicts = deployment.runAdmin(SOURCE, "lost-writes", "apply", "--yes");
+    assertThat(conflicts.exitCode()).isOne();
+    assertThat(conflicts.output()).contains("Applied: 0.", "may have changed since: 12.");
+    assertThat(deployment.getClient(TARGET).sendCommand("SCARD", "{t}:2").join().getLong()).isOne();
+    assertThat(deployment.getSiteStatus(TARGET).required("key_count").asInt()).isEqualTo(5);
+
+    deployment.runAdmin(SOURCE, "lost-writes", "discard").assertError(2, "--yes");
+    deployment
+        .runAdmin(SOURCE, "lost-writes", "discard", "--yes", "--epoch=0")
+        .assertError(2, "epoch=0");
+    assertThat(
+            deployment.runAdmin(SOURCE, "lost-writes", "discard", "--yes", "--epoch=2").exitCode())
+        .isOne();
+    JsonNode discarded =
+        deployment
+            .runAdmin(SOURCE, "lost-writes", "discard", "--yes", "--json", "--epoch=1")
+            .parseJson();
+    assertThat(discarded.required("lost_write_count").asInt()).isEqualTo(12);
+    awaitLostWriteCount(0);
+  }
+
+  private void awaitLostWriteCount(int expectedCount) {
+    for (String site : List.of(SOURCE, TARGET)) {
+      awaitCondition()
+          .until(
+              () ->
+                  deployment.getSiteStatus(site).required("lost_write_count").asInt()
+                      == expectedCount);
+    }
+  }
+
+  private void sendCommands(String site, Collection<String> commands) throws IOException {
+    for (String command : commands) {
+      assertThat(deployment.getClient(site).sendCommand(command.split(" ")).join().error())
+          .isEmpty();
+    }
+  }
+}

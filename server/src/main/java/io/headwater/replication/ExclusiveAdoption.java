@@ -1,0 +1,68 @@
+package io.headwater.replication;
+
+import io.headwater.partition.PartitionState;
+import io.headwater.partition.Role;
+import io.headwater.record.Key;
+import io.headwater.record.Version;
+
+/**
+ * Adopts slots that exceed one log entry. To keep their transactions atomic, the partition serves
+ * no client, has no session and accepts no epoch until all are written, also across leader changes.
+ * It drops its queue, so each sink receives them by an atomic repair.
+ */
+final class ExclusiveAdoption {
+  private final LeaderContext context;
+  private boolean running;
+
+  ExclusiveAdoption(LeaderContext context) {
+    this.context = context;
+  }
+
+  boolean isPending() {
+    return running || context.state().exclusiveAdoption != null;
+  }
+
+  /**
+   * Starts a pending adoption unless it is running. The partition must have no {@link SiteRole}.
+   */
+  void startAdoption(Runnable onFinished) {
+    ReplicationState state = context.state();
+    OfferPublisher.Progress progress = state.exclusiveAdoption;
+    if (running || progress == null) {
+      return;
+    }
+    running = true;
+    var publisher = new OfferPublisher(context, progress, true, this::commitEntry);
+    setRole(Role.REJOINING);
+    commitEntry(
+        () ->
+            publisher.publishSlots(
+                Key.SLOT_GROUP_COUNT, () -> finishAdoption(progress, onFinished)));
+  }
+
+  private void commitEntry(Runnable continuation) {
+    context.commitState(
+        () -> {
+          setRole(Role.REJOINING);
+          continuation.run();
+        });
+  }
+
+  private void finishAdoption(OfferPublisher.Progress progress, Runnable onFinished) {
+    ReplicationState state = context.state();
+    state.exclusiveAdoption = null;
+    state.inheritedHorizon = Version.max(state.inheritedHorizon, progress.rule.tombstoneHorizon());
+    setRole(Role.SOURCE);
+    context.commitState(
+        () -> {
+          running = false;
+          onFinished.run();
+        });
+  }
+
+  /** Also empties the queue. */
+  private void setRole(Role role) {
+    PartitionState partition = context.leader().getState();
+    context.leader().setState(partition.withRole(role, partition.position()));
+  }
+}

@@ -1,0 +1,236 @@
+package io.headwater.replication;
+
+import io.headwater.replication.ReplicationControl.ApplyResult;
+import io.headwater.replication.ReplicationControl.WritePage;
+import io.headwater.replication.UnresolvedWriteTable.Groups;
+import io.headwater.storage.PartitionView;
+import io.headwater.storage.Table;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Serves {@code lost-writes} for one partition and Raft term. A request waits until the table is
+ * migrated and, at a site that has rejoined, complete.
+ */
+final class LostWriteRequests {
+  private static final int MAX_PAGE_WRITE_COUNT = 1000;
+  private static final long MAX_PAGE_BYTES = 1 << 20;
+
+  private record CountedGroups(Groups groups, long rowCount) {}
+
+  private final LeaderContext context;
+  private final Incidents incidents;
+  private final Deque<Runnable> waitingRequests = new ArrayDeque<>();
+  private boolean preparing;
+
+  /** The last apply or discard. Only one runs at a time. */
+  private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(true);
+
+  LostWriteRequests(LeaderContext context) {
+    this.context = context;
+    this.incidents = context.state().incidents;
+  }
+
+  /** Continues the migration or the export, and runs the waiting requests once neither has work. */
+  void prepareTable() {
+    if (preparing) {
+      return;
+    }
+    incidents.migrated = incidents.migrated || !LostWriteMigration.migratePage(context);
+    if (!incidents.migrated) {
+      preparing = true;
+      context.commitState(this::resumePreparation);
+    } else if (incidents.exporter != null && context.state().ownEpochs.isEmpty()) {
+      preparing = true;
+      incidents.exporter.exportDeletes(context, this::resumePreparation);
+    }
+    while (!preparing && !waitingRequests.isEmpty()) {
+      waitingRequests.remove().run();
+    }
+  }
+
+  private void resumePreparation() {
+    preparing = false;
+    prepareTable();
+  }
+
+  void listWrites(
+      UnresolvedWrite.Kind kind,
+      WriteSelection selection,
+      byte[] cursor,
+      CompletableFuture<WritePage> result) {
+    submitRequest(
+        result,
+        () -> {
+          List<Groups> selected = selectIncidents(selection, incident -> incident.kind == kind);
+          readGroups(
+              selected,
+              selection,
+              (view, groups) -> readPage(view, groups, cursor),
+              result::complete);
+        });
+  }
+
+  /** {@code session} returns the session with the source, or refuses the request. */
+  void applyWrites(
+      WriteSelection selection,
+      boolean overwrite,
+      Supplier<InboundSession> session,
+      CompletableFuture<ApplyResult> result) {
+    beginChange(result);
+    submitRequest(
+        result,
+        () -> {
+          requireRejoined();
+          InboundSession current = session.get();
+          List<Groups> selected =
+              selectIncidents(selection, incident -> isApplicable(incident, selection));
+          LostWriteRestore restore = current.createRestore(overwrite, result);
+          readGroups(
+              selected,
+              selection,
+              (_, groups) -> groups,
+              groups -> restore.sendGroups(groups, selection.keys().isEmpty()));
+        });
+  }
+
+  private boolean isApplicable(Incident incident, WriteSelection selection) {
+    return selection.epoch() == WriteSelection.NO_EPOCH
+        ? incidents.isCurrent(incident)
+        : incident.kind == UnresolvedWrite.Kind.LOST;
+  }
+
+  /** Deletes the selected groups in one log entry, so that a crash leaves no part of a group. */
+  void discardWrites(WriteSelection selection, CompletableFuture<UnresolvedWrite.Counts> result) {
+    beginChange(result);
+    tryDiscard(selection, result);
+  }
+
+  private void tryDiscard(
+      WriteSelection selection, CompletableFuture<UnresolvedWrite.Counts> result) {
+    UnresolvedWrite.Counts before = incidents.countWrites();
+    Consumer<List<CountedGroups>> onCounted =
+        counted -> {
+          // Rows are only added meanwhile, so equal counts mean that the read saw all of them.
+          if (before.equals(incidents.countWrites()) && incidents.exporter == null) {
+            deleteGroups(counted, result);
+          } else {
+            tryDiscard(selection, result);
+          }
+        };
+    Runnable request =
+        () -> {
+          requireRejoined();
+          readGroups(
+              selectIncidents(selection, _ -> true),
+              selection,
+              LostWriteRequests::countRows,
+              onCounted);
+        };
+    context.leader().commitEntry(() -> submitRequest(result, request));
+  }
+
+  private static List<CountedGroups> countRows(PartitionView view, List<Groups> selected) {
+    return selected.stream()
+        .map(groups -> new CountedGroups(groups, groups.countRows(view)))
+        .toList();
+  }
+
+  private void deleteGroups(
+      List<CountedGroups> selected, CompletableFuture<UnresolvedWrite.Counts> result) {
+    UnresolvedWrite.Counts before = incidents.countWrites();
+    for (CountedGroups counted : selected) {
+      counted.groups.range().deleteRows(context.leader(), Table.UNRESOLVED_WRITES);
+      incidents.subtractWrites(counted.groups.kind(), counted.groups.epoch(), counted.rowCount);
+    }
+    UnresolvedWrite.Counts after = incidents.countWrites();
+    var deleted =
+        new UnresolvedWrite.Counts(
+            before.lostWriteCount() - after.lostWriteCount(),
+            before.conflictCount() - after.conflictCount());
+    context.commitState(() -> result.complete(deleted));
+  }
+
+  private static WritePage readPage(PartitionView view, List<Groups> selected, byte[] cursor) {
+    List<UnresolvedWriteTable.Row> rows = new ArrayList<>();
+    long[] byteCount = {0};
+    for (Groups groups : selected) {
+      groups
+          .withRange(groups.range().skipThrough(cursor))
+          .scanRows(
+              view,
+              row -> {
+                if (rows.size() >= MAX_PAGE_WRITE_COUNT || byteCount[0] >= MAX_PAGE_BYTES) {
+                  return false;
+                }
+                byteCount[0] += row.content().getByteCount();
+                return rows.add(row);
+              });
+    }
+    return new WritePage(
+        rows.stream().map(UnresolvedWriteTable.Row::describeWrite).toList(),
+        rows.isEmpty() ? cursor : rows.getLast().rowKey());
+  }
+
+  private List<Groups> selectIncidents(WriteSelection selection, Predicate<Incident> filter) {
+    return incidents.findIncidents(selection.epoch()).stream()
+        .filter(filter)
+        .map(Groups::selectAll)
+        .toList();
+  }
+
+  /**
+   * Runs {@code reader} in the background on the groups of {@code selected} that have a selected
+   * key.
+   */
+  private <T> void readGroups(
+      List<Groups> selected,
+      WriteSelection selection,
+      BiFunction<PartitionView, List<Groups>, T> reader,
+      Consumer<T> continuation) {
+    if (selected.isEmpty()) {
+      continuation.accept(reader.apply(context.getStore(), selected));
+    } else {
+      context
+          .leader()
+          .readInBackground(
+              0,
+              view ->
+                  reader.apply(
+                      view, UnresolvedWriteTable.selectGroups(view, selected, selection.keys())),
+              continuation);
+    }
+  }
+
+  private void submitRequest(CompletableFuture<?> result, Runnable request) {
+    waitingRequests.add(
+        () -> {
+          try {
+            request.run();
+          } catch (RequestRefusedException refusal) {
+            result.completeExceptionally(refusal);
+          }
+        });
+    prepareTable();
+  }
+
+  private void beginChange(CompletableFuture<?> result) {
+    if (!lastChange.isDone()) {
+      throw new RequestRefusedException("lost writes are already being applied or discarded");
+    }
+    lastChange = result;
+  }
+
+  private void requireRejoined() {
+    if (incidents.exporter != null) {
+      throw new RequestRefusedException(LostWriteRestore.NOT_REJOINED);
+    }
+  }
+}

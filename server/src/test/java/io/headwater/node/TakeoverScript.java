@@ -1,0 +1,158 @@
+package io.headwater.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.cluster.LostWriteOperations;
+import io.headwater.cluster.SiteStatus;
+import io.headwater.keyspace.Keyspace;
+import io.headwater.record.Key;
+import io.headwater.record.Records;
+import io.headwater.replication.ReplicationControl;
+import io.headwater.replication.UnresolvedWrite;
+import io.headwater.replication.WriteSelection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Three simulated sites a, b and c with one node and one partition, whose values are strings. */
+final class TakeoverScript {
+  static final String ABSENT = "(absent)";
+
+  final CoreDeployment deployment;
+
+  TakeoverScript(String replicationSettings) {
+    deployment = new CoreDeployment(1, List.of("a", "b", "c"), 1, 1, replicationSettings);
+    deployment.waitUntilReady();
+    waitUntilStreaming("a");
+  }
+
+  /** Writes one transaction of {@code KEY=VALUE} pairs. A key without a value is deleted. */
+  void writeKeys(String site, String... assignments) {
+    List<String[]> pairs = Arrays.stream(assignments).map(text -> text.split("=", 2)).toList();
+    Consumer<Keyspace> action =
+        keyspace -> {
+          for (String[] pair : pairs) {
+            var key = new Key(pair[0].getBytes(UTF_8));
+            if (pair.length == 1) {
+              keyspace.deleteRecord(key);
+            } else {
+              byte[] value = pair[1].getBytes(UTF_8);
+              keyspace.putRecord(
+                  key, Records.createRecord(0, Records.NO_EXPIRY, value, 0, value.length));
+            }
+          }
+        };
+    List<String> keys = pairs.stream().map(pair -> pair[0]).toList();
+    assertThat(
+            deployment.awaitResult(deployment.submitOperation(getNode(site), keys, true, action)))
+        .isNull();
+  }
+
+  /** Returns the values of one atomic read, or an empty list if the site refuses it. */
+  List<String> readKeys(String site, String... keys) {
+    List<String> values = new ArrayList<>();
+    Consumer<Keyspace> action =
+        keyspace -> {
+          values.clear();
+          for (String key : keys) {
+            byte[] record = keyspace.getRecord(new Key(key.getBytes(UTF_8)));
+            values.add(record == null ? ABSENT : new String(record, 1, record.length - 1, UTF_8));
+          }
+        };
+    return deployment.awaitResult(
+                deployment.submitOperation(getNode(site), List.of(keys), false, action))
+            == null
+        ? values
+        : List.of();
+  }
+
+  /** Cuts off {@code sites}, and waits until their connections have timed out. */
+  void cutSites(String... sites) {
+    Arrays.stream(sites).forEach(deployment::cutSite);
+    runForSeconds(10);
+  }
+
+  /** Cuts all links and promotes {@code site}. */
+  void promoteIsolatedSite(String site) {
+    runForSeconds(5);
+    cutSites("a", "b", "c");
+    deployment.awaitResult(deployment.getOperations(getNode(site)).promoteSite(false, 0));
+  }
+
+  /** Reconnects site a last, so that it cannot stream its lost writes to site c. */
+  void healLinks(String source) {
+    healLinksExcept("a");
+    deployment.network.healAll();
+    waitUntilStreaming(source);
+  }
+
+  void healLinksExcept(String site) {
+    deployment.network.healAll();
+    deployment.cutSite(site);
+    runForSeconds(20);
+  }
+
+  void waitUntilStreaming(String source) {
+    deployment.waitUntilStreaming(getNode(source));
+  }
+
+  void restartSite(String site) {
+    deployment.crashNode(getNode(site));
+    deployment.startNode(getNode(site));
+  }
+
+  void runForSeconds(int seconds) {
+    deployment.simulator.runFor(Duration.ofSeconds(seconds));
+  }
+
+  void waitForStatus(String site, Predicate<SiteStatus> condition) {
+    deployment.waitForStatus(getNode(site), condition);
+  }
+
+  LostWriteOperations getLostWrites(String site) {
+    return deployment.getOperations(getNode(site)).getLostWrites();
+  }
+
+  ReplicationControl.ApplyResult applyWrites(WriteSelection selection, boolean overwrite) {
+    return deployment.awaitResult(getLostWrites("a").applyWrites(selection, overwrite));
+  }
+
+  UnresolvedWrite.Counts discardWrites(String site, WriteSelection selection) {
+    return deployment.awaitResult(getLostWrites(site).discardWrites(selection));
+  }
+
+  List<UnresolvedWrite> listWrites(String site, UnresolvedWrite.Kind kind) {
+    List<UnresolvedWrite> writes = new ArrayList<>();
+    for (String cursor = "0-"; cursor != null; ) {
+      var page =
+          deployment.awaitResult(
+              getLostWrites(site).listWrites(kind, WriteSelection.DEFAULT, cursor));
+      writes.addAll(page.writes());
+      cursor = page.nextCursor();
+    }
+    return writes;
+  }
+
+  /** Returns the sorted keys of each group, separated by spaces. */
+  List<String> listGroups(String site, UnresolvedWrite.Kind kind) {
+    Map<String, Set<String>> groups = new HashMap<>();
+    for (UnresolvedWrite write : listWrites(site, kind)) {
+      groups
+          .computeIfAbsent(write.group(), _ -> new TreeSet<>())
+          .add(new String(write.key(), UTF_8));
+    }
+    return groups.values().stream().map(keys -> String.join(" ", keys)).sorted().toList();
+  }
+
+  private static String getNode(String site) {
+    return site + "-1";
+  }
+}
