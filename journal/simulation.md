@@ -82,13 +82,6 @@ checker asked the impossible: a paused leader acknowledged a committed write aft
 fenced. If the site had a fault while a write was in progress, the window's end is now compared with
 its commit. Without the fix for `--above-epoch`, the stricter checker fails 19 of the first 600 seeds.
 
-## Known limits
-
-A loss window covers the epochs that a partition has heard of or passes with `--above-epoch`. A
-plain promotion cannot know of a simultaneous one, whose writes are exported when that site rejoins.
-Covering it would start every window at the last agreement of all sites: a day ago, if the other
-sink has been down for a day.
-
 ## Cost
 
 A seed costs 0.1 to 0.2 CPU-seconds, depending on the machine's load. The first 53,000 seeds ended

@@ -7,6 +7,8 @@ writes must be saved but not applied, and all of it must survive crashes and rep
 
 ## Decisions
 
+[epoch-order.md](epoch-order.md) covers competing promotions and the drain before a promotion.
+
 **Partitions promote themselves.** The command commits only an epoch and a source name in the
 metadata group. Each partition leader compares that with its own epoch on every tick, so there is
 no coordinator state to resume. A switchover commits the same directive at the old source, and its

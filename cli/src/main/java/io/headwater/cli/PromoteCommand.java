@@ -5,7 +5,9 @@ import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "promote", description = "Makes a sink the source after the source site is lost.")
+@Command(
+    name = "promote",
+    description = "Makes a sink the source; drains the current source first if it is reachable.")
 final class PromoteCommand extends AdminCommand {
   @Option(names = "--yes", description = "Accept the loss of writes within the reported window.")
   boolean confirmed;
@@ -19,6 +21,11 @@ final class PromoteCommand extends AdminCommand {
       description = "Exceed an epoch number that this site has not heard of.")
   int aboveEpoch;
 
+  @Option(
+      names = "--force",
+      description = "Do not drain the source, and replace it even if another sink follows it.")
+  boolean force;
+
   @Override
   public Integer call() throws IOException {
     JsonNode result =
@@ -27,8 +34,9 @@ final class PromoteCommand extends AdminCommand {
             createOptions()
                 .put("yes", confirmed)
                 .put("dry_run", dryRun)
+                .put("force", force)
                 .put("above_epoch", aboveEpoch));
     String prefix = dryRun ? "Would promote to " : "Promoted to ";
-    return printResult(result, report -> prefix + StatusFormatter.formatPromotion(report));
+    return printResult(result, report -> prefix + PromotionFormatter.formatPromotion(report));
   }
 }

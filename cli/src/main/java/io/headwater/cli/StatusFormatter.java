@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Renders the JSON of {@code status} and {@code promote} for a terminal. */
+/** Renders the JSON of {@code status} for a terminal. */
 final class StatusFormatter {
   private StatusFormatter() {}
 
@@ -40,27 +40,10 @@ final class StatusFormatter {
     }
     text.append('\n').append(formatNodes(status.path("nodes")));
     if (status.has("promotion")) {
-      text.append("\nLast promotion: ").append(formatPromotion(status.path("promotion")));
+      text.append("\nLast promotion: ")
+          .append(PromotionFormatter.formatPromotion(status.path("promotion")));
     }
     return text.toString();
-  }
-
-  static String formatPromotion(JsonNode report) {
-    JsonNode window = report.path("loss_window");
-    String text =
-        String.format(
-            Locale.ROOT,
-            "epoch %d, from %s%nLoss window: %s to %s (%s)%nKeys adopted from other sinks: %,d%n",
-            report.path("epoch").asInt(),
-            report.path("previous_source").asText(),
-            window.path("start").asText(),
-            window.path("end").asText(),
-            window.path("source_fenced").asBoolean()
-                ? "every earlier source is fenced"
-                : "the end is provisional until every earlier source is fenced",
-            report.path("adopted_key_count").asLong());
-    JsonNode awaitedSites = report.path("awaited_sites");
-    return awaitedSites.isEmpty() ? text : text + "Not yet heard from: " + awaitedSites + "\n";
   }
 
   /** Aligns {@code rows}, whose cells are separated by tabs. */

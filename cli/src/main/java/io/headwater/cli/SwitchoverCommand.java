@@ -18,7 +18,7 @@ final class SwitchoverCommand extends AdminCommand {
   @Option(
       names = "--drain-timeout",
       paramLabel = "DURATION",
-      description = "Cancel and accept writes again after this time, for example 30s.")
+      description = "Bounds the drain, and then the wait for the new source; for example 30s.")
   @Nullable String drainTimeout;
 
   @Override

@@ -104,13 +104,15 @@ final class AdminApi {
   private void addRoleOperations(SiteOperations operations) {
     addOperation(
         "/v1/promote",
-        List.of("yes", "dry_run", "above_epoch"),
+        List.of("yes", "dry_run", "above_epoch", "force"),
         options -> {
           if (!options.getFlag("dry_run")) {
             options.requireConfirmation("a promotion loses the writes that this site lacks");
           }
-          return operations.promoteSite(
-              options.getFlag("dry_run"), options.getInteger("above_epoch", 0));
+          int aboveEpoch = options.getInteger("above_epoch", 0);
+          return options.getFlag("force")
+              ? operations.forcePromotion(options.getFlag("dry_run"), aboveEpoch)
+              : operations.promoteSite(options.getFlag("dry_run"), aboveEpoch);
         });
     addOperation(
         "/v1/switchover",

@@ -9,6 +9,7 @@ import io.headwater.config.Address;
 import io.headwater.keyspace.Topology;
 import io.headwater.raft.Consensus;
 import io.headwater.replication.SiteDirective;
+import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.NodeStore;
 import io.headwater.transport.PeerNetwork;
@@ -50,6 +51,8 @@ public final class ControlPlane {
   private final MetadataReconciler reconciler;
   private final LagReports lagReports;
   private final StatusCollector collector;
+  private final EpochArbiter arbiter;
+  private final DrainMessages drainMessages;
   private final LocalNode node;
   private final MetadataDiscovery discovery;
   private final ReplicaReconciler replicas;
@@ -106,6 +109,13 @@ public final class ControlPlane {
     server.registerProcedure(
         LagReports.GET_REPORT, (_, _) -> CompletableFuture.completedFuture(lagReports.getReport()));
     collector = new StatusCollector(context, metadata, directory, calls, lagReports);
+    arbiter = new EpochArbiter(context, metadata, metadataClient, collector);
+    drainMessages =
+        new DrainMessages(
+            node, new SwitchoverCoordinator(context, metadataClient, collector, calls));
+    server.registerProcedure(
+        DrainMessages.SEND_REQUEST,
+        (_, request) -> CompletableFuture.completedFuture(drainMessages.sendRequest(request)));
     reconciler =
         new MetadataReconciler(
             context,
@@ -204,6 +214,11 @@ public final class ControlPlane {
     }
   }
 
+  /** Passes {@code claim} to the {@link EpochArbiter}. */
+  public void observeClaim(EpochClaim claim) {
+    context.scheduler().execute(() -> arbiter.handleClaim(claim));
+  }
+
   /**
    * Moves all leadership to other nodes before a stop. Completes within about 2 s, with whether
    * every group that has another current replica has a leader there.
@@ -294,6 +309,8 @@ public final class ControlPlane {
     try {
       switch (SiteMessageType.readHeader(reader)) {
         case GOSSIP -> gossip.handleMessage(remoteSite, reader);
+        case DRAIN_REQUEST -> drainMessages.handleRequest(remoteSite, reader);
+        case DRAIN_REPLY -> drainMessages.handleReply(reader);
         case LAG_REPORT -> lagReports.handleMessage(remoteSite, reader);
       }
     } catch (MalformedDataException e) {

@@ -15,6 +15,7 @@ import io.headwater.replication.KeyVersion;
 import io.headwater.replication.ReplicationControl;
 import io.headwater.replication.ReplicationControl.NotLeaderException;
 import io.headwater.replication.RestoreStep;
+import io.headwater.replication.protocol.EpochClaim;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -327,8 +328,14 @@ public final class DataOperations {
                   needsEpoch
                       ? Epochs.createAbove(floor, request.aboveEpoch(), context.random())
                       : Epochs.NONE;
-              return metadata.updateDocument(
-                  current -> current.raiseEpoch(epoch, context.getSiteName()));
+              // The site has no writes of its own, so it may succeed epochs that it has missed.
+              var claim =
+                  new EpochClaim(
+                      epoch,
+                      context.getSiteName(),
+                      Math.max(floor, Epochs.getHighestEpoch(request.aboveEpoch())),
+                      false);
+              return metadata.updateDocument(current -> current.claimEpoch(claim));
             })
         .thenApply(
             document -> {

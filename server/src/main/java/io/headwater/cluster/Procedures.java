@@ -9,6 +9,7 @@ import io.headwater.replication.ReplicationControl.FullsyncResult;
 import io.headwater.replication.ReplicationControl.NotLeaderException;
 import io.headwater.replication.ReplicationControl.VerifyResult;
 import io.headwater.replication.ReplicationStatus;
+import io.headwater.replication.TakeoverStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,8 +20,8 @@ import java.util.concurrent.CompletableFuture;
 final class Procedures {
   static final Procedure<String, ReplicationStatus> GET_STATUS =
       new Procedure<>("get_status", String.class, ReplicationStatus.class);
-  static final Procedure<String, ReplicationStatus> GET_CONFIRMED_STATUS =
-      new Procedure<>("get_confirmed_status", String.class, ReplicationStatus.class);
+  static final Procedure<String, TakeoverStatus> GET_TAKEOVER_STATUS =
+      new Procedure<>("get_takeover_status", String.class, TakeoverStatus.class);
   static final Procedure<String, FullsyncResult> RUN_FULLSYNC =
       new Procedure<>("run_fullsync", String.class, FullsyncResult.class);
   static final Procedure<String, VerifyResult> VERIFY_SINK =
@@ -51,7 +52,7 @@ final class Procedures {
     server.registerProcedure(
         MetadataClient.PROPOSE, (_, proposal) -> metadata.proposeDocument(proposal.candidate()));
     server.registerProcedure(GET_STATUS, (partition, _) -> getControl(partition).getStatus());
-    server.registerProcedure(GET_CONFIRMED_STATUS, (partition, _) -> getConfirmedStatus(partition));
+    server.registerProcedure(GET_TAKEOVER_STATUS, (partition, _) -> getTakeoverStatus(partition));
     server.registerProcedure(
         RUN_FULLSYNC, (partition, sink) -> getControl(partition).runFullsync(sink));
     server.registerProcedure(
@@ -84,14 +85,14 @@ final class Procedures {
   }
 
   /** A deposed leader's report would omit the writes that its successor has accepted. */
-  private CompletableFuture<ReplicationStatus> getConfirmedStatus(int partition) {
+  private CompletableFuture<TakeoverStatus> getTakeoverStatus(int partition) {
     RaftGroup group = getReplica(partition).getRaftGroup();
     long term = group.getStatus().term();
     return getControl(partition)
-        .getStatus()
+        .getTakeoverStatus()
         .thenCompose(
             status -> {
-              var confirmed = new CompletableFuture<ReplicationStatus>();
+              var confirmed = new CompletableFuture<TakeoverStatus>();
               group.requestReadIndex(
                   index -> {
                     if (index != RaftGroup.READ_FAILED

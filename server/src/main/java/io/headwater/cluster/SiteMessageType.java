@@ -9,7 +9,9 @@ import io.headwater.binary.ByteWriter;
  */
 enum SiteMessageType {
   GOSSIP,
-  LAG_REPORT;
+  LAG_REPORT,
+  DRAIN_REQUEST,
+  DRAIN_REPLY;
 
   private static final int FORMAT_VERSION = 3;
 

@@ -4,6 +4,7 @@ import io.headwater.config.NodeConfig;
 import io.headwater.record.Epochs;
 import io.headwater.replication.SiteDirective;
 import io.headwater.replication.SiteDirective.RemoteSite;
+import io.headwater.replication.protocol.EpochClaim;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision 0 for the document computed from the configuration; one higher with each change
  * @param siteId random; tells this site from one that was created again under the same name
+ * @param ownClaim the claim to this site's last epoch, also after a demotion; null if that epoch
+ *     was the first one or began by a switchover
  * @param sites the other sites, removed ones included
  * @param remoteSites the operator's settings for each of {@code sites}
  * @param drain the switchover that currently makes the source refuse writes
@@ -26,6 +29,7 @@ public record SiteMetadata(
     SiteLayout layout,
     long epoch,
     String sourceSite,
+    @Nullable EpochClaim ownClaim,
     List<SiteEntry> sites,
     List<RemoteSite> remoteSites,
     @Nullable Drain drain,
@@ -79,6 +83,7 @@ public record SiteMetadata(
             layout,
             Epochs.NONE,
             config.replication().initialSource(),
+            null,
             List.of(),
             List.of(),
             null,
@@ -105,6 +110,7 @@ public record SiteMetadata(
         revision,
         epoch,
         sourceSite,
+        findCurrentOwnClaim(),
         drain != null,
         remoteSites.stream()
             .filter(
@@ -137,17 +143,18 @@ public record SiteMetadata(
 
   SiteMetadata withRevision(long value) {
     return new SiteMetadata(
-        value, siteId, layout, epoch, sourceSite, sites, remoteSites, drain, promotion);
+        value, siteId, layout, epoch, sourceSite, ownClaim, sites, remoteSites, drain, promotion);
   }
 
   SiteMetadata withLayout(SiteLayout value) {
     return new SiteMetadata(
-        revision, siteId, value, epoch, sourceSite, sites, remoteSites, drain, promotion);
+        revision, siteId, value, epoch, sourceSite, ownClaim, sites, remoteSites, drain, promotion);
   }
 
   /**
    * Returns this document unless {@code newEpoch} is higher. A new epoch ends any drain, and a new
-   * source withdraws all resets. An epoch of this site outdates the report of its last promotion.
+   * source withdraws all pauses and resets. An epoch of this site outdates the report of its last
+   * promotion.
    */
   SiteMetadata raiseEpoch(long newEpoch, String newSource) {
     if (newEpoch <= epoch) {
@@ -156,12 +163,40 @@ public record SiteMetadata(
     List<RemoteSite> settings =
         newSource.equals(sourceSite)
             ? remoteSites
-            : remoteSites.stream()
-                .map(site -> new RemoteSite(site.name(), site.paused(), 0))
-                .toList();
-    PromotionReport report = findSite(newSource) == null ? null : promotion;
+            : remoteSites.stream().map(site -> new RemoteSite(site.name(), false, 0)).toList();
+    boolean local = findSite(newSource) == null;
+    EpochClaim claim = ownClaim;
+    if (local) {
+      claim =
+          Epochs.hasSameIdentifier(newEpoch, epoch) && newSource.equals(sourceSite)
+              ? getClaim().raiseEpoch(newEpoch)
+              : null;
+    }
+    PromotionReport report = local ? null : promotion;
     return new SiteMetadata(
-        revision, siteId, layout, newEpoch, newSource, sites, settings, null, report);
+        revision, siteId, layout, newEpoch, newSource, claim, sites, settings, null, report);
+  }
+
+  /** Makes this site the source by {@code claim}, unless the document has a higher epoch. */
+  SiteMetadata claimEpoch(EpochClaim claim) {
+    return claim.epoch() <= epoch
+        ? this
+        : raiseEpoch(claim.epoch(), claim.sourceSite()).withOwnClaim(claim);
+  }
+
+  SiteMetadata withOwnClaim(EpochClaim value) {
+    return new SiteMetadata(
+        revision, siteId, layout, epoch, sourceSite, value, sites, remoteSites, drain, promotion);
+  }
+
+  /** Returns the claim to {@link #epoch}. */
+  EpochClaim getClaim() {
+    return Objects.requireNonNullElse(
+        findCurrentOwnClaim(), EpochClaim.createFollowed(epoch, sourceSite));
+  }
+
+  private @Nullable EpochClaim findCurrentOwnClaim() {
+    return ownClaim != null && ownClaim.epoch() == epoch ? ownClaim : null;
   }
 
   /** Adds or replaces {@code entry}. A removal ends the site's pause, reset and switchover. */
@@ -184,6 +219,7 @@ public record SiteMetadata(
         layout,
         epoch,
         sourceSite,
+        ownClaim,
         List.copyOf(entries),
         List.copyOf(settings),
         endsDrain ? null : drain,
@@ -192,12 +228,21 @@ public record SiteMetadata(
 
   SiteMetadata withRemoteSites(List<RemoteSite> value) {
     return new SiteMetadata(
-        revision, siteId, layout, epoch, sourceSite, sites, value, drain, promotion);
+        revision, siteId, layout, epoch, sourceSite, ownClaim, sites, value, drain, promotion);
   }
 
   SiteMetadata withDrain(@Nullable Drain value) {
     return new SiteMetadata(
-        revision, siteId, layout, epoch, sourceSite, sites, remoteSites, value, promotion);
+        revision,
+        siteId,
+        layout,
+        epoch,
+        sourceSite,
+        ownClaim,
+        sites,
+        remoteSites,
+        value,
+        promotion);
   }
 
   SiteMetadata endDrain(long drainId) {
@@ -206,6 +251,6 @@ public record SiteMetadata(
 
   SiteMetadata withPromotion(PromotionReport value) {
     return new SiteMetadata(
-        revision, siteId, layout, epoch, sourceSite, sites, remoteSites, drain, value);
+        revision, siteId, layout, epoch, sourceSite, ownClaim, sites, remoteSites, drain, value);
   }
 }

@@ -191,12 +191,26 @@ public final class SiteOperations {
 
   /**
    * Makes this site the source, and completes once all partitions accept writes. On a site that has
-   * been promoted already, it only waits and reports.
+   * been promoted already, it only waits and reports. A reachable source is drained first; if that
+   * fails, so does the promotion.
    *
    * @param dryRun whether to change nothing and report the loss window as of now
    * @param aboveEpoch 0, or an epoch number seen elsewhere that the new epoch must exceed
    */
   public CompletableFuture<PromotionReport> promoteSite(boolean dryRun, int aboveEpoch) {
+    return runPromotion(new PromotionCoordinator.Options(dryRun, aboveEpoch, /* force= */ false));
+  }
+
+  /**
+   * Like {@link #promoteSite}, but does not drain the source, and replaces it even if a sink
+   * follows it. That also holds for every epoch whose number is at most {@code aboveEpoch}.
+   */
+  public CompletableFuture<PromotionReport> forcePromotion(boolean dryRun, int aboveEpoch) {
+    return runPromotion(new PromotionCoordinator.Options(dryRun, aboveEpoch, /* force= */ true));
+  }
+
+  private CompletableFuture<PromotionReport> runPromotion(PromotionCoordinator.Options options) {
+    int aboveEpoch = options.aboveEpoch();
     return context.runOperation(
         () -> {
           if (aboveEpoch < 0 || aboveEpoch > MAX_EPOCH_NUMBER) {
@@ -204,8 +218,8 @@ public final class SiteOperations {
                 INVALID_REQUEST,
                 "above_epoch=%d; expected 0 to %d".formatted(aboveEpoch, MAX_EPOCH_NUMBER));
           }
-          return new PromotionCoordinator(context, metadata, collector)
-              .promoteSite(dryRun, aboveEpoch)
+          return new PromotionCoordinator(context, metadata, collector, calls, options)
+              .promoteSite()
               .thenCompose(this::addAdoptedKeys);
         });
   }
@@ -254,7 +268,7 @@ public final class SiteOperations {
         ? CompletableFuture.completedFuture(report)
         : takeoverRecords
             .listAdoptedKeys()
-            .thenApply(keys -> report.withDetail(keys, report.partitions()));
+            .thenApply(keys -> report.withDetail(report.drain(), keys, report.partitions()));
   }
 
   private List<Integer> getPartitions() {

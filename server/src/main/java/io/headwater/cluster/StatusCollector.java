@@ -5,8 +5,10 @@ import io.headwater.config.Address;
 import io.headwater.keyspace.Topology;
 import io.headwater.record.Epochs;
 import io.headwater.replication.ReplicationStatus;
+import io.headwater.replication.TakeoverStatus;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -95,7 +97,7 @@ final class StatusCollector {
         metadata.getDocument().getNodeIds().stream().filter(directory::isReachable).toList();
     CompletableFuture<LagReports.Report> lagReport = queryLagReport();
     // The status is built after the last answer, because any later wait would understate the lag.
-    return queryPartitions(Procedures.GET_STATUS, STATUS_TIMEOUT)
+    return queryPartitions()
         .thenCombine(lagReport, (partitions, _) -> partitions)
         .thenCombine(
             calls.callNodes(Procedures.GET_NODE_REPORT, "", liveNodeIds, STATUS_TIMEOUT),
@@ -104,15 +106,25 @@ final class StatusCollector {
   }
 
   /** Returns reports only from nodes that a majority confirmed as leaders after this call. */
-  CompletableFuture<CallResults<ReplicationStatus>> getConfirmedStatuses() {
-    return queryPartitions(Procedures.GET_CONFIRMED_STATUS, CONFIRMED_STATUS_TIMEOUT);
+  CompletableFuture<CallResults<TakeoverStatus>> getTakeoverStatuses() {
+    return callPartitions(Procedures.GET_TAKEOVER_STATUS, CONFIRMED_STATUS_TIMEOUT);
   }
 
-  private CompletableFuture<CallResults<ReplicationStatus>> queryPartitions(
-      Procedure<String, ReplicationStatus> procedure, Duration timeout) {
+  /** Like {@link #getTakeoverStatuses}, but omits partitions instead of waiting for an election. */
+  CompletableFuture<Collection<TakeoverStatus>> sampleTakeoverStatuses() {
+    return callPartitions(Procedures.GET_TAKEOVER_STATUS, STATUS_TIMEOUT)
+        .thenApply(results -> results.values().values());
+  }
+
+  private <R> CompletableFuture<CallResults<R>> callPartitions(
+      Procedure<String, R> procedure, Duration timeout) {
+    return calls.callLeaders(
+        procedure, "", metadata.getDocument().placement().getPartitions(), timeout);
+  }
+
+  private CompletableFuture<CallResults<ReplicationStatus>> queryPartitions() {
     long requestNanos = context.clock().getNanoTime();
-    return calls
-        .callLeaders(procedure, "", metadata.getDocument().placement().getPartitions(), timeout)
+    return callPartitions(Procedures.GET_STATUS, STATUS_TIMEOUT)
         .thenApply(
             results -> {
               results

@@ -3,30 +3,39 @@ package io.headwater.cluster;
 import static io.headwater.cluster.OperationException.Kind.REFUSED;
 import static io.headwater.cluster.OperationException.Kind.UNAVAILABLE;
 
+import io.headwater.cluster.DrainMessages.Reply;
 import io.headwater.cluster.SiteMetadata.Drain;
 import io.headwater.cluster.SiteOperations.SwitchoverReport;
 import io.headwater.record.Epochs;
 import io.headwater.replication.ReplicationStatus;
 import io.headwater.replication.ReplicationStatus.State;
+import io.headwater.replication.TakeoverStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Moves the source role to a sink without losing a write.
+ * Moves the source role to a sink without losing a write, for {@code switchover} at this site or
+ * {@code promote} at that sink.
  *
  * <ol>
  *   <li>Commit a {@link Drain}, which makes partitions refuse writes.
  *   <li>Record it in every partition's log. Otherwise a node that has missed it could win an
  *       election and accept a write after the next step.
- *   <li>Wait until every confirmed leader has no write in progress and none pending for the target.
+ *   <li>Wait until every confirmed leader has no write in progress and none pending for the target,
+ *       and the target has confirmed a packet that was sent after step 2.
  *   <li>Commit the new epoch, provided that the same drain is still in force.
  * </ol>
  */
 final class SwitchoverCoordinator {
 
-  private static final Duration ROLE_CHANGE_TIMEOUT = Duration.ofMinutes(2);
+  /** How long a promotion waits for its site to stream, while writes continue. */
+  private static final Duration PROMOTION_STREAMING_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Bounds the write outage of a promotion's drain, and the lag at which one is attempted. */
+  private static final Duration PROMOTION_DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
   private final ControlContext context;
   private final MetadataClient metadata;
@@ -50,42 +59,99 @@ final class SwitchoverCoordinator {
   CompletableFuture<SwitchoverReport> switchSource(
       SiteMetadata document, String target, Duration drainTimeout) {
     long startNanos = context.clock().getNanoTime();
-    var drain =
-        new Drain(
-            context.random().nextLong(), target, context.getLocalNodeId(), drainTimeout.toMillis());
-    long newEpoch = Epochs.createSuccessor(document.epoch(), context.random());
-    return requireStreaming(target)
-        .thenCompose(_ -> drainAndCommit(document.epoch(), newEpoch, drain))
-        .thenCompose(_ -> awaitNewSource(newEpoch, target))
+    return collector
+        .getTakeoverStatuses()
+        .thenCompose(
+            results -> {
+              requireStreaming(results.requireAll(), target, Long.MAX_VALUE);
+              return drainAndCommit(document.epoch(), target, drainTimeout);
+            })
+        .thenCompose(
+            newEpoch -> awaitNewSource(newEpoch, target, drainTimeout).thenApply(_ -> newEpoch))
         .thenApply(
-            _ ->
+            newEpoch ->
                 new SwitchoverReport(
                     Epochs.getNumber(newEpoch),
                     target,
                     context.getElapsedMillis(startNanos) / 1000.0));
   }
 
-  private CompletableFuture<Void> requireStreaming(String target) {
-    return collector
-        .getConfirmedStatuses()
-        .thenAccept(
-            results -> {
-              for (ReplicationStatus status : results.requireAll()) {
-                ReplicationStatus.Sink sink = StatusAggregator.findSink(status, target);
-                if (sink == null || sink.progress().state() != State.STREAMING) {
-                  throw new OperationException(
-                      REFUSED,
-                      "a switchover requires %s to be streaming: %s"
-                          .formatted(
-                              target,
-                              sink == null ? "it has no session" : sink.progress().cause()));
-                }
+  /** Serves the promotion of {@code target}, which follows this site in {@code epoch}. */
+  CompletableFuture<Reply> handOverEpoch(long epoch, String target) {
+    return metadata
+        .readDocument()
+        .thenCompose(
+            document -> {
+              if (document.epoch() == epoch
+                  && document.sourceSite().equals(context.getSiteName())) {
+                return drainForPromotion(epoch, target);
               }
+              return CompletableFuture.completedFuture(
+                  document.epoch() > epoch && document.sourceSite().equals(target)
+                      ? new Reply(DrainResult.DRAINED, document.epoch(), null)
+                      : Reply.createUndrained(DrainResult.NOT_SOURCE));
             });
   }
 
-  private CompletableFuture<SiteMetadata> drainAndCommit(long epoch, long newEpoch, Drain drain) {
-    long deadlineNanos = context.computeDeadline(Duration.ofMillis(drain.timeoutMillis()));
+  private CompletableFuture<Reply> drainForPromotion(long epoch, String target) {
+    long maxLagMillis = PROMOTION_DRAIN_TIMEOUT.toMillis();
+    return context
+        .pollUntil(
+            () -> collector.getTakeoverStatuses().thenApply(CallResults::requireAll),
+            statuses ->
+                hasLostData(statuses) || findRefusal(statuses, target, maxLagMillis) == null,
+            context.computeDeadline(PROMOTION_STREAMING_TIMEOUT))
+        .thenCompose(
+            statuses -> {
+              if (hasLostData(statuses)) {
+                return CompletableFuture.completedFuture(
+                    Reply.createUndrained(DrainResult.SOURCE_LOST_DATA));
+              }
+              requireStreaming(statuses, target, maxLagMillis);
+              return drainAndCommit(epoch, target, PROMOTION_DRAIN_TIMEOUT)
+                  .thenApply(newEpoch -> new Reply(DrainResult.DRAINED, newEpoch, null));
+            });
+  }
+
+  private static boolean hasLostData(List<TakeoverStatus> statuses) {
+    return statuses.stream().anyMatch(status -> status.hasPeer(TakeoverStatus.Peer::aheadOfSource));
+  }
+
+  private static void requireStreaming(
+      List<TakeoverStatus> statuses, String target, long maxLagMillis) {
+    String cause = findRefusal(statuses, target, maxLagMillis);
+    if (cause != null) {
+      throw new OperationException(
+          REFUSED, "a switchover requires %s to be streaming: %s".formatted(target, cause));
+    }
+  }
+
+  /** Returns why no drain toward {@code target} can start, or null if one can. */
+  private static @Nullable String findRefusal(
+      List<TakeoverStatus> statuses, String target, long maxLagMillis) {
+    for (TakeoverStatus status : statuses) {
+      ReplicationStatus.Sink sink = StatusAggregator.findSink(status.replication(), target);
+      if (sink == null) {
+        return "it has no session";
+      }
+      if (sink.progress().state() != State.STREAMING) {
+        return sink.progress().cause();
+      }
+      if (sink.progress().lagMillis() > maxLagMillis) {
+        return "its lag is %d ms; expected at most %d ms"
+            .formatted(sink.progress().lagMillis(), maxLagMillis);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the committed epoch of {@code target}. */
+  private CompletableFuture<Long> drainAndCommit(long epoch, String target, Duration timeout) {
+    var drain =
+        new Drain(
+            context.random().nextLong(), target, context.getLocalNodeId(), timeout.toMillis());
+    long newEpoch = Epochs.createSuccessor(epoch, context.random());
+    long deadlineNanos = context.computeDeadline(timeout);
     return metadata
         .updateDocument(current -> startDrain(current, epoch, drain))
         .thenCompose(draining -> recordDrain(draining, drain))
@@ -94,7 +160,7 @@ final class SwitchoverCoordinator {
                 awaitPartitions(
                     status -> isDrained(status, epoch, drain.target()),
                     deadlineNanos,
-                    "still had writes pending for %s after %d ms; the switchover was cancelled"
+                    "had no confirmation of all their writes from %s after %d ms; the switchover was cancelled"
                         .formatted(drain.target(), drain.timeoutMillis())))
         .thenCompose(_ -> metadata.updateDocument(current -> commitEpoch(current, newEpoch, drain)))
         .exceptionallyCompose(
@@ -105,7 +171,8 @@ final class SwitchoverCoordinator {
                         current ->
                             current.epoch() == newEpoch
                                 ? CompletableFuture.completedFuture(current)
-                                : CompletableFuture.failedFuture(failure)));
+                                : CompletableFuture.failedFuture(failure)))
+        .thenApply(_ -> newEpoch);
   }
 
   private static SiteMetadata startDrain(SiteMetadata current, long epoch, Drain drain) {
@@ -124,10 +191,12 @@ final class SwitchoverCoordinator {
     return current.raiseEpoch(newEpoch, drain.target());
   }
 
-  private static boolean isDrained(ReplicationStatus status, long epoch, String target) {
+  private static boolean isDrained(TakeoverStatus partition, long epoch, String target) {
+    ReplicationStatus status = partition.replication();
     ReplicationStatus.Sink sink = StatusAggregator.findSink(status, target);
     return status.epoch() == epoch
         && !status.acceptingWrites()
+        && partition.hasPeer(peer -> peer.site().equals(target) && peer.drainConfirmed())
         && sink != null
         && sink.pendingWrites() == 0
         && sink.progress().state() == State.STREAMING;
@@ -143,9 +212,10 @@ final class SwitchoverCoordinator {
         .thenApply(CallResults::requireAll);
   }
 
-  private CompletableFuture<Void> awaitNewSource(long newEpoch, String target) {
+  private CompletableFuture<Void> awaitNewSource(long newEpoch, String target, Duration timeout) {
     return awaitPartitions(
-        status -> {
+        partition -> {
+          ReplicationStatus status = partition.replication();
           if (status.epoch() > newEpoch && !status.sourceSite().equals(target)) {
             throw new OperationException(
                 REFUSED,
@@ -156,16 +226,18 @@ final class SwitchoverCoordinator {
               && status.upstream() != null
               && status.upstream().state() == State.STREAMING;
         },
-        context.computeDeadline(ROLE_CHANGE_TIMEOUT),
-        "are not streaming from %s yet; the switchover is committed and continues once the sites are connected"
-            .formatted(target));
+        context.computeDeadline(timeout),
+        ("are not streaming from %1$s after %2$d ms. The switchover is committed, so %3$s refuses"
+                + " writes; it completes once the sites are connected. %1$s has every write: to"
+                + " finish now, run `promote` there or, if that site is lost, at %3$s")
+            .formatted(target, timeout.toMillis(), context.getSiteName()));
   }
 
   private CompletableFuture<Void> awaitPartitions(
-      Predicate<ReplicationStatus> condition, long deadlineNanos, String timeoutMessage) {
+      Predicate<TakeoverStatus> condition, long deadlineNanos, String timeoutMessage) {
     return context
         .pollUntil(
-            collector::getConfirmedStatuses,
+            collector::getTakeoverStatuses,
             results -> listUnfinished(results, condition).isEmpty() && results.errors().isEmpty(),
             deadlineNanos)
         .thenAccept(
@@ -177,8 +249,8 @@ final class SwitchoverCoordinator {
             });
   }
 
-  private static List<ReplicationStatus> listUnfinished(
-      CallResults<ReplicationStatus> results, Predicate<ReplicationStatus> condition) {
+  private static List<TakeoverStatus> listUnfinished(
+      CallResults<TakeoverStatus> results, Predicate<TakeoverStatus> condition) {
     return results.values().values().stream().filter(condition.negate()).toList();
   }
 }

@@ -124,6 +124,7 @@ public final class NodeCore implements KeyValueService {
                 links::getLink,
                 controlPlane::getDirective,
                 controlPlane::observeEpoch,
+                controlPlane::observeClaim,
                 new ReadAdmission(),
                 new RepairCache(config.node().memoryBytes() / 64)));
     mesh.listen(config.node().listenAddresses().peer().toString());

@@ -24,6 +24,11 @@ public final class Epochs {
     return createSuccessor(Math.max(epoch, (long) number << IDENTIFIER_BITS), random);
   }
 
+  /** Returns the highest epoch that has {@code number}. */
+  public static long getHighestEpoch(int number) {
+    return ((number + 1L) << IDENTIFIER_BITS) - 1;
+  }
+
   /**
    * Returns an epoch with the identifier of {@code epoch} and a number above those of both
    * arguments.

@@ -5,57 +5,46 @@ import io.headwater.partition.Role;
 import io.headwater.record.Epochs;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** The changes of a partition's durable state when it accepts a higher epoch. */
 final class EpochTransitions {
   private EpochTransitions() {}
 
-  /** Changes the evaluated state; the caller commits it. */
-  static void changeEpoch(LeaderContext context, long epoch, String sourceSite) {
+  /**
+   * Changes the evaluated state; the caller commits it.
+   *
+   * @param clockStepMillis how far the wall clock has been set back since the partition was last
+   *     complete. A loss window spans the readings from before and after that step.
+   */
+  static void changeEpoch(
+      LeaderContext context, long epoch, String sourceSite, long clockStepMillis) {
     StagingArea.discardChanges(context);
     ChangeIndex.restartIndex(context, IndexExtent.EMPTY.end());
+    ReplicationState state = context.state();
+    state.completeThroughMillis =
+        LossWindows.subtractClockStep(state.completeThroughMillis, clockStepMillis);
+    state.agreementMillis = LossWindows.subtractClockStep(state.agreementMillis, clockStepMillis);
     boolean promoted = sourceSite.equals(context.getConfig().siteName());
     boolean passesUnknownEpoch = passesUnknownEpoch(context, epoch, promoted);
     if (promoted) {
       becomeSource(context, epoch, passesUnknownEpoch);
+      state.lossEndMillis += clockStepMillis;
     } else if (context.leader().getState().role() == Role.SOURCE) {
       fenceSource(context, sourceSite);
     } else {
       // The new source may have acknowledged writes while this site still followed the old one.
-      context.state().completeThroughMillis =
-          Math.min(context.state().completeThroughMillis, context.state().agreementMillis);
+      state.completeThroughMillis = Math.min(state.completeThroughMillis, state.agreementMillis);
     }
-    context.state().drainRevision = 0;
-    Set<String> unfencedSources = context.state().unfencedSources;
-    unfencedSources.add(context.state().sourceSite);
+    state.drainRevision = 0;
+    Set<String> unfencedSources = state.unfencedSources;
+    unfencedSources.add(state.sourceSite);
     if (passesUnknownEpoch) {
       context.getDirective().remoteSites().forEach(site -> unfencedSources.add(site.name()));
     }
     unfencedSources.removeIf(site -> context.getDirective().findRemoteSite(site) == null);
-    context.state().epoch = epoch;
-    context.state().sourceSite = sourceSite;
-  }
-
-  static ReplicationStatus.@Nullable Promotion describePromotion(ReplicationState state) {
-    if (state.previousSource.isEmpty()) {
-      return null;
-    }
-    List<String> awaitedSites =
-        state.sinks.entrySet().stream()
-            .filter(sink -> sink.getValue().awaitingAdoption)
-            .map(Map.Entry::getKey)
-            .toList();
-    return new ReplicationStatus.Promotion(
-        state.previousSource,
-        state.lossStartMillis,
-        state.lossEndMillis,
-        state.unfencedSources.isEmpty(),
-        state.adoptedKeyCount,
-        awaitedSites);
+    state.epoch = epoch;
+    state.sourceSite = sourceSite;
   }
 
   /**
@@ -97,7 +86,7 @@ final class EpochTransitions {
     }
     state.ownEpochs.add(epoch);
     if (takesOver) {
-      recordLossWindow(state, state.sourceSite, state.completeThroughMillis, nowMillis);
+      LossWindows.openWindow(state, state.sourceSite, state.completeThroughMillis, nowMillis);
       for (SiteDirective.RemoteSite site : context.getDirective().remoteSites()) {
         SinkRecord record = new SinkRecord();
         record.resetId = site.resetId();
@@ -105,13 +94,21 @@ final class EpochTransitions {
         state.sinks.put(site.name(), record);
       }
     } else if (state.previousSource.isEmpty() && Epochs.getNumber(epoch) > 1) {
-      recordLossWindow(state, context.getConfig().siteName(), nowMillis, nowMillis);
+      LossWindows.openWindow(state, context.getConfig().siteName(), nowMillis, nowMillis);
     }
     if (passesUnknownEpoch) {
       // The unknown epoch began after all sites last followed one source.
       long startMillis = takesOver ? state.lossStartMillis : nowMillis;
-      recordLossWindow(
+      LossWindows.openWindow(
           state, state.previousSource, Math.min(startMillis, state.agreementMillis), nowMillis);
+    }
+    SiteDirective directive = context.getDirective();
+    boolean selfPromoted = directive.epoch() == epoch && directive.ownClaim() != null;
+    state.handedOver = takesOver && !selfPromoted && !passesUnknownEpoch && !state.restorePending;
+    if (!state.restorePending) {
+      state.unreachedSites.addAll(state.sinks.keySet());
+      // The predecessor can have started another epoch only after the window's start.
+      state.unreachedSites.remove(state.sourceSite);
     }
     for (SinkRecord record : state.sinks.values()) {
       // A source that raises its epoch may pass that of another site, which its sinks have
@@ -129,13 +126,6 @@ final class EpochTransitions {
     context.leader().setState(promoted.withRetention(promoted.queueStart(), Version.ZERO));
   }
 
-  private static void recordLossWindow(
-      ReplicationState state, String previousSource, long startMillis, long endMillis) {
-    state.previousSource = previousSource;
-    state.lossStartMillis = startMillis;
-    state.lossEndMillis = Math.max(startMillis, endMillis);
-  }
-
   private static void fenceSource(LeaderContext context, String newSource) {
     ReplicationState state = context.state();
     PartitionState partition = context.leader().getState();
@@ -150,6 +140,7 @@ final class EpochTransitions {
     state.sinks.keySet().forEach(sink -> new OfferTable(context, sink).clearRows());
     state.sinks.clear();
     MissedRemovals.releaseRows(context);
+    state.unreachedSites.clear();
     state.previousSource = "";
     context
         .leader()

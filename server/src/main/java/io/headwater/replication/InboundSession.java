@@ -48,6 +48,7 @@ final class InboundSession {
   private final InboundBatches batches;
   private final InboundHandshake handshake;
   private final StagingArea staging;
+  private final StreamLiveness liveness;
   private final StreamReceiver streamReceiver;
   private final FullsyncReceiver fullsyncReceiver;
   private final Deque<Received> inbox = new ArrayDeque<>();
@@ -73,6 +74,7 @@ final class InboundSession {
     this.handshake = new InboundHandshake(context, role, channel, scope, batches, reset);
     this.staging = new StagingArea(context, batches);
     var applier = new StatementApplier(context, staging);
+    this.liveness = new StreamLiveness(context, channel.getLink());
     this.streamReceiver = new StreamReceiver(context, role, batches, applier);
     this.fullsyncReceiver =
         new FullsyncReceiver(context, channel, scope, batches, applier, staging);
@@ -84,6 +86,10 @@ final class InboundSession {
 
   boolean isReceiving() {
     return !context.hasElapsed(SinkTracker.SILENCE_TIMEOUT, lastReceiveNanos);
+  }
+
+  StreamLiveness getLiveness() {
+    return liveness;
   }
 
   boolean isStarted() {
@@ -109,6 +115,9 @@ final class InboundSession {
 
   void receiveMessage(Packet packet, SourceMessage message) {
     lastReceiveNanos = context.getNanoTime();
+    if (handshake.isStarted()) {
+      liveness.recordPacket();
+    }
     if (channel.acceptPacket(packet)) {
       inbox.add(new Received(packet, message));
       processInbox();

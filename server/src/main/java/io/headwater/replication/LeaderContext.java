@@ -4,10 +4,13 @@ import io.headwater.partition.Leader;
 import io.headwater.partition.PartitionState;
 import io.headwater.partition.Replica;
 import io.headwater.record.Version;
+import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.SessionChannel;
+import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.runtime.Clock;
 import io.headwater.storage.PartitionStore;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** What the replication classes of one partition share during one Raft term. */
 record LeaderContext(Leader leader, ReplicationState state, ReplicationContext site) {
@@ -35,6 +38,30 @@ record LeaderContext(Leader leader, ReplicationState state, ReplicationContext s
 
   SiteDirective getDirective() {
     return site.directive().get();
+  }
+
+  /** Returns whether this site is the source of the partition's epoch. */
+  boolean isSourceSite() {
+    return state.sourceSite.equals(getConfig().siteName());
+  }
+
+  /**
+   * Returns the claim to the partition's epoch, or null at a source whose directive has another
+   * epoch and so does not tell whether a sink follows it.
+   */
+  @Nullable EpochClaim findClaim() {
+    SiteDirective directive = getDirective();
+    if (isSourceSite() && directive.epoch() != state.epoch) {
+      return null;
+    }
+    return isSourceSite() && directive.ownClaim() != null
+        ? directive.ownClaim()
+        : EpochClaim.createFollowed(state.epoch, state.sourceSite);
+  }
+
+  void announceClaim(String remoteSite, EpochClaim claim) {
+    createChannel(remoteSite, 0)
+        .sendMessage(new SinkMessage.Announce(state.history.getRootEpoch(), claim));
   }
 
   Clock getClock() {

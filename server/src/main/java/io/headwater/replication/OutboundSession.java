@@ -4,6 +4,7 @@ import io.headwater.binary.MalformedDataException;
 import io.headwater.codec.Packet;
 import io.headwater.record.Epochs;
 import io.headwater.record.Version;
+import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
@@ -25,16 +26,24 @@ final class OutboundSession {
   private final long resetId;
   private final long connectionNumber;
   private final long openNanos;
+  private final StreamLiveness liveness;
   private SinkMessage.@Nullable Hello hello;
+  private boolean helloAnswered;
   private @Nullable Adoption adoption;
   private @Nullable StreamSender stream;
   private @Nullable Fullsync fullsync;
   private long startOffset;
+  private long confirmedOffset;
+
+  /** The last drain for which this session has sent a packet, and that packet's offset. */
+  private long probedDrainRevision;
+
+  private long drainProbeOffset;
   private long lastReceiveNanos;
   private long probeMillis = -1;
   private Duration handshakeHeartbeatInterval = FIRST_HANDSHAKE_HEARTBEAT_INTERVAL;
 
-  OutboundSession(LeaderContext context, SinkTracker sink, long resetId) {
+  OutboundSession(LeaderContext context, SinkTracker sink, EpochClaim claim, long resetId) {
     this.context = context;
     this.sink = sink;
     this.resetId = resetId;
@@ -42,7 +51,8 @@ final class OutboundSession {
         new SendWindow(context, context.createChannel(sink.getName(), context.createRandomId()));
     this.connectionNumber = window.getLink().getConnectionNumber();
     this.openNanos = context.getNanoTime();
-    window.sendMessage(new SourceMessage.Open(context.state().history, resetId));
+    this.liveness = new StreamLiveness(context, window.getLink());
+    window.sendMessage(new SourceMessage.Open(claim, context.state().history, resetId));
   }
 
   long getSessionId() {
@@ -51,6 +61,17 @@ final class OutboundSession {
 
   @Nullable StreamSender getStream() {
     return stream;
+  }
+
+  StreamLiveness getLiveness() {
+    return liveness;
+  }
+
+  /** Returns whether the sink has confirmed a packet that was sent after the last drain began. */
+  boolean isDrainConfirmed() {
+    return probedDrainRevision != 0
+        && probedDrainRevision == context.state().drainRevision
+        && confirmedOffset > drainProbeOffset;
   }
 
   boolean isLinkReplaced() {
@@ -84,9 +105,15 @@ final class OutboundSession {
     if (stream != null && fullsync != null) {
       stream.sendStream(false);
       fullsync.advanceFullsync();
+      if (probedDrainRevision != context.state().drainRevision) {
+        probedDrainRevision = context.state().drainRevision;
+        drainProbeOffset = window.sendMessage(SourceMessage.Stream.HEARTBEAT);
+      }
     }
     if (hello == null) {
       sendHandshakeHeartbeat();
+    } else if (!helloAnswered) {
+      answerHello(hello);
     } else if (window.isIdleFor(HEARTBEAT_INTERVAL)) {
       window.sendMessage(SourceMessage.Stream.HEARTBEAT);
     }
@@ -150,7 +177,7 @@ final class OutboundSession {
   }
 
   private void receiveRefusal(SinkMessage.Refuse refuse) {
-    if (resetId != 0) {
+    if (resetId != 0 && refuse.epoch() != Epochs.NONE) {
       // All partitions derive the same epoch, so the site changes its epoch only once.
       long epoch = Epochs.raiseAbove(context.state().epoch, refuse.epoch());
       context.site().epochListener().onEpochObserved(epoch, context.getConfig().siteName());
@@ -160,16 +187,31 @@ final class OutboundSession {
 
   private void receiveHello(SinkMessage.Hello received) {
     hello = received;
+    LossWindows.recordHello(context, sink.getName(), received);
+    answerHello(received);
+  }
+
+  /** The sink gets no change until the site's metadata has recorded that it follows this epoch. */
+  private void answerHello(SinkMessage.Hello received) {
     ReplicationState state = context.state();
-    if (state.unfencedSources.remove(sink.getName())) {
-      state.lossEndMillis = Math.max(state.lossEndMillis, context.getClock().getWallTimeMillis());
+    EpochClaim claim = context.findClaim();
+    if (claim == null || !claim.isFollowed()) {
+      context
+          .site()
+          .claimListener()
+          .accept(EpochClaim.createFollowed(state.epoch, state.sourceSite));
+      return;
     }
+    helloAnswered = true;
     // A sink in no stream has its position from a backup, and has shown nothing that could be lost.
     boolean restored =
         received.runId() == 0 && !received.position().isAfter(context.getAppliedState().position());
-    if (!restored
-        && state.isOwnEpoch(received.position().epoch())
-        && !sink.getRecord().isKnownPosition(received.runId(), received.position())) {
+    boolean aheadOfSource =
+        !restored
+            && state.isOwnEpoch(received.position().epoch())
+            && !sink.getRecord().isKnownPosition(received.runId(), received.position());
+    sink.setAheadOfSource(aheadOfSource);
+    if (aheadOfSource) {
       sink.refuseSession(
           "it holds writes through position "
               + received.position()
@@ -217,6 +259,8 @@ final class OutboundSession {
     window.confirmPackets(ack.offset());
     probeMillis = ack.probeMillis();
     if (stream != null && fullsync != null && ack.offset() > startOffset) {
+      confirmedOffset = ack.offset();
+      liveness.recordPacket();
       if (resetId != 0) {
         sink.getRecord().resetId = resetId;
       }

@@ -10,6 +10,7 @@ import io.headwater.partition.Role;
 import io.headwater.partition.StagedChangePublisher;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
+import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.Message;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
@@ -36,6 +37,7 @@ final class PartitionReplicator implements LeaderListener {
   private final StagedChangePublisher publisher;
   private final ExclusiveAdoption exclusiveAdoption;
   private final LostWriteRequests lostWrites;
+  private final ClaimGate gate;
   private final Runnable onStopped;
   private final List<CompletableFuture<?>> openRequests = new ArrayList<>();
 
@@ -60,6 +62,7 @@ final class PartitionReplicator implements LeaderListener {
 
     exclusiveAdoption = new ExclusiveAdoption(context);
     lostWrites = new LostWriteRequests(context);
+    gate = new ClaimGate(context);
     role = restore.isLoading() || exclusiveAdoption.isPending() ? null : createRole(false);
     leader.scheduleRepeatedly(TICK_INTERVAL, this::runTick);
   }
@@ -203,7 +206,7 @@ final class PartitionReplicator implements LeaderListener {
     ReplicationStatus.Promotion promotion = null;
     if (role instanceof SourceRole source) {
       sinks = source.getSinkStatuses();
-      promotion = EpochTransitions.describePromotion(durable);
+      promotion = LossWindows.describePromotion(durable);
     } else if (role instanceof SinkRole sink) {
       upstream = sink.getProgress(durable);
     } else {
@@ -234,6 +237,20 @@ final class PartitionReplicator implements LeaderListener {
         upstream,
         sinks,
         promotion);
+  }
+
+  TakeoverStatus getTakeoverStatus() {
+    ReplicationState durable =
+        ReplicationState.decodeState(context.getReplica().getAppliedReplicationState());
+    return new TakeoverStatus(
+        getStatus(),
+        role == null ? List.of() : role.listPeers(),
+        state.holdsOwnWrites(context.leader().getState().position()),
+        LossWindows.forecastPromotion(context, durable, getClockStepMillis()));
+  }
+
+  private long getClockStepMillis() {
+    return role instanceof SinkRole sink ? sink.getClockStepMillis() : 0;
   }
 
   void receivePacket(String remoteSite, Packet packet) {
@@ -291,6 +308,7 @@ final class PartitionReplicator implements LeaderListener {
     } else if (role != null) {
       reportEpoch();
       role.runTick();
+      gate.runTick();
     }
   }
 
@@ -303,22 +321,23 @@ final class PartitionReplicator implements LeaderListener {
   }
 
   private void receiveAnnouncement(SinkMessage.Announce announce) {
-    boolean namesThisSite = announce.sourceSite().equals(context.getConfig().siteName());
+    EpochClaim claim = announce.claim();
+    boolean namesThisSite = claim.sourceSite().equals(context.getConfig().siteName());
     if (announce.rootEpoch() == state.history.getRootEpoch()
         && !state.history.isEmpty()
-        && announce.epoch() > state.epoch
-        && (state.seeded || !namesThisSite)) {
+        && claim.epoch() > state.epoch
+        && (state.seeded || !namesThisSite)
+        && gate.admitClaim(claim)) {
       if (namesThisSite
           && !state.restorePending
-          && Epochs.getNumber(announce.epoch()) == Epochs.getNumber(state.epoch)) {
+          && Epochs.getNumber(claim.epoch()) == Epochs.getNumber(state.epoch)) {
         // The site's metadata must first drop the promotion report that has this number.
-        context.site().epochListener().onEpochObserved(announce.epoch(), announce.sourceSite());
+        context.site().epochListener().onEpochObserved(claim.epoch(), claim.sourceSite());
       } else if (!namesThisSite || !state.restorePending) {
-        changeEpoch(announce.epoch(), announce.sourceSite(), () -> {});
+        changeEpoch(claim.epoch(), claim.sourceSite(), () -> {});
       } else if (context.leader().getState().role() == Role.SOURCE) {
         // This site wrote in that epoch after the backup was taken, so its versions are in use.
-        changeEpoch(
-            Epochs.raiseAbove(state.epoch, announce.epoch()), announce.sourceSite(), () -> {});
+        changeEpoch(Epochs.raiseAbove(state.epoch, claim.epoch()), claim.sourceSite(), () -> {});
       }
     }
   }
@@ -343,18 +362,37 @@ final class PartitionReplicator implements LeaderListener {
               "it holds the data of another deployment; promote it, or discard its data with `sink reset`",
               state.epoch));
     } else if (!foreign && epoch < state.epoch) {
+      EpochClaim claim = context.findClaim();
       sendReply(
           remoteSite,
           packet,
-          new SinkMessage.Announce(open.history().getRootEpoch(), state.epoch, state.sourceSite));
+          claim == null
+              ? new SinkMessage.Reset()
+              : new SinkMessage.Announce(open.history().getRootEpoch(), claim));
     } else if (epoch < state.epoch || (reset && epoch <= state.history.getLastEpoch())) {
       sendReply(
           remoteSite,
           packet,
           new SinkMessage.Refuse("its reset needs a higher epoch", state.epoch));
-    } else if (epoch > state.epoch) {
-      changeEpoch(epoch, remoteSite, () -> receiveOpen(remoteSite, packet, open));
+    } else {
+      acceptOpen(remoteSite, packet, open, reset);
+    }
+  }
+
+  /** Opens the session once both the partition and the site's metadata are in its epoch. */
+  private void acceptOpen(
+      String remoteSite, Packet packet, SourceMessage.Open open, boolean reset) {
+    long epoch = open.history().getLastEpoch();
+    Runnable retry = () -> receiveOpen(remoteSite, packet, open);
+    SinkMessage.Refuse refusal = gate.findRefusal(open.claim());
+    if (epoch > state.epoch && (reset || gate.admitClaim(open.claim()))) {
+      changeEpoch(epoch, remoteSite, retry);
+    } else if (epoch > state.epoch && refusal != null) {
+      sendReply(remoteSite, packet, refusal);
+    } else if (epoch > Math.min(state.epoch, context.getDirective().epoch())) {
+      gate.deferOpen(open.claim(), retry);
     } else if (role instanceof SinkRole sink && remoteSite.equals(state.sourceSite)) {
+      gate.discardDeferredOpen();
       sink.openSession(packet, open, reset);
     } else {
       sendReply(remoteSite, packet, new SinkMessage.Reset());
@@ -371,8 +409,9 @@ final class PartitionReplicator implements LeaderListener {
       return;
     }
     boolean wasSource = context.leader().getState().role() == Role.SOURCE;
+    long clockStepMillis = getClockStepMillis();
     stopRole();
-    EpochTransitions.changeEpoch(context, epoch, sourceSite);
+    EpochTransitions.changeEpoch(context, epoch, sourceSite, clockStepMillis);
     LOGGER.info(
         "partition={} enters epoch={} of source {} at position={}",
         context.getReplica().getPartition(),

@@ -117,7 +117,7 @@ final class PartitionRestore {
     if (finish.asSource()) {
       String site = context.getConfig().siteName();
       state.completeThroughMillis = backup.completeThroughMillis();
-      EpochTransitions.changeEpoch(context, finish.ownEpoch(), site);
+      EpochTransitions.changeEpoch(context, finish.ownEpoch(), site, /* clockStepMillis= */ 0);
     }
   }
 

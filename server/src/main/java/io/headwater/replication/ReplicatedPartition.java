@@ -78,6 +78,11 @@ public final class ReplicatedPartition implements ReplicationControl {
   }
 
   @Override
+  public CompletableFuture<TakeoverStatus> getTakeoverStatus() {
+    return submitRequest((leading, result) -> result.complete(leading.getTakeoverStatus()));
+  }
+
+  @Override
   public CompletableFuture<FullsyncResult> runFullsync(String sink) {
     return submitRequest((leading, result) -> leading.getSink(sink).requestFullsync(result));
   }

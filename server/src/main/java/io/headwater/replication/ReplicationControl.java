@@ -56,6 +56,8 @@ public interface ReplicationControl {
 
   CompletableFuture<ReplicationStatus> getStatus();
 
+  CompletableFuture<TakeoverStatus> getTakeoverStatus();
+
   /**
    * Returns the page after {@code cursor}, which is empty at first. A group's keys are consecutive.
    */

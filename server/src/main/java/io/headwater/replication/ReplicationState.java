@@ -104,6 +104,14 @@ final class ReplicationState {
   /** At the source, set until an {@link ExclusiveAdoption} has finished. */
   OfferPublisher.@Nullable Progress exclusiveAdoption;
 
+  /** At the source, the sites that may have had an epoch that it has not heard of. */
+  final Set<String> unreachedSites = new TreeSet<>();
+
+  /**
+   * Whether this source's epoch began by a switchover, and no site has shown a lost write since.
+   */
+  boolean handedOver;
+
   static ReplicationState decodeState(byte[] bytes) {
     ReplicationState state = new ReplicationState();
     if (bytes.length == 0) {
@@ -145,6 +153,8 @@ final class ReplicationState {
       state.changeIndex = IndexExtent.readFrom(reader);
       state.incidents = Incidents.readFrom(reader);
       state.exclusiveAdoption = reader.readNullable(OfferPublisher.Progress::readFrom);
+      state.unreachedSites.addAll(reader.readList(ByteReader::readString));
+      state.handedOver = reader.readBoolean();
     }
     return state;
   }
@@ -173,6 +183,9 @@ final class ReplicationState {
     changeIndex.writeTo(writer);
     incidents.writeTo(writer);
     writer.writeNullable(exclusiveAdoption, OfferPublisher.Progress::writeTo);
+    writer
+        .writeList(unreachedSites, (site, output) -> output.writeString(site))
+        .writeBoolean(handedOver);
     return writer.toByteArray();
   }
 
@@ -198,6 +211,16 @@ final class ReplicationState {
    */
   boolean lacksAdoptedChange(SinkRecord sink) {
     return lastForeignPosition.isAfter(sink.completePosition);
+  }
+
+  /** Returns whether the data at {@code position} may include unexported writes of this site. */
+  boolean holdsOwnWrites(Version position) {
+    boolean unwritten =
+        isOwnEpoch(position.epoch())
+            && position.sequence() == lastForeignPosition.sequence()
+            && adoptedKeyCount == 0
+            && unexportedEpochs.isEmpty();
+    return !ownEpochs.isEmpty() && !unwritten;
   }
 
   /** Makes this site an ordinary sink, which holds no unreplicated write. */

@@ -76,15 +76,19 @@ public record ReplicationStatus(
   /**
    * The loss window of a promotion.
    *
+   * @param completeThroughMillis the window's start if no awaited site was promoted too
+   * @param lossless whether the previous source has handed over all its writes
    * @param lossStartMillis every write acknowledged before this time is present or superseded
    * @param lossEndMillis the time of the promotion or, once the old source is fenced, of that
    * @param awaitedSites sites whose newer records have not been adopted yet
    */
   public record Promotion(
       String previousSource,
+      long completeThroughMillis,
       long lossStartMillis,
       long lossEndMillis,
       boolean sourceFenced,
+      boolean lossless,
       long adoptedKeyCount,
       List<String> awaitedSites) {}
 }

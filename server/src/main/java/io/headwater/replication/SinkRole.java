@@ -4,10 +4,12 @@ import io.headwater.codec.Packet;
 import io.headwater.partition.TombstonePurger;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
+import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.runtime.Clock;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,17 +65,42 @@ final class SinkRole implements SiteRole {
     }
     if (session != null) {
       session.runTick();
-    } else if (!state.history.isEmpty()
-        && context.hasElapsed(ANNOUNCE_INTERVAL, lastAnnounceNanos)
-        && context.getDirective().findRemoteSite(state.sourceSite) != null) {
-      // After a switchover, this is how the new source learns of its epoch.
-      lastAnnounceNanos = context.getNanoTime();
-      context
-          .createChannel(state.sourceSite, 0)
-          .sendMessage(
-              new SinkMessage.Announce(
-                  state.history.getRootEpoch(), state.epoch, state.sourceSite));
     }
+    if (!state.history.isEmpty() && context.hasElapsed(ANNOUNCE_INTERVAL, lastAnnounceNanos)) {
+      announceEpoch();
+    }
+  }
+
+  /**
+   * After a switchover, this is how the new source learns of its epoch. While the source is silent,
+   * partition 0 also tells the other sites, so that their promotion succeeds this epoch.
+   */
+  private void announceEpoch() {
+    ReplicationState state = context.state();
+    boolean tellsAllSites =
+        context.getReplica().getPartition() == 0 && (session == null || !session.isReceiving());
+    for (SiteDirective.RemoteSite site : context.getDirective().remoteSites()) {
+      if (site.name().equals(state.sourceSite) ? session == null : tellsAllSites) {
+        lastAnnounceNanos = context.getNanoTime();
+        context.announceClaim(
+            site.name(), EpochClaim.createFollowed(state.epoch, state.sourceSite));
+      }
+    }
+  }
+
+  @Override
+  public List<TakeoverStatus.Peer> listPeers() {
+    if (session == null) {
+      return List.of();
+    }
+    StreamLiveness liveness = session.getLiveness();
+    return List.of(
+        new TakeoverStatus.Peer(
+            context.state().sourceSite, liveness.isLive(), liveness.isEstablished(), false, false));
+  }
+
+  long getClockStepMillis() {
+    return completeThrough.getBackwardStepMillis(context.getClock());
   }
 
   @Override

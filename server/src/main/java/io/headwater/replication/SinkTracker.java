@@ -5,6 +5,7 @@ import io.headwater.codec.Packet;
 import io.headwater.link.SiteLink;
 import io.headwater.partition.PartitionState;
 import io.headwater.record.Version;
+import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.SinkMessage;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -25,7 +26,7 @@ final class SinkTracker {
   static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
 
   private static final Duration FIRST_OPEN_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration MAX_OPEN_TIMEOUT = Duration.ofSeconds(8);
+  static final Duration MAX_OPEN_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration REOPEN_DELAY = Duration.ofMillis(50);
   private static final Duration REFUSAL_DELAY = Duration.ofSeconds(2);
 
@@ -55,6 +56,7 @@ final class SinkTracker {
   private long followedMillis;
 
   private @Nullable String refusal;
+  private boolean aheadOfSource;
 
   SinkTracker(LeaderContext context, String name, SourceRole source) {
     this.context = context;
@@ -111,12 +113,10 @@ final class SinkTracker {
       closeSession();
       openTimeout = Collections.min(List.of(openTimeout.multipliedBy(2), MAX_OPEN_TIMEOUT));
     }
-    if (session == null && site != null && enabled && context.getNanoTime() - nextOpenNanos >= 0) {
-      // A leader whose directive is stale must not repeat a reset.
-      boolean resetPending =
-          site.resetId() > record.resetId
-              && context.getDirective().epoch() >= context.state().epoch;
-      session = new OutboundSession(context, this, resetPending ? site.resetId() : 0);
+    EpochClaim claim = session == null ? context.findClaim() : null;
+    if (site != null && enabled && context.getNanoTime() - nextOpenNanos >= 0 && claim != null) {
+      boolean resetPending = site.resetId() > record.resetId;
+      session = new OutboundSession(context, this, claim, resetPending ? site.resetId() : 0);
     }
     if (session != null) {
       session.runTick();
@@ -161,6 +161,20 @@ final class SinkTracker {
     refusal = cause;
     closeSession();
     nextOpenNanos += REFUSAL_DELAY.toNanos();
+  }
+
+  /** Records whether the sink holds writes that this source has lost. */
+  void setAheadOfSource(boolean value) {
+    aheadOfSource = value;
+  }
+
+  TakeoverStatus.Peer describePeer() {
+    return new TakeoverStatus.Peer(
+        name,
+        session != null && session.getLiveness().isLive(),
+        session != null && session.getLiveness().isEstablished(),
+        session != null && session.isDrainConfirmed(),
+        aheadOfSource);
   }
 
   void stopTracking(String cause) {

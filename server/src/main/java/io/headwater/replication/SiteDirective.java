@@ -1,5 +1,6 @@
 package io.headwater.replication;
 
+import io.headwater.replication.protocol.EpochClaim;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,11 +11,17 @@ import org.jspecify.annotations.Nullable;
  * @param revision rises with each decision, so a lower one is stale
  * @param epoch the highest epoch that the site knows, or {@code Epochs.NONE}
  * @param sourceSite the source of {@code epoch}; this site promotes its partitions if it is named
+ * @param ownClaim null unless this site started {@code epoch} without the previous source
  * @param draining whether the source refuses writes to prepare a switchover
  * @param remoteSites all other sites of the deployment
  */
 public record SiteDirective(
-    long revision, long epoch, String sourceSite, boolean draining, List<RemoteSite> remoteSites) {
+    long revision,
+    long epoch,
+    String sourceSite,
+    @Nullable EpochClaim ownClaim,
+    boolean draining,
+    List<RemoteSite> remoteSites) {
   /**
    * Another site.
    *

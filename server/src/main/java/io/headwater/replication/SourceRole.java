@@ -100,6 +100,11 @@ final class SourceRole implements SiteRole {
     sinks.values().forEach(sink -> sink.stopTracking("the epoch or the leader has changed"));
   }
 
+  @Override
+  public List<TakeoverStatus.Peer> listPeers() {
+    return sinks.values().stream().map(SinkTracker::describePeer).toList();
+  }
+
   void commitSinkProgress() {
     commitCheckpoint(findQueueCursor(findOldestNeededPosition()));
   }

@@ -22,6 +22,15 @@ record Watermark(long wallMillis, long nanos) {
     return new Watermark(wallMillis - Math.ceilDiv(clock.getNanoTime() - nanos, 1_000_000), nanos);
   }
 
+  /**
+   * Returns how far the wall clock has been set back since this moment. It is rounded to seconds,
+   * so that repeated calls agree.
+   */
+  long getBackwardStepMillis(Clock clock) {
+    long stepMillis = wallMillis + getAgeMillis(clock) - clock.getWallTimeMillis();
+    return TimeUnit.SECONDS.toMillis(Math.max(0, Math.round(stepMillis / 1000.0)));
+  }
+
   long getAgeMillis(Clock clock) {
     return Math.max(
         clock.getWallTimeMillis() - wallMillis,

@@ -54,7 +54,8 @@ class StatusAggregatorTest {
       byPartition.put(byPartition.size(), sample);
     }
     var directive =
-        new SiteDirective(1, 1, "a", false, List.of(new SiteDirective.RemoteSite("b", false, 0)));
+        new SiteDirective(
+            1, 1, "a", null, false, List.of(new SiteDirective.RemoteSite("b", false, 0)));
     SiteStatus status =
         new StatusAggregator(
                 "a", directive, 2, byPartition, List.of(), new LagForecaster(), 0, NOW_MILLIS)

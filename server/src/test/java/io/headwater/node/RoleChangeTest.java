@@ -136,18 +136,48 @@ class RoleChangeTest {
   /** The seed decides which of the two epochs with number 2 is higher. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-  void repeatedPromotionExceedsEpochOfRival(long seed) {
+  void forcedPromotionExceedsEpochOfRival(long seed) {
     var deployment = CoreDeployment.startThreeSites(seed);
     deployment.cutSite("a");
     deployment.cutSite("b");
     promoteSite(deployment, "b-1", false, 0);
     promoteSite(deployment, "c-1", false, 0);
 
-    assertThat(promoteSite(deployment, "b-1", false, 2).epoch()).isEqualTo(3);
+    var promotion = deployment.getOperations("b-1").forcePromotion(false, 2);
+    assertThat(deployment.awaitResult(promotion).epoch()).isEqualTo(3);
     deployment.network.healAll();
 
     assertThat(deployment.waitUntilStreaming("b-1").epoch()).isEqualTo(3);
     assertThat(deployment.getStatus("c-1").source()).isEqualTo("b");
+  }
+
+  /** With four sites, each of two promotions without an order can have a sink. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void twoFollowedSourcesMergeWhatTheirSinksHaveShown(long seed) {
+    var deployment = new CoreDeployment(seed, List.of("a", "b", "c", "d"), 1, 2);
+    deployment.waitUntilReady();
+    deployment.waitUntilStreaming("a-1");
+    List<String> sources = List.of("b-1", "c-1");
+    sources.forEach(source -> deployment.writeKey("a-1", "deleted:" + source));
+    deployment.simulator.runFor(Duration.ofSeconds(1));
+    deployment.network.partition(List.of("a-1", "b-1"), List.of("c-1", "d-1"));
+    for (String source : sources) {
+      promoteSite(deployment, source, false, 0);
+      deployment.writeKey(source, "written:" + source);
+      deployment.deleteKey(source, "deleted:" + source);
+    }
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+
+    deployment.network.healAll();
+    deployment.simulator.runFor(Duration.ofSeconds(10));
+
+    deployment.waitUntilStreaming(deployment.getStatus("a-1").source() + "-1");
+    for (String node : deployment.hosts.keySet()) {
+      assertThat(sources)
+          .allMatch(source -> deployment.hasKey(node, "written:" + source))
+          .noneMatch(source -> deployment.hasKey(node, "deleted:" + source));
+    }
   }
 
   @ParameterizedTest

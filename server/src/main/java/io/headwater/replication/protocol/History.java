@@ -71,6 +71,7 @@ public record History(long createdMillis, List<Branch> branches) {
    * from {@code origin}.
    */
   public boolean isSupersededByAbsence(Version origin, Version position) {
+    // A tombstone can outlast its history, and then says nothing about the records of this one.
     return !origin.isAfter(position)
         && (origin.epoch() == position.epoch()
             || (containsVersion(origin) && containsEpoch(position.epoch())));
@@ -91,8 +92,7 @@ public record History(long createdMillis, List<Branch> branches) {
         : Version.min(getEnd(sharedCount - 1), other.getEnd(sharedCount - 1));
   }
 
-  /** A tombstone can outlast its history, and then says nothing about the records of this one. */
-  private boolean containsEpoch(long epoch) {
+  public boolean containsEpoch(long epoch) {
     return branches.stream().anyMatch(branch -> branch.epoch == epoch);
   }
 

@@ -12,25 +12,26 @@ import org.jspecify.annotations.Nullable;
  * What a sink's leader of a partition sends to the source's leader. It reports only durable state.
  */
 public sealed interface SinkMessage extends Message {
-  /** Names the highest epoch that the sender knows. It belongs to no session. */
-  record Announce(long rootEpoch, long epoch, String sourceSite) implements SinkMessage {
+  /**
+   * Names the epoch that the sender has accepted, or passes another site's claim on to the sender's
+   * source. It belongs to no session.
+   */
+  record Announce(long rootEpoch, EpochClaim claim) implements SinkMessage {
     static Announce readFrom(ByteReader reader) {
       reader.readFormatVersion("epoch announcement", FORMAT_VERSION);
-      return new Announce(reader.readLong(), reader.readLong(), reader.readString());
+      return new Announce(reader.readLong(), EpochClaim.readFrom(reader));
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-      writer
-          .writeEnum(Type.ANNOUNCE)
-          .writeByte(FORMAT_VERSION)
-          .writeLong(rootEpoch)
-          .writeLong(epoch)
-          .writeString(sourceSite);
+      claim.writeTo(writer.writeEnum(Type.ANNOUNCE).writeByte(FORMAT_VERSION).writeLong(rootEpoch));
     }
   }
 
-  /** Rejects an {@code Open}. A reset needs an epoch above {@code epoch}. */
+  /**
+   * Rejects an {@code Open}. A reset needs an epoch above {@code epoch}, unless that is {@code
+   * Epochs.NONE}.
+   */
   record Refuse(String cause, long epoch) implements SinkMessage {
     @Override
     public void writeTo(ByteWriter writer) {

@@ -18,15 +18,16 @@ public sealed interface SourceMessage extends Message {
    * @param resetId if not 0 and new to the sink, lets the source overwrite a sink with another
    *     history
    */
-  record Open(History history, long resetId) implements SourceMessage {
+  record Open(EpochClaim claim, History history, long resetId) implements SourceMessage {
     static Open readFrom(ByteReader reader) {
       reader.readFormatVersion("replication session", FORMAT_VERSION);
-      return new Open(History.readFrom(reader), reader.readLong());
+      return new Open(EpochClaim.readFrom(reader), History.readFrom(reader), reader.readLong());
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-      history.writeTo(writer.writeEnum(Type.OPEN).writeByte(FORMAT_VERSION));
+      claim.writeTo(writer.writeEnum(Type.OPEN).writeByte(FORMAT_VERSION));
+      history.writeTo(writer);
       writer.writeLong(resetId);
     }
   }

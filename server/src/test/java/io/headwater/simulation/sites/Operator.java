@@ -93,8 +93,18 @@ final class Operator {
 
   CompletableFuture<PromotionReport> promoteSite(Site site, int aboveEpoch) {
     deployment.log.traceEvent(() -> "promote " + site + " above epoch " + aboveEpoch);
+    return submitPromotion(site, operations -> operations.promoteSite(false, aboveEpoch));
+  }
+
+  CompletableFuture<PromotionReport> forcePromotion(Site site, int aboveEpoch) {
+    deployment.log.traceEvent(() -> "promote " + site + " by force above epoch " + aboveEpoch);
+    return submitPromotion(site, operations -> operations.forcePromotion(false, aboveEpoch));
+  }
+
+  private CompletableFuture<PromotionReport> submitPromotion(
+      Site site, Function<SiteOperations, CompletableFuture<PromotionReport>> command) {
     return checkResult(
-        trackTakeover(submitCommand(site, operations -> operations.promoteSite(false, aboveEpoch))),
+        trackTakeover(submitCommand(site, command)),
         report -> {
           deployment.log.countEvent("promotions");
           deployment.log.traceEvent(() -> site + " reports " + report);

@@ -7,6 +7,7 @@ import io.headwater.cluster.SiteStatus;
 import io.headwater.record.Epochs;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
@@ -145,6 +146,11 @@ final class ScriptedSites {
         .orElseThrow();
   }
 
+  PromotionReport forcePromotion(Site site, int aboveEpoch) {
+    Operator operator = deployment.operator;
+    return operator.awaitResult(operator.forcePromotion(site, aboveEpoch)).orElseThrow();
+  }
+
   SiteStatus getStatus(Site site) {
     return deployment.operator.awaitResult(deployment.operator.requestStatus(site)).orElseThrow();
   }
@@ -162,6 +168,10 @@ final class ScriptedSites {
     return deployment.operator.listLostWrites(site).stream()
         .map(write -> Values.getWriteId(write.record()))
         .toList();
+  }
+
+  Instant getWallTime(Site site) {
+    return Instant.ofEpochMilli(site.nodes.getFirst().process.getClock().getWallTimeMillis());
   }
 
   PartitionLog getLog(Site site) {

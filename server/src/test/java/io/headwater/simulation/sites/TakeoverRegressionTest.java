@@ -76,7 +76,7 @@ final class TakeoverRegressionTest {
     int adoptedWrite = sites.writeKey(sites.siteB, sites.getKey(0));
     sites.writeKey(sites.siteB, sites.getKey(1));
     sites.runForSeconds(3);
-    sites.promoteSite(sites.siteA, 2);
+    sites.forcePromotion(sites.siteA, 2);
     sites.deleteKey(sites.siteA, sites.getKey(1));
 
     sites.deployment.reconnectSite(sites.siteA);
@@ -95,7 +95,7 @@ final class TakeoverRegressionTest {
     sites.promoteSite(sites.siteB, 0);
     sites.deleteKey(sites.siteB, sites.getKey(0));
     sites.runForSeconds(3);
-    sites.promoteSite(sites.siteA, 2);
+    sites.forcePromotion(sites.siteA, 2);
 
     sites.connectOnly(sites.siteA, sites.siteC);
     sites.runForSeconds(10);
@@ -185,7 +185,7 @@ final class TakeoverRegressionTest {
     sites.connectOnly(sites.siteA, sites.siteC);
     sites.deployment.packets.filter = (_, _, _, _) -> false;
 
-    sites.promoteSite(sites.siteC, 2);
+    sites.forcePromotion(sites.siteC, 2);
     sites.runForSeconds(10);
 
     assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(write);
@@ -300,10 +300,10 @@ final class TakeoverRegressionTest {
     sites.deleteKey(sites.siteB, sites.getKey(1));
     sites.runForSeconds(2);
     sites.connectOnly(sites.siteA, sites.siteC);
-    sites.promoteSite(sites.siteA, 2);
+    sites.forcePromotion(sites.siteA, 2);
     sites.waitUntil(() -> sites.getKey(0).getRecord(sites.siteC) != null);
     sites.connectOnly(sites.siteA, sites.siteB);
-    sites.promoteSite(sites.siteB, 3);
+    sites.forcePromotion(sites.siteB, 3);
     sites.runForSeconds(10);
 
     sites.checkConvergence();

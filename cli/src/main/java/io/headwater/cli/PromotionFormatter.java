@@ -1,0 +1,65 @@
+package io.headwater.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.headwater.cluster.DrainResult;
+import io.headwater.cluster.Json;
+import java.util.List;
+import java.util.Locale;
+
+/** Renders the JSON of a promotion report for a terminal. */
+final class PromotionFormatter {
+  private PromotionFormatter() {}
+
+  static String formatPromotion(JsonNode report) {
+    String source = report.path("previous_source").asText();
+    var text =
+        new StringBuilder("epoch " + report.path("epoch").asInt() + ", from " + source + "\n");
+    if (report.has("drain")) {
+      DrainResult drain = Json.MAPPER.convertValue(report.path("drain"), DrainResult.class);
+      text.append(source + " " + describeDrain(drain) + ".\n");
+    }
+    text.append(
+        report.path("lossless").asBoolean()
+            ? "No write of " + source + " was lost.\n"
+            : formatLossWindow(report));
+    text.append(
+        String.format(
+            Locale.ROOT,
+            "Keys adopted from other sinks: %,d%n",
+            report.path("adopted_key_count").asLong()));
+    List<String> awaitedSites =
+        report.path("awaited_sites").valueStream().map(JsonNode::asText).toList();
+    if (!awaitedSites.isEmpty()) {
+      text.append("Not yet heard from: " + String.join(", ", awaitedSites) + "\n");
+    }
+    return text.toString();
+  }
+
+  private static String describeDrain(DrainResult drain) {
+    return switch (drain) {
+      case DRAINED -> "was reachable, and was fenced and drained first";
+      case UNREACHABLE -> "was unreachable, so it was not drained";
+      case INTERRUPTED -> "stopped answering before it was drained";
+      case NOT_SOURCE -> "was no longer the source, so it was not drained";
+      case SOURCE_LOST_DATA -> "had lost data, so it was not drained";
+      case SKIPPED -> "was not drained, because of --force";
+    };
+  }
+
+  private static String formatLossWindow(JsonNode report) {
+    JsonNode window = report.path("loss_window");
+    String start = window.path("start").asText();
+    String completeThrough = report.path("complete_through").asText(start);
+    String text =
+        "Loss window: %s to %s (%s)%n"
+            .formatted(
+                start,
+                window.path("end").asText(),
+                window.path("source_fenced").asBoolean()
+                    ? "every earlier source is fenced"
+                    : "provisional until every other site has been reached");
+    return completeThrough.equals(start)
+        ? text
+        : text + "Unless another site was promoted too, it starts at " + completeThrough + ".\n";
+  }
+}

@@ -1,0 +1,48 @@
+package io.headwater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.cluster.DrainResult;
+import io.headwater.cluster.Json;
+import io.headwater.cluster.PromotionReport;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PromotionFormatterTest {
+  @Test
+  void printsNoLossWindowAfterADrain() {
+    assertThat(formatReport(DrainResult.DRAINED))
+        .contains("fenced and drained", "No write of site-a was lost")
+        .doesNotContain("Loss window");
+  }
+
+  @Test
+  void printsBothStartsAndTheAwaitedSitesOfAProvisionalWindow() {
+    assertThat(formatReport(DrainResult.SOURCE_LOST_DATA))
+        .contains(
+            "site-a had lost data",
+            "Loss window: 1970-01-01T00:00:01.000Z to 1970-01-01T00:00:03.000Z (provisional",
+            "it starts at 1970-01-01T00:00:02.000Z",
+            "Not yet heard from: site-a, site-c");
+  }
+
+  private static String formatReport(DrainResult drain) {
+    var window =
+        new PromotionReport.LossWindow(Instant.ofEpochSecond(1), Instant.ofEpochSecond(3), false);
+    var report =
+        new PromotionReport(
+            2,
+            "site-a",
+            false,
+            drain,
+            drain == DrainResult.DRAINED,
+            Instant.ofEpochSecond(2),
+            window,
+            0,
+            List.of(),
+            List.of("site-a", "site-c"),
+            List.of());
+    return PromotionFormatter.formatPromotion(Json.MAPPER.valueToTree(report));
+  }
+}

@@ -1,0 +1,66 @@
+# Competing promotions, and the drain before a promotion
+
+## Problem
+
+In 0.1.0 the higher epoch always won, and 40 random bits ordered equal numbers. Site B is promoted while cut
+off, writes and dies. Site C is promoted, and A follows it. When B returned, it demoted C in 2 of 4 attempts;
+A went back to B's value and revived a deleted key, outside the window that C had reported as final.
+
+`promote` also ignored a healthy source (474 lost writes in one trial), and a switchover one second after a
+silent cut committed on a stale "streaming", which left no source.
+
+## Which source wins
+
+The options were compared by reasoning; only the last was built.
+
+| Option | Result |
+|---|---|
+| Order equal numbers by the time of promotion | Needs clocks, and fails once the isolated site has been promoted twice. |
+| Require a majority of sites for `promote` | The last surviving site, or one of two, could never take over. |
+| Each partition rejects an epoch that it has not followed | Partitions of one sink can choose different sources, and both then count as followed. |
+| Move an epoch above all rivals when a sink first follows it | Its earlier writes keep their low versions, and every promotion costs two epochs. |
+| Compare the last followed epoch first, in the metadata group | Chosen. It is Raft's election restriction, with sites as voters. |
+
+Versions stay totally ordered, and a site still moves only to higher epochs. A winner with the lower epoch raises
+it, as a reset does, so adoption, fullsync and the stored versions are unchanged. Each further rule closes one case in
+`RivalEpochTest`:
+
+| Rule | Without it |
+|---|---|
+| Both sites record "followed" in their metadata before a stream starts. | After a crash, the source is demoted although its sink has shown its writes. |
+| A sink passes a rejected claim to its source. | A rival that reaches only the sink accepts writes indefinitely. |
+| A site that is promoted again before it has exported its writes keeps its old base. | Those writes have the higher versions, and win the adoption. |
+| A source with an established stream also rejects its direct successor. | The first source restarts and serves a sink, and the returning site takes that sink back just the same. |
+| "Established" means 3 s. | When all links return at once, the order of reconnection decides whether a day of the promoted site's writes is lost. Sites of 40 nodes dial every 2 s. |
+
+A raised epoch is unfollowed until a site accepts it. The first design counted it as followed, but then a long-deposed
+source that meets a rival would overtake the current source. A sink whose source is silent tells the other
+sites its epoch, so that a later promotion there has the current base.
+
+**What no protocol can order.** A sink that has lost its source cannot tell an old promotion of an isolated
+site from a new one, and must accept both, or no failover would work. With four sites, two promotions can both have sinks;
+the higher wins, and the other's sinks get values that they have never shown. Rejected: stopping a source
+that a sink refuses. If the winner is lost for good, a returning sink would cause an outage.
+
+## Loss windows
+
+0.1.0 omitted simultaneous promotions, because covering them starts the window a day ago if the other sink has
+been down for a day. That is now the reported start, but only until that site's history shows no unknown epoch.
+`complete_through` has the narrow figure meanwhile.
+
+A dry run read the completeness time in memory, and the promotion the stored one, which trails by up to 500 ms.
+It now takes the stored one, and assumes that no third site answers. A backward clock step is measured against the
+monotonic clock and widens both ends, because either reading may be the right one.
+
+## The drain
+
+`promote` asks the source to run the switchover, so there is one drain. Rejected: promoting first and adopting the
+former source's writes, which splits transactions if the link fails meanwhile. A source that is reachable but far
+ahead makes the command fail: draining it would stop writes for as long as the backlog takes, and promoting would
+lose writes that still exist. The cost is 0.5 to about 2 s more for a failover.
+
+Replies alone do not show reachability, since they stop while partition 0 elects a leader. Any partition's
+stream counts too.
+
+A drain ends only when the target has confirmed a packet sent after the drain was recorded. A takeover counts as lossless only
+after a switchover. A returning source's position does not prove it, because its disks may have been rolled back.

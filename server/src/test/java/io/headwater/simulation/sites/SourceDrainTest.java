@@ -1,0 +1,244 @@
+package io.headwater.simulation.sites;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.cluster.DrainResult;
+import io.headwater.cluster.PromotionReport;
+import io.headwater.cluster.PromotionReport.LossWindow;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The drain that {@code promote} and {@code switchover} share, and the reports of both. */
+final class SourceDrainTest {
+  private final ScriptedSites sites =
+      ScriptedSites.startSites(RunParameters.createDefault(3, 2, 12));
+  private final Operator operator = sites.deployment.operator;
+
+  @Test
+  void promotionUnderLoadLosesNoWriteOfAReachableSource() {
+    sites.deployment.clients.startLoad(500);
+    sites.runForSeconds(1);
+
+    PromotionReport report = sites.promoteSite(sites.siteB, 0);
+    sites.waitUntilStreaming();
+
+    assertThat(report.drain()).isEqualTo(DrainResult.DRAINED);
+    assertThat(report.lossless()).isTrue();
+    assertThat(report.adoptedKeyCount()).isZero();
+    assertThat(sites.listLostWrites(sites.siteA)).isEmpty();
+    assertEmptyLossWindow(sites.siteB);
+  }
+
+  @Test
+  void promotionDrainsASourceThatIsElectingALeader() {
+    sites.findLeader(sites.siteA).process.pause();
+
+    assertThat(sites.promoteSite(sites.siteB, 0).drain()).isEqualTo(DrainResult.DRAINED);
+  }
+
+  @Test
+  void switchoverLeavesNoLossWindow() {
+    assertThat(operator.awaitResult(operator.switchSource(sites.siteA, sites.siteB))).isPresent();
+    sites.waitUntilStreaming();
+
+    assertEmptyLossWindow(sites.siteB);
+  }
+
+  @Test
+  void promotionAfterASilentCutReportsAnUnreachableSource() {
+    sites.deployment.isolateSite(sites.siteA);
+
+    PromotionReport report = awaitCommand(operator.promoteSite(sites.siteB, 0), 4).resultNow();
+
+    assertThat(report.drain()).isEqualTo(DrainResult.UNREACHABLE);
+    assertThat(report.lossless()).isFalse();
+    assertThat(report.lossWindow().start()).isEqualTo(report.completeThrough());
+    sites.checkConvergence();
+  }
+
+  @Test
+  void promotionContinuesIfTheSourceCrashesDuringTheDrain() {
+    dropAcknowledgements();
+    var promotion = operator.promoteSite(sites.siteB, 0);
+    sites.runForSeconds(1);
+    assertThat(sites.getStatus(sites.siteA).draining()).isTrue();
+
+    sites.siteA.nodes.forEach(SiteNode::losePower);
+
+    assertThat(awaitCommand(promotion, 5).resultNow().drain()).isEqualTo(DrainResult.INTERRUPTED);
+    sites.checkConvergence();
+    assertThat(sites.getStatus(sites.siteA).source()).isEqualTo(sites.siteB.name);
+  }
+
+  @Test
+  void promotionIsRefusedIfTheDrainTimesOut() {
+    dropAcknowledgements();
+
+    assertThat(awaitCommand(operator.promoteSite(sites.siteB, 0), 7).exceptionNow())
+        .hasMessageContainingAll("cancelled", "--force");
+
+    sites.writeKey(sites.siteA, sites.getKey(0));
+  }
+
+  @Test
+  void sinkThatIsFarBehindAReachableSourceNeedsForce() {
+    sites.deployment.packets.filter =
+        (fromSite, toSite, _, message) ->
+            fromSite.equals(sites.siteA.name)
+                && toSite.equals(sites.siteB)
+                && message instanceof SourceMessage.Stream;
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(30);
+
+    var promotion = operator.promoteSite(sites.siteB, 0);
+    sites.runForSeconds(1);
+    assertThat(sites.getStatus(sites.siteA).acceptingWrites()).isTrue();
+    assertThat(awaitCommand(promotion, 4).exceptionNow())
+        .hasMessageContainingAll("is reachable but was not drained", "--force");
+
+    assertThat(sites.forcePromotion(sites.siteB, 0).drain()).isEqualTo(DrainResult.SKIPPED);
+    sites.checkConvergence();
+    assertThat(sites.getStatus(sites.siteC).source()).isEqualTo(sites.siteB.name);
+    assertThat(sites.getStatus(sites.siteB).promotion().lossless()).isFalse();
+  }
+
+  @Test
+  void promotionDoesNotDrainASourceWhoseDisksWereRolledBack() {
+    var olderData = sites.siteA.nodes.stream().map(SiteNode::copyData).toList();
+    int write = sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(1);
+    sites.deployment.history.recording = false;
+    sites.siteA.nodes.forEach(SiteNode::losePower);
+    sites.siteA.nodes.forEach(node -> node.restoreData(olderData.get(node.nodeId)));
+    sites.deployment.startNodes();
+    sites.runForSeconds(15);
+
+    assertThat(sites.promoteSite(sites.siteB, 0).drain()).isEqualTo(DrainResult.SOURCE_LOST_DATA);
+
+    sites.runForSeconds(5);
+    assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(write);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 150, 300, 450, 600, 750})
+  void dryRunStartsNoLaterThanThePromotionsWindow(int idleMillis) {
+    sites.runForSeconds(2 + idleMillis / 1000.0);
+    sites.isolateAllSites();
+
+    PromotionReport forecast = forecastPromotion();
+    PromotionReport report = sites.promoteSite(sites.siteB, 0);
+
+    assertThat(forecast.completeThrough()).isBeforeOrEqualTo(report.completeThrough());
+    assertThat(forecast.lossWindow().start()).isBeforeOrEqualTo(report.lossWindow().start());
+  }
+
+  @Test
+  void lossWindowNarrowsOnceTheOtherSinkHasAnswered() {
+    sites.isolateSite(sites.siteC);
+    Instant cutTime = sites.getWallTime(sites.siteB);
+    sites.runForSeconds(30);
+    sites.isolateAllSites();
+    assertThat(sites.promoteSite(sites.siteB, 0).lossWindow().start()).isBefore(cutTime);
+
+    sites.checkConvergence();
+
+    assertThat(sites.getStatus(sites.siteB).promotion().lossWindow().start())
+        .isAfter(cutTime.plusSeconds(28));
+  }
+
+  @Test
+  void lossWindowSpansABackwardStepOfTheClock() {
+    sites.isolateSite(sites.siteA);
+    sites.runForSeconds(3);
+    Instant lossTime = sites.getWallTime(sites.siteB);
+    Duration step = Duration.ofHours(1);
+    sites.siteB.nodes.forEach(node -> node.jumpClock(-step.toMillis()));
+    sites.runForSeconds(3);
+
+    LossWindow forecast = forecastPromotion().lossWindow();
+    LossWindow window = sites.promoteSite(sites.siteB, 0).lossWindow();
+
+    assertThat(forecast.start()).isBeforeOrEqualTo(window.start());
+    assertThat(window.start()).isBefore(lossTime.minus(step));
+    assertThat(forecast.end()).isAfter(lossTime);
+    assertThat(window.end()).isAfter(lossTime);
+  }
+
+  @Test
+  void switchoverAfterASilentCutIsCancelled() {
+    sites.deployment.isolateSite(sites.siteA);
+    sites.runForSeconds(1);
+
+    assertThat(awaitCommand(operator.switchSource(sites.siteA, sites.siteB), 3).exceptionNow())
+        .hasMessageContaining("cancelled");
+
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    assertThat(sites.getStatus(sites.siteA).epoch()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void promotionAtEitherSiteEndsASwitchoverThatIsCutAfterItsCommit(int promotedSiteIndex) {
+    int write = sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SinkMessage.Announce;
+    var switchover = operator.switchSource(sites.siteA, sites.siteB);
+    sites.waitUntilEpochEntered(sites.siteA, 2);
+    sites.isolateAllSites();
+
+    assertThat(awaitCommand(switchover, 3).exceptionNow())
+        .hasMessageContainingAll("committed", "`promote`");
+
+    Site promoted = sites.deployment.sites.get(promotedSiteIndex);
+    sites.promoteSite(promoted, 0);
+    int laterWrite = sites.writeKey(promoted, sites.getKey(1));
+    sites.checkConvergence();
+    assertThat(sites.readKey(sites.siteC, sites.getKey(0))).isEqualTo(write);
+    assertThat(sites.readKey(sites.siteC, sites.getKey(1))).isEqualTo(laterWrite);
+  }
+
+  @Test
+  void pauseEndsWithTheSourceThatOrderedIt() {
+    var pause =
+        operator.submitCommand(
+            sites.siteA, operations -> operations.setSinkPaused(sites.siteC.name, true));
+    assertThat(operator.awaitResult(pause)).isPresent();
+    sites.promoteSite(sites.siteB, 0);
+    sites.waitUntilStreaming();
+
+    assertThat(operator.awaitResult(operator.switchSource(sites.siteB, sites.siteA))).isPresent();
+  }
+
+  private void dropAcknowledgements() {
+    sites.deployment.packets.filter =
+        (fromSite, _, _, message) ->
+            fromSite.equals(sites.siteB.name) && message instanceof SinkMessage.Ack;
+  }
+
+  private PromotionReport forecastPromotion() {
+    return operator
+        .awaitResult(
+            operator.submitCommand(sites.siteB, operations -> operations.promoteSite(true, 0)))
+        .orElseThrow();
+  }
+
+  /** Returns {@code command}, which must complete within {@code timeoutSeconds} of virtual time. */
+  private <T> CompletableFuture<T> awaitCommand(CompletableFuture<T> command, int timeoutSeconds) {
+    assertThat(sites.deployment.tryRunUntil(command::isDone, Duration.ofSeconds(timeoutSeconds)))
+        .as("the command has completed after %d s", timeoutSeconds)
+        .isTrue();
+    return command;
+  }
+
+  private void assertEmptyLossWindow(Site source) {
+    PromotionReport report = sites.getStatus(source).promotion();
+    assertThat(report.lossless()).isTrue();
+    Instant end = report.lossWindow().end();
+    assertThat(report.lossWindow()).isEqualTo(new LossWindow(end, end, true));
+  }
+}
