@@ -4,7 +4,9 @@ import io.headwater.cluster.SiteOperations;
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
 import io.headwater.resp.ClientMetrics;
+import io.headwater.runtime.DescriptorBudget;
 import io.headwater.security.NodeSecurity;
+import io.headwater.transport.NettyConnectionLimiter;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -49,7 +51,6 @@ public final class AdminServer implements AutoCloseable {
   /** Holds one part of a backup chunk. */
   private static final int MAX_BODY_BYTES = 384 << 10;
 
-  private static final int MAX_CONNECTIONS = 256;
   private static final int MAX_RUNNING_REQUESTS = 256;
   private static final int IO_TIMEOUT_SECONDS = 10;
 
@@ -59,7 +60,7 @@ public final class AdminServer implements AutoCloseable {
   private final AdminApi api;
   private final BrowserGuard guard;
   private final AdminAuthentication authentication;
-  private int connectionCount;
+
   private int runningRequestCount;
 
   /**
@@ -92,6 +93,9 @@ public final class AdminServer implements AutoCloseable {
             .group(eventLoop)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(
+                new NettyConnectionLimiter(
+                    DescriptorBudget.readProcessLimit().getAdminConnectionCount(), () -> {}))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -115,12 +119,6 @@ public final class AdminServer implements AutoCloseable {
   }
 
   private void acceptConnection(Channel channel) {
-    if (connectionCount >= MAX_CONNECTIONS) {
-      var _ = channel.close();
-      return;
-    }
-    connectionCount++;
-    var _ = channel.closeFuture().addListener(_ -> connectionCount--);
     authentication.secureChannel(channel);
     channel
         .pipeline()

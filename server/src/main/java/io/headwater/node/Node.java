@@ -3,10 +3,12 @@ package io.headwater.node;
 import io.headwater.admin.AdminServer;
 import io.headwater.cluster.SiteMarker;
 import io.headwater.config.Address;
+import io.headwater.config.ConfigException;
 import io.headwater.config.NodeConfig;
 import io.headwater.raft.RaftConfig;
 import io.headwater.resp.ClientMetrics;
 import io.headwater.resp.RespServer;
+import io.headwater.runtime.DescriptorBudget;
 import io.headwater.runtime.SystemClock;
 import io.headwater.security.NodeSecurity;
 import io.headwater.storage.DamagedDataException;
@@ -69,12 +71,20 @@ public final class Node implements AutoCloseable {
       RocksEngine.FailureListener storeListener,
       Deque<Runnable> stopSteps) {
     this.stopSteps = stopSteps;
+    int descriptorLimit = DescriptorBudget.readProcessLimit().limit();
+    if (descriptorLimit < DescriptorBudget.MIN_LIMIT) {
+      throw new ConfigException(
+          "the limit on open files (ulimit -n) is %d; expected at least %d"
+              .formatted(descriptorLimit, DescriptorBudget.MIN_LIMIT));
+    }
+    DataDirectory directory = DataDirectory.openDirectory(config);
+    stopSteps.push(directory::close);
+    NativeLibraries.loadLibraries(directory.getPath());
     NodeSecurity security =
         config.security() == null
             ? null
             : new NodeSecurity(config.security(), config.cluster().site());
-    DataDirectory directory = DataDirectory.openDirectory(config);
-    stopSteps.push(directory::close);
+
     OpenStore opened = openStore(config, directory.getStoreDirectory(), storeListener);
     engine = opened.engine();
     stopSteps.push(opened.store()::close);

@@ -3,7 +3,9 @@ package io.headwater.resp;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Topology;
 import io.headwater.resp.ClientMetrics.Counter;
+import io.headwater.runtime.DescriptorBudget;
 import io.headwater.security.NodeSecurity;
+import io.headwater.transport.NettyConnectionLimiter;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -26,16 +28,24 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The listener of the client port. */
 public final class RespServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RespServer.class);
   private static final int ACCEPT_BACKLOG = 4096;
+
+  /** Excess connections that get an error reply at one time. Further ones are only closed. */
+  private static final int MAX_REFUSAL_COUNT = 1024;
+
   private static final byte[] PLAINTEXT_REPLY =
       "-ERR this port requires TLS\r\n".getBytes(StandardCharsets.US_ASCII);
 
   private final ServerState state;
   private final Map<EventExecutor, Dispatcher> dispatchers = new HashMap<>();
   private final ConnectionDrainer drainer;
+  private final int maxConnectionCount;
   private final Channel listener;
   private final Future<?> samplingTask;
 
@@ -65,6 +75,17 @@ public final class RespServer implements AutoCloseable {
     this.state = state;
     drainer = new ConnectionDrainer(state.metrics);
     eventLoops.forEach(loop -> dispatchers.put(loop, new Dispatcher(loop, state)));
+    DescriptorBudget descriptors = DescriptorBudget.readProcessLimit();
+    int socketCount = descriptors.getClientConnectionCount();
+    int refusalCount = Math.min(socketCount / 8, MAX_REFUSAL_COUNT);
+    maxConnectionCount = Math.min(state.limits.maxConnections(), socketCount - refusalCount);
+    if (maxConnectionCount < state.limits.maxConnections()) {
+      LOGGER.warn(
+          "accepting {} client connections instead of clients.max_connections = {}, because the limit on open files (ulimit -n) is {}",
+          maxConnectionCount,
+          state.limits.maxConnections(),
+          descriptors.limit());
+    }
     ChannelFuture bound =
         new ServerBootstrap()
             .group(eventLoops)
@@ -75,6 +96,10 @@ public final class RespServer implements AutoCloseable {
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .handler(
+                new NettyConnectionLimiter(
+                    maxConnectionCount + refusalCount,
+                    () -> state.metrics.addCount(Counter.CONNECTIONS_REJECTED, 1)))
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
@@ -135,7 +160,7 @@ public final class RespServer implements AutoCloseable {
     channel.pipeline().addLast(connection);
     drainer.addConnection(connection);
     channel.closeFuture().addListener(_ -> state.metrics.connectionCount.decrementAndGet());
-    if (state.metrics.connectionCount.incrementAndGet() > state.limits.maxConnections()) {
+    if (state.metrics.connectionCount.incrementAndGet() > maxConnectionCount) {
       state.metrics.addCount(Counter.CONNECTIONS_REJECTED, 1);
       connection.closeWithError("ERR max number of clients reached");
     } else {

@@ -1,5 +1,6 @@
 package io.headwater.transport;
 
+import io.headwater.runtime.DescriptorBudget;
 import io.headwater.runtime.EventExecutorScheduler;
 import io.headwater.runtime.Scheduler;
 import io.headwater.security.NodeSecurity;
@@ -45,6 +46,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final Consumer<Throwable> fatalErrorHandler;
   private final List<EventLoopScheduler> schedulers = new CopyOnWriteArrayList<>();
 
+  private final NettyConnectionLimiter limiter =
+      new NettyConnectionLimiter(
+          DescriptorBudget.readProcessLimit().getNodeConnectionCount(), () -> {});
+
   /** Owns the listening sockets, so that any other scheduler can wait in {@link #listen}. */
   private final EventLoopScheduler acceptScheduler;
 
@@ -84,6 +89,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
             .group(acceptScheduler.eventLoop, owner.eventLoop)
             .channel(usesEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(limiter)
             .childHandler(
                 createInitializer(
                     channel -> {
