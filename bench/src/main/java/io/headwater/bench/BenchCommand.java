@@ -31,9 +31,10 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bench",
     sortOptions = false,
+    subcommands = KeyCountCommand.class,
     description = {
       "Measures lag and catch-up after a link cut under load, and checks every answer.",
-      "Prints the result as JSON. The exit code is 1 if the run is invalid."
+      "Prints the result as JSON. The exit code is 1 unless the run is valid."
     })
 public final class BenchCommand implements Callable<Integer> {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
@@ -41,19 +42,14 @@ public final class BenchCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private PlanOptions planOptions;
   @Mixin private RemoteOptions remoteOptions;
-
-  @Option(names = "--dir", paramLabel = "DIR", description = "Temporary data of the local sites.")
-  private @Nullable Path directory;
-
-  @Option(names = "--base-port", paramLabel = "PORT", description = "Default: any free range.")
-  private @Nullable Integer basePort;
+  @Mixin private LocalOptions localOptions;
 
   @Option(
       names = "--source-cpus",
       paramLabel = "N",
       description =
-          "Pins local nodes, each source node to N CPUs of its own; 0 pins nothing. Default: 4 or more, if a run with sinks fits and has at least 10,000 writes/s.")
-  private @Nullable Integer sourceCpuCount;
+          "Pins the threads of local nodes, each source node to N CPUs of its own; 0 pins nothing.")
+  private int sourceCpuCount;
 
   @Option(
       names = "--output-directory",
@@ -95,7 +91,7 @@ public final class BenchCommand implements Callable<Integer> {
       printProgress(
           "  %-12s %s: %s".formatted(condition.verdict(), condition.name(), condition.detail()));
     }
-    printProgress("The run is %s; see %s".formatted(report.valid() ? "valid" : "INVALID", output));
+    printProgress("The run is %s; see %s".formatted(report.verdict(), output));
     spec.commandLine().getOut().println(reportJson);
     spec.commandLine().getOut().flush();
     return report.valid() ? ExitCode.OK : ExitCode.SOFTWARE;
@@ -115,6 +111,7 @@ public final class BenchCommand implements Callable<Integer> {
           planOptions.createPlan(
               planOptions.getProfileName(), remote ? null : Machine.inspectMachine());
       remoteOptions.validateOptions(plan);
+      localOptions.validateOptions(remote);
       if (remote) {
         remoteSites = new RemoteSites(remoteOptions, plan.cluster());
       } else {
@@ -125,27 +122,27 @@ public final class BenchCommand implements Callable<Integer> {
     }
     Files.createDirectories(output);
     printProgress(BenchmarkReport.formatScale(plan));
-    try (Sites sites = remoteSites != null ? remoteSites : createLocalSites(plan, output)) {
-      if (sites instanceof LocalSites localSites) {
-        localSites.startSites(basePort, cpuLayout, this::printProgress);
-      }
+    try (Sites sites =
+        remoteSites != null
+            ? remoteSites
+            : new LocalSites(
+                plan.cluster(),
+                localOptions,
+                cpuLayout,
+                output.resolve("logs"),
+                this::printProgress)) {
       var run =
           new BenchmarkRun(
               plan, remoteOptions.processIndex, sites, PROGRESS_INTERVAL, this::printProgress);
-      if (remoteOptions.preload == RemoteOptions.Preload.ONLY) {
+      if (sites instanceof LocalSites localSites) {
+        localSites.startSites(run.formatDataName(), plan.fillerKeyCount() > 0, run::executePreload);
+      } else if (remoteOptions.preload != RemoteOptions.Preload.SKIP) {
         run.executePreload();
-        return null;
       }
-      return run.executeRun(
-          remoteOptions.startTime, remoteOptions.preload == RemoteOptions.Preload.SKIP);
+      return remoteOptions.preload == RemoteOptions.Preload.ONLY
+          ? null
+          : run.executeRun(remoteOptions.startTime);
     }
-  }
-
-  private LocalSites createLocalSites(BenchmarkPlan plan, Path output) throws IOException {
-    return new LocalSites(
-        plan.cluster(),
-        Objects.requireNonNullElseGet(directory, LocalSites::createDefaultDirectoryName),
-        output.resolve("logs"));
   }
 
   private RunRecording mergeRecordings() throws IOException {

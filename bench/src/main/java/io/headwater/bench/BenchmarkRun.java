@@ -1,11 +1,16 @@
 package io.headwater.bench;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import io.headwater.bench.load.EchoProbe;
+import io.headwater.bench.load.FillerKeys;
 import io.headwater.bench.load.LoadGenerator;
 import io.headwater.bench.load.ProcessBarrier;
 import io.headwater.bench.load.RunClock;
 import io.headwater.bench.load.SiteAddresses;
 import io.headwater.bench.recording.BenchmarkPlan;
+import io.headwater.bench.recording.ErrorLog;
+import io.headwater.bench.recording.LatencySeries;
+import io.headwater.bench.recording.LoadRecording;
 import io.headwater.bench.recording.RunRecording;
 import io.headwater.runtime.ThreadPriorities;
 import io.headwater.runtime.ThreadPriorities.Level;
@@ -13,7 +18,6 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -34,15 +38,17 @@ final class BenchmarkRun {
   private static final String PRELOAD_BARRIER = "preload";
   private static final String START_BARRIER = "start";
 
+  private static final long FILLER_PART_KEY_COUNT = 4_000_000;
   private static final long BASE_HEAP_BYTES = 3L << 30;
   private static final long HEAP_BYTES_PER_KEY = 400;
 
   private final BenchmarkPlan plan;
   private final int processIndex;
   private final Sites sites;
-  private final SourceAdmin admin;
   private final Duration progressInterval;
   private final Consumer<String> output;
+  private long existingKeyCount;
+  private double preloadSeconds;
 
   BenchmarkRun(
       BenchmarkPlan plan,
@@ -55,12 +61,21 @@ final class BenchmarkRun {
     this.sites = sites;
     this.progressInterval = progressInterval;
     this.output = output;
-    admin = new SourceAdmin(sites.getSourceAdminAddresses(), sites.getAdminCredentials());
   }
 
-  /** {@code startTime} is that of the warm-up; null starts it after the preload. */
-  RunRecording executeRun(@Nullable Instant startTime, boolean preloaded)
-      throws IOException, InterruptedException {
+  /** Returns a file name that differs between plans whose preloads differ. */
+  String formatDataName() {
+    return "keys%d+%d-%s-seed%d"
+        .formatted(
+            plan.countWorkloadKeys(),
+            plan.fillerKeyCount(),
+            plan.workload().valueFormat(),
+            plan.workload().seed())
+        .toLowerCase(Locale.ROOT);
+  }
+
+  /** {@code startTime} is that of the warm-up; null starts it now. The sites hold the preload. */
+  RunRecording executeRun(@Nullable Instant startTime) throws IOException, InterruptedException {
     limitHeapGrowth();
     ThreadPriorities.startAdjusting(
         Map.of(
@@ -72,13 +87,8 @@ final class BenchmarkRun {
             "C2 Compiler"),
         sites.getGeneratorCpus(),
         false);
-    // Other processes may have begun their preload, so with several the sites must start empty.
-    long existingKeyCount =
-        plan.load().processCount() == 1 && !preloaded
-            ? LoadGenerator.countSiteKeys(sites.getAddresses().getFirst())
-            : 0;
+    SourceAdmin admin = sites.createSourceAdmin();
     try (var generator = new LoadGenerator(plan, processIndex, sites.getAddresses())) {
-      double preloadSeconds = preloaded ? 0 : preloadSites(generator);
       RunClock clock =
           createClock(startTime == null && hasOtherProcesses() ? awaitStartTime() : startTime);
       sites.setLinkCapped(true);
@@ -86,24 +96,32 @@ final class BenchmarkRun {
       var printer = new ProgressPrinter(plan, generator, clock, progressInterval, output);
       var monitor = new RunMonitor(sites, admin, clock, printer, output);
       RunRecording.Timeline timeline;
-      try (monitor) {
+      LatencySeries echoLatencies;
+      try (monitor;
+          var echoProbe = new EchoProbe(clock)) {
         timeline =
             new LoadScenario(plan, sites, admin, generator, clock, output)
                 .runScenario(preloadSeconds);
+        echoLatencies = echoProbe.finishProbe();
       }
       generator.stopLoad();
       if (hasOtherProcesses()) {
         createBarrier(PRELOAD_BARRIER).deleteKey();
         createBarrier(START_BARRIER).deleteKey();
       }
-      RunRecording.Comparison comparison = compareSites(generator, existingKeyCount);
+      var load =
+          LoadRecording.createEmpty(
+              sites.getAddresses().stream().map(SiteAddresses::name).toList());
+      RunRecording.Comparison comparison = compareSites(generator, load.mismatches());
+      load.mergeFrom(generator.copyRecording());
       return new RunRecording(
           RunRecording.FORMAT_VERSION,
           plan,
           List.of(processIndex),
           clock.toInstant(0).toEpochMilli(),
           timeline,
-          generator.copyRecording(),
+          load,
+          echoLatencies,
           comparison,
           monitor.copyResources(),
           monitor.copyStatuses());
@@ -111,15 +129,19 @@ final class BenchmarkRun {
   }
 
   void executePreload() throws IOException, InterruptedException {
+    // Other processes may have begun their preload, so with several the sites must start empty.
+    existingKeyCount =
+        hasOtherProcesses() ? 0 : LoadGenerator.countSiteKeys(sites.getAddresses().getFirst());
     try (var generator = new LoadGenerator(plan, processIndex, sites.getAddresses())) {
-      preloadSites(generator);
+      preloadSeconds = preloadSites(generator);
     }
   }
 
   /** Otherwise the collector lets garbage displace a quarter of the machine's page cache. */
   private void limitHeapGrowth() {
     long softMaxBytes =
-        BASE_HEAP_BYTES + HEAP_BYTES_PER_KEY * plan.countInitialKeys() / plan.load().processCount();
+        BASE_HEAP_BYTES
+            + HEAP_BYTES_PER_KEY * plan.countWorkloadKeys() / plan.load().processCount();
     ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
         .setVMOption(
             "SoftMaxHeapSize",
@@ -128,20 +150,49 @@ final class BenchmarkRun {
 
   private double preloadSites(LoadGenerator generator) throws IOException, InterruptedException {
     var clock = new RunClock(Instant.now());
-    long keyCount = plan.countInitialKeys() / plan.load().processCount();
+    long keyCount = plan.countWorkloadKeys() / plan.load().processCount();
     output.accept(String.format(Locale.ROOT, "Preloading %,d keys", keyCount));
     sites.setLinkCapped(false);
     generator.preloadKeys(count -> printKeyCount(count, clock));
+    try (FillerKeys filler = createFillerKeys()) {
+      preloadFillerKeys(filler, sites, processIndex, plan.load().processCount(), output);
+    }
     if (hasOtherProcesses()) {
       output.accept("Waiting for the preloads of the other processes");
       createBarrier(PRELOAD_BARRIER).awaitProcesses(processIndex, PRELOAD_SYNC_TIMEOUT);
     }
-    if (!waitForSinks(PRELOAD_SYNC_TIMEOUT)) {
+    requirePreloadAtSinks(waitForSinks(PRELOAD_SYNC_TIMEOUT));
+    output.accept("All sites hold the keys after %.0f s".formatted(clock.getSeconds()));
+    return clock.getMillis() / 1000.0;
+  }
+
+  /** Waits for the sinks after each part of the keys, so that the source's queue stays short. */
+  static void preloadFillerKeys(
+      FillerKeys filler, Sites sites, int processIndex, int processCount, Consumer<String> output)
+      throws IOException, InterruptedException {
+    SourceAdmin admin = sites.createSourceAdmin();
+    var clock = new RunClock(Instant.now());
+    int partCount = (int) Math.ceilDiv(filler.getKeyCount(), FILLER_PART_KEY_COUNT);
+    for (int part = 0; part < partCount; part++) {
+      filler.preloadKeys(part * processCount + processIndex, partCount * processCount);
+      if (admin.hasAddresses()) {
+        requirePreloadAtSinks(
+            admin.waitForSinks(sites.getAddresses().size() - 1, PRELOAD_SYNC_TIMEOUT, output));
+      }
+      output.accept(
+          formatKeyCount(filler.getKeyCount() * (part + 1) / partCount, clock) + " (filler)");
+    }
+  }
+
+  private static void requirePreloadAtSinks(boolean arrived) throws IOException {
+    if (!arrived) {
       throw new IOException(
           "the sinks lack preloaded keys after " + PRELOAD_SYNC_TIMEOUT.toMinutes() + " minutes");
     }
-    output.accept("All sites hold the keys after %.0f s".formatted(clock.getSeconds()));
-    return clock.getMillis() / 1000.0;
+  }
+
+  private FillerKeys createFillerKeys() {
+    return new FillerKeys(plan.workload().seed(), plan.fillerKeyCount(), sites.getAddresses());
   }
 
   /** Process 0 reaches the barrier once the sinks hold all preloads. */
@@ -183,24 +234,34 @@ final class BenchmarkRun {
     return clock;
   }
 
-  private RunRecording.Comparison compareSites(LoadGenerator generator, long existingKeyCount)
+  private RunRecording.Comparison compareSites(LoadGenerator generator, ErrorLog mismatches)
       throws IOException, InterruptedException {
     output.accept("Load stopped; comparing every key at every site through the client protocol");
     sites.setLinkCapped(false);
+    sites.stopMonitoring();
     if (!waitForSinks(FINAL_SYNC_TIMEOUT)) {
       output.accept("Status still reports a gap; comparing nevertheless");
     }
     var clock = new RunClock(Instant.now());
     long comparedKeyCount = generator.compareKeys(count -> printKeyCount(count, clock));
-    Map<String, Long> siteKeyCounts = new LinkedHashMap<>();
-    for (SiteAddresses site : sites.getAddresses()) {
-      siteKeyCounts.put(site.name(), LoadGenerator.countSiteKeys(site));
+    long fillerKeyCount;
+    try (FillerKeys filler = createFillerKeys()) {
+      fillerKeyCount =
+          filler.compareKeys(
+              processIndex,
+              plan.load().processCount(),
+              mismatches,
+              count -> printKeyCount(comparedKeyCount + count, clock));
     }
+    output.accept("Compared all keys in %.0f s".formatted(clock.getSeconds()));
     return new RunRecording.Comparison(
-        comparedKeyCount, existingKeyCount + generator.countPresentKeys(), siteKeyCounts);
+        comparedKeyCount + fillerKeyCount,
+        existingKeyCount + generator.countPresentKeys() + fillerKeyCount,
+        sites.countKeys());
   }
 
   private boolean waitForSinks(Duration timeout) throws InterruptedException {
+    SourceAdmin admin = sites.createSourceAdmin();
     // Other processes stop up to one latency window later, and their keys are counted too.
     if (!admin.hasAddresses() || hasOtherProcesses()) {
       Thread.sleep(FIXED_SYNC_WAIT);
@@ -210,7 +271,10 @@ final class BenchmarkRun {
   }
 
   private void printKeyCount(long count, RunClock clock) {
-    output.accept(
-        String.format(Locale.ROOT, "  %,d keys, %,.0f/s", count, count / clock.getSeconds()));
+    output.accept(formatKeyCount(count, clock));
+  }
+
+  private static String formatKeyCount(long count, RunClock clock) {
+    return String.format(Locale.ROOT, "  %,d keys, %,.0f/s", count, count / clock.getSeconds());
   }
 }

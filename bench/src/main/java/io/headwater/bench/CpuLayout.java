@@ -4,6 +4,8 @@ import io.headwater.bench.recording.BenchmarkPlan;
 import io.headwater.runtime.CpuAssignment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,36 +16,20 @@ import org.jspecify.annotations.Nullable;
  * @param nodes in the order of sites, the source first
  */
 record CpuLayout(List<CpuAssignment> nodes, CpuAssignment generator) {
-  private static final int DEFAULT_SOURCE_CPU_COUNT = 4;
-  private static final int DEFAULT_MIN_WRITES_PER_SECOND = 10_000;
-  private static final double DEFAULT_MIN_CPUS_PER_SINK_NODE = 2.5;
   private static final double REQUEST_CPU_FRACTION = 0.4;
 
   /**
    * Returns the layout of {@code machineCpus}, or null if nothing is pinned.
    *
-   * @param sourceCpuCount the CPUs per source node; 0 pins nothing, and null pins only a heavy load
-   *     with sinks that fits
+   * @param sourceCpuCount the CPUs per source node; 0 pins nothing
    * @throws IllegalArgumentException if {@code sourceCpuCount} does not fit
    */
   static @Nullable CpuLayout createLayout(
-      BenchmarkPlan plan, @Nullable Integer sourceCpuCount, List<Integer> machineCpus) {
+      BenchmarkPlan plan, int sourceCpuCount, List<Integer> machineCpus) {
     List<Integer> cpus = machineCpus.subList(0, Math.max(0, machineCpus.size() - 1));
     int nodeCount = plan.cluster().nodeCount();
     int sinkNodeCount = (plan.cluster().siteCount() - 1) * nodeCount;
     int threadCount = plan.load().threadCount();
-    if (sourceCpuCount == null) {
-      double requiredCount =
-          DEFAULT_SOURCE_CPU_COUNT * nodeCount
-              + DEFAULT_MIN_CPUS_PER_SINK_NODE * sinkNodeCount
-              + threadCount;
-      boolean useful =
-          sinkNodeCount > 0 && plan.load().writesPerSecond() >= DEFAULT_MIN_WRITES_PER_SECOND;
-      sourceCpuCount =
-          useful && requiredCount <= cpus.size()
-              ? (int) (DEFAULT_SOURCE_CPU_COUNT * cpus.size() / requiredCount)
-              : 0;
-    }
     if (sourceCpuCount == 0) {
       return null;
     }
@@ -73,5 +59,16 @@ record CpuLayout(List<CpuAssignment> nodes, CpuAssignment generator) {
         new CpuAssignment(
             cpus.subList(generatorStart, sharedStart),
             machineCpus.subList(sharedStart, machineCpus.size())));
+  }
+
+  /** Returns the keys of {@code local up --set} that pin sites of {@code nodeCount} nodes. */
+  Map<String, String> createSettings(int nodeCount) {
+    Map<String, String> settings = new TreeMap<>();
+    for (int index = 0; index < nodes.size(); index++) {
+      String prefix = "site-%c-%d:node.".formatted('a' + index / nodeCount, 1 + index % nodeCount);
+      settings.put(prefix + "request_cpus", nodes.get(index).requestCpus().toString());
+      settings.put(prefix + "worker_cpus", nodes.get(index).workerCpus().toString());
+    }
+    return settings;
   }
 }

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -56,14 +55,14 @@ public final class DemoCommand implements Callable<Integer> {
         "The link will be cut for %d s. The queue holds about %d s, so fullsync repairs the sinks."
             .formatted(CUT_SECONDS, QUEUE_SECONDS));
     RunRecording recording;
-    Path dataDirectory =
-        Objects.requireNonNullElseGet(directory, LocalSites::createDefaultDirectoryName);
-    try (var sites = new LocalSites(plan.cluster(), dataDirectory, null)) {
-      sites.startSites(basePort, /* cpuLayout= */ null, this::printLine);
+    var localOptions = new LocalOptions();
+    localOptions.directory = directory;
+    localOptions.basePort = basePort;
+    try (var sites = new LocalSites(plan.cluster(), localOptions, null, null, this::printLine)) {
+      var run = new BenchmarkRun(plan, 0, sites, PROGRESS_INTERVAL, this::printLine);
+      sites.startSites(run.formatDataName(), false, run::executePreload);
       printLine("Dashboard: http://" + sites.getSourceAdminAddresses().getFirst() + "/");
-      recording =
-          new BenchmarkRun(plan, 0, sites, PROGRESS_INTERVAL, this::printLine)
-              .executeRun(null, false);
+      recording = run.executeRun(null);
     } catch (InterruptedException _) {
       printLine("Interrupted; the sites are stopped and their data is deleted");
       return ExitCode.SOFTWARE;

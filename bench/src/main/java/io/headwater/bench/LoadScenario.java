@@ -1,11 +1,12 @@
 package io.headwater.bench;
 
+import static io.headwater.bench.recording.LatencySeries.roundUpToWindow;
+
 import io.headwater.bench.load.LoadGenerator;
 import io.headwater.bench.load.RunClock;
 import io.headwater.bench.recording.BenchmarkPlan;
 import io.headwater.bench.recording.BenchmarkPlan.Fault;
 import io.headwater.bench.recording.Interval;
-import io.headwater.bench.recording.LatencySeries;
 import io.headwater.bench.recording.RunRecording.Fullsync;
 import io.headwater.bench.recording.RunRecording.Rebuild;
 import io.headwater.bench.recording.RunRecording.Restart;
@@ -66,6 +67,7 @@ final class LoadScenario {
     switch (plan.mode()) {
       case CUT -> runCut();
       case STEADY -> runSteadyLoad();
+      case CPU -> runSeparateLoads();
       case SEARCH -> runSearch();
     }
     return new Timeline(
@@ -88,6 +90,17 @@ final class LoadScenario {
     waitForRebuild(schedule.steadySeconds() + schedule.catchUpTimeoutSeconds());
     measureFullsync();
     finishLatencyWindow();
+  }
+
+  private void runSeparateLoads() throws InterruptedException {
+    clock.sleepUntil(schedule.computeWriteOnlyInterval().startSeconds() - POLL_SECONDS);
+    output.accept("Stopping the reads");
+    generator.setReadRate(0);
+    clock.sleepUntil(schedule.computeReadOnlyInterval().startSeconds());
+    output.accept("Stopping the writes, and resuming the reads");
+    generator.setWriteRate(0);
+    generator.setReadRate(plan.load().readsPerSecond());
+    clock.sleepUntil(schedule.computeReadOnlyInterval().endSeconds() - POLL_SECONDS);
   }
 
   private void runCut() throws IOException, InterruptedException {
@@ -228,9 +241,5 @@ final class LoadScenario {
    */
   private void finishLatencyWindow() throws InterruptedException {
     clock.sleepUntil(roundUpToWindow(clock.getSeconds() + 2 * POLL_SECONDS) - POLL_SECONDS);
-  }
-
-  private static double roundUpToWindow(double seconds) {
-    return Math.ceil(seconds / LatencySeries.WINDOW_SECONDS) * LatencySeries.WINDOW_SECONDS;
   }
 }

@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 record Machine(int coreCount, long memoryBytes) {
   private static final int SECTOR_BYTES = 512;
   private static final int WRITTEN_SECTORS_FIELD = 6;
+  private static final int STEAL_TICKS_FIELD = 8;
+  private static final double TICKS_PER_SECOND = 100;
 
   /**
    * Returns the bytes written to all disks since boot, or 0 without Linux's sysfs. A process's own
@@ -29,6 +31,21 @@ record Machine(int coreCount, long memoryBytes) {
       return 0;
     }
     return sectorCount * SECTOR_BYTES;
+  }
+
+  /** Returns the steal time of all CPUs since boot, or 0 without Linux's procfs. */
+  static double readStealSeconds() {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/stat"))) {
+      String[] fields = lines.findFirst().orElseThrow().split("\\s+", -1);
+      return Long.parseLong(fields[STEAL_TICKS_FIELD]) / TICKS_PER_SECOND;
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+
+  /** The nodes get half of the memory; the rest is for the page cache and the generator. */
+  long computeNodeShareBytes(int nodeCount) {
+    return memoryBytes / 2 / nodeCount;
   }
 
   static Machine inspectMachine() {

@@ -26,7 +26,8 @@ final class PlanOptions {
   /** Uncompressed deltas average 170 bytes, so a bound computed from this holds fewer writes. */
   static final int QUEUE_BYTES_PER_WRITE = 160;
 
-  private static final String MEMORY_KEY = "node.memory";
+  static final long MAX_KEY_COUNT = 4_000_000_000L;
+  static final String MEMORY_KEY = "node.memory";
   private static final String TOMBSTONE_KEY = "replication.tombstone_max_bytes";
   private static final String REPLICATION_FACTOR_KEY = "cluster.replication_factor";
 
@@ -35,6 +36,9 @@ final class PlanOptions {
   private static final int PEAK_CONCURRENT_PLAYERS = 3_000_000;
   private static final int READS_PER_WRITE = 5;
   private static final int ONE_MACHINE_WRITES_PER_SECOND = PEAK_WRITES_PER_SECOND / 20;
+  private static final int SLICE_WRITES_PER_SECOND = PEAK_WRITES_PER_SECOND / 40;
+  private static final long SLICE_KEY_COUNT = 50_000_000;
+  private static final int SLICE_DATA_TO_MEMORY_RATIO = 5;
   private static final int ONE_MACHINE_CORE_COUNT = 32;
   private static final int SMALL_MACHINE_WRITES_PER_CORE = 300;
   private static final int REQUESTS_PER_THREAD = 30_000;
@@ -49,7 +53,8 @@ final class PlanOptions {
   /** Sets of defaults. */
   enum Profile {
     QUICK(500_000, 20, 30, 120, 20, 4L << 30),
-    FULL(2_000_000, 90, 120, PEAK_CUT_SECONDS, 60, 8L << 30);
+    FULL(2_000_000, 90, 120, PEAK_CUT_SECONDS, 60, 8L << 30),
+    SLICE(2_000_000, 90, 120, PEAK_CUT_SECONDS, 60, 8L << 30);
 
     private final long keyCount;
     private final double warmUpSeconds;
@@ -74,10 +79,14 @@ final class PlanOptions {
     }
   }
 
-  @Option(names = "--profile", description = "quick, or full for 1/20 scale with a 20-minute cut.")
+  @Option(
+      names = "--profile",
+      description = "quick; full, for 1/20 of the load; or slice, for one node of 40.")
   Profile profile = Profile.QUICK;
 
-  @Option(names = "--mode", description = "cut, steady, or search for the highest write rate.")
+  @Option(
+      names = "--mode",
+      description = "cut; steady; cpu, per write and read; or search, for the highest write rate.")
   Mode mode = Mode.CUT;
 
   @Option(
@@ -88,14 +97,19 @@ final class PlanOptions {
   @Option(names = "--workload", description = "The writers: sessions, zipf or uniform.")
   Writers writers = Writers.SESSIONS;
 
-  @Option(names = "--value-format", description = "json, binary, text or incompressible.")
+  @Option(
+      names = "--value-format",
+      description = "json, unordered, noisy, deflated, binary, text or incompressible.")
   ValueFormat valueFormat = ValueFormat.JSON;
 
   @Option(names = "--seed", paramLabel = "N", description = "Selects the keys and values.")
   long seed = 42;
 
-  @Option(names = "--keys", paramLabel = "N", description = "Keys to preload.")
+  @Option(names = "--keys", paramLabel = "N", description = "Keys of the workload.")
   @Nullable Long keyCount;
+
+  @Option(names = "--filler-keys", paramLabel = "N", description = "Small keys beside them.")
+  @Nullable Long fillerKeyCount;
 
   @Option(names = "--players", paramLabel = "N", description = "Concurrent players of sessions.")
   @Nullable Integer concurrentPlayerCount;
@@ -108,6 +122,9 @@ final class PlanOptions {
 
   @Option(names = "--replica-reads", description = "Spread reads over followers with READONLY.")
   boolean replicaReads;
+
+  @Option(names = "--shared-connections", description = "Send reads and writes on one connection.")
+  boolean sharedConnections;
 
   @Option(
       names = "--hot-key",
@@ -170,7 +187,7 @@ final class PlanOptions {
   int siteCount = 3;
 
   @Option(names = "--nodes", paramLabel = "N", description = "Nodes per site.")
-  int nodeCount = 3;
+  @Nullable Integer nodeCount;
 
   @Option(names = "--link-mbps", paramLabel = "N", description = "Capacity of the source's link.")
   @Nullable Double linkMbps;
@@ -180,6 +197,12 @@ final class PlanOptions {
 
   @Option(names = "--node-memory", paramLabel = "SIZE", description = "Memory bound of each node.")
   @Nullable String nodeMemory;
+
+  @Option(
+      names = "--limit-page-cache",
+      negatable = true,
+      description = "Count a local node's page cache toward its memory. Default: with slice.")
+  @Nullable Boolean pageCacheLimited;
 
   @Option(
       names = "--set",
@@ -197,19 +220,26 @@ final class PlanOptions {
     BenchmarkPlan.Load load = createLoad(machine);
     BenchmarkPlan.Schedule schedule = createSchedule();
     requireRange("--sites", siteCount, mode == Mode.CUT ? 2 : 1, 26);
-    requireRange("--nodes", nodeCount, 1, 1000);
     // Sessions and byte bounds scale with the writes of the cut; a run without one uses its
     // default.
     double cutWriteCount = load.writesPerSecond() * schedule.cutSeconds();
     WorkloadConfig workload = createWorkload(cutWriteCount, load);
+    long workloadKeys = (long) workload.playerCount() * WorkloadConfig.KEYS_PER_PLAYER;
+    long fillerKeys =
+        requireNonNullElse(
+            fillerKeyCount,
+            profile == Profile.SLICE ? Math.max(0, SLICE_KEY_COUNT - workloadKeys) : 0);
+    requireRange("--filler-keys", fillerKeys, 0, MAX_KEY_COUNT);
+    long dataBytes = BenchmarkPlan.estimateDataBytes(workload, fillerKeys);
     return new BenchmarkPlan(
         profileName,
         mode,
         recovery,
         workload,
+        fillerKeys,
         load,
         schedule,
-        createCluster(load.writesPerSecond(), cutWriteCount, machine));
+        createCluster(load.writesPerSecond(), cutWriteCount, dataBytes, machine));
   }
 
   String getProfileName() {
@@ -224,7 +254,7 @@ final class PlanOptions {
     int defaultRate =
         profile == Profile.QUICK && machine != null && machine.coreCount() < ONE_MACHINE_CORE_COUNT
             ? SMALL_MACHINE_WRITES_PER_CORE * machine.coreCount()
-            : ONE_MACHINE_WRITES_PER_SECOND;
+            : profile == Profile.SLICE ? SLICE_WRITES_PER_SECOND : ONE_MACHINE_WRITES_PER_SECOND;
     int writes = requireNonNullElse(writesPerSecond, defaultRate);
     requireRange("--write-rate", writes, 1, 10_000_000);
     int reads = requireNonNullElse(readsPerSecond, READS_PER_WRITE * writes);
@@ -239,7 +269,7 @@ final class PlanOptions {
     requireRange(
         "--hot-key (at most one thread's share)", hotKeyPercent, 0, 100 / (threads * processCount));
     return new BenchmarkPlan.Load(
-        writes, reads, replicaReads, hotKeyPercent, threads, processCount);
+        writes, reads, replicaReads, sharedConnections, hotKeyPercent, threads, processCount);
   }
 
   private BenchmarkPlan.Schedule createSchedule() {
@@ -268,7 +298,7 @@ final class PlanOptions {
 
   private WorkloadConfig createWorkload(double cutWriteCount, BenchmarkPlan.Load load) {
     long keys = requireNonNullElse(keyCount, profile.keyCount);
-    requireRange("--keys", keys, 100L * load.countStreams(), 4_000_000_000L);
+    requireRange("--keys", keys, 100L * load.countStreams(), MAX_KEY_COUNT);
     int playerCount = (int) (keys / WorkloadConfig.KEYS_PER_PLAYER);
     double scale = cutWriteCount / (PEAK_WRITES_PER_SECOND * PEAK_CUT_SECONDS);
     int scaledPlayers = (int) Math.ceil(PEAK_CONCURRENT_PLAYERS * scale);
@@ -283,7 +313,14 @@ final class PlanOptions {
   }
 
   private BenchmarkPlan.Cluster createCluster(
-      int writeRate, double cutWriteCount, @Nullable Machine machine) {
+      int writeRate, double cutWriteCount, long dataBytes, @Nullable Machine machine) {
+    int nodeCount = requireNonNullElse(this.nodeCount, profile == Profile.SLICE ? 1 : 3);
+    requireRange("--nodes", nodeCount, 1, 1000);
+    boolean limited =
+        requireNonNullElse(pageCacheLimited, profile == Profile.SLICE && machine != null);
+    if (limited && machine == null) {
+      throw new IllegalArgumentException("--limit-page-cache cannot be combined with --site");
+    }
     Map<String, String> resolved = new TreeMap<>(settings);
     if (nodeMemory != null) {
       resolved.put(MEMORY_KEY, nodeMemory);
@@ -305,8 +342,11 @@ final class PlanOptions {
       resolved.putIfAbsent(
           TOMBSTONE_KEY,
           formatBytes(boundScale * NodeConfig.Replication.DEFAULT_TOMBSTONE_MAX_BYTES));
-      // The other half of the machine is for the page cache and the generator.
-      long share = machine.memoryBytes() / 2 / ((long) siteCount * nodeCount);
+      long share = machine.computeNodeShareBytes(siteCount * nodeCount);
+      if (profile == Profile.SLICE) {
+        share =
+            Math.min(share, dataBytes * replicationFactor / nodeCount / SLICE_DATA_TO_MEMORY_RATIO);
+      }
       resolved.putIfAbsent(
           MEMORY_KEY,
           formatBytes((double) Math.clamp(share, 256L << 20, profile.maxNodeMemoryBytes)));
@@ -318,10 +358,10 @@ final class PlanOptions {
     return new BenchmarkPlan.Cluster(
         siteCount,
         nodeCount,
-        replicationFactor,
         mbps,
         roundTripMillis,
         Units.parseSize(resolved.getOrDefault(MEMORY_KEY, "0B")),
+        limited,
         Units.parseSize(resolved.getOrDefault(QUEUE_KEY, "0B")),
         resolved);
   }
@@ -338,7 +378,7 @@ final class PlanOptions {
     }
   }
 
-  private static void requireRange(String option, long value, long minimum, long maximum) {
+  static void requireRange(String option, long value, long minimum, long maximum) {
     if (value < minimum || value > maximum) {
       throw new IllegalArgumentException(
           "%s is %d; expected %d to %d".formatted(option, value, minimum, maximum));

@@ -97,7 +97,8 @@ final class RemoteSites implements Sites {
       }
       link = new LinkCounters(Long.parseLong(matcher.group(1)), Long.parseLong(matcher.group(2)));
     }
-    return new ResourceSample(timeSeconds, link, List.of(), 0, generatorCpuSeconds);
+    return new ResourceSample(
+        timeSeconds, link, List.of(), 0, Machine.readStealSeconds(), generatorCpuSeconds);
   }
 
   /** Ends a cut that a failed run left behind. */

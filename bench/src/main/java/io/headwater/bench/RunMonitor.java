@@ -37,7 +37,7 @@ final class RunMonitor implements AutoCloseable {
         () ->
             resources.add(
                 sites.sampleResources(
-                    clock.getSeconds(), ProcessCounters.readCpuSeconds(ProcessHandle.current()))));
+                    clock.getSeconds(), NodeMonitor.readCpuSeconds(ProcessHandle.current()))));
     if (admin.hasAddresses()) {
       startTask(
           SAMPLE_INTERVAL,

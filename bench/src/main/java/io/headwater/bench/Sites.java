@@ -1,11 +1,14 @@
 package io.headwater.bench;
 
+import io.headwater.bench.load.LoadGenerator;
 import io.headwater.bench.load.SiteAddresses;
 import io.headwater.bench.recording.ResourceSample;
 import io.headwater.client.Credentials;
 import io.headwater.runtime.CpuAssignment;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The sites under test, and the faults that a run injects into them. Thread-safe. */
@@ -23,6 +26,22 @@ interface Sites extends AutoCloseable {
   default @Nullable Credentials getAdminCredentials() {
     return null;
   }
+
+  default SourceAdmin createSourceAdmin() {
+    return new SourceAdmin(getSourceAdminAddresses(), getAdminCredentials());
+  }
+
+  /** Returns the number of keys at each site. */
+  default Map<String, Long> countKeys() throws IOException {
+    Map<String, Long> keyCounts = new LinkedHashMap<>();
+    for (SiteAddresses site : getAddresses()) {
+      keyCounts.put(site.name(), LoadGenerator.countSiteKeys(site));
+    }
+    return keyCounts;
+  }
+
+  /** Ends the observation of the nodes, and with it any limit of their page cache. */
+  default void stopMonitoring() {}
 
   /** Returns the CPUs that the sites leave to the generator, or null if they are not pinned. */
   default @Nullable CpuAssignment getGeneratorCpus() {

@@ -61,7 +61,6 @@ final class SourceAdmin {
                 sink.path("state").asText(),
                 sink.path("lag_seconds").asDouble(),
                 sink.path("pending_writes").asLong(),
-                sink.path("queue_bytes").asLong(),
                 sink.path("queue_overflow_count").asLong()));
       }
     }

@@ -30,8 +30,20 @@ class PlanOptionsTest {
     assertThat(plan.cluster().linkMbps()).isCloseTo(47, within(0.1));
     assertThat(plan.workload().concurrentPlayerCount()).isEqualTo(150_000);
     assertThat(plan.workload().meanWritesPerSession()).isEqualTo(15_000 * 1800 / 150_000.0);
-    assertThat(plan.countInitialKeys()).isEqualTo(2_000_000);
+    assertThat(plan.countWorkloadKeys()).isEqualTo(2_000_000);
     assertThat(plan.schedule().cutSeconds()).isEqualTo(1200);
+  }
+
+  @Test
+  void sliceProfileIsOneNodeOfFortyWithAFifthOfItsDataAsMemory() {
+    BenchmarkPlan plan = createPlan(LARGE_MACHINE, "--profile=slice");
+    assertThat(plan.cluster().nodeCount()).isOne();
+    assertThat(plan.load().writesPerSecond()).isEqualTo(7500);
+    assertThat(plan.cluster().linkMbps()).isCloseTo(23.5, within(0.1));
+    assertThat(plan.workload().concurrentPlayerCount()).isEqualTo(75_000);
+    assertThat(plan.countWorkloadKeys() + plan.fillerKeyCount()).isEqualTo(50_000_000);
+    assertThat(plan.cluster().pageCacheLimited()).isTrue();
+    assertThat(plan.cluster().nodeMemoryBytes()).isBetween(2L << 30, plan.estimateDataBytes() / 5);
   }
 
   @Test
@@ -56,6 +68,7 @@ class PlanOptionsTest {
   @CsvSource({
     "--write-rate=0,--write-rate is 0",
     "--cut=20,--cut",
+    "--filler-keys=-1,--filler-keys is -1",
     "--keys=1000,--players",
     "--sites=1,--sites is 1",
     "--fault=kill,--fault requires --mode steady",
@@ -85,10 +98,10 @@ class PlanOptionsTest {
   }
 
   @Test
-  void pinsAHeavyLoadOnlyWhereItFits() {
+  void pinsNodesOnlyWhereTheyFit() {
     BenchmarkPlan plan = createPlan(LARGE_MACHINE, "--profile=full");
     List<Integer> cpus = IntStream.range(100, 132).boxed().toList();
-    CpuLayout layout = CpuLayout.createLayout(plan, null, cpus);
+    CpuLayout layout = CpuLayout.createLayout(plan, 4, cpus);
 
     assertThat(layout.nodes()).hasSize(9);
     assertThat(layout.nodes().get(2))
@@ -97,9 +110,7 @@ class PlanOptionsTest {
         .isEqualTo(new CpuAssignment(List.of(117), cpus.subList(21, 31)));
     assertThat(layout.generator().requestCpus()).containsExactly(118, 119, 120);
     assertThat(CpuLayout.createLayout(plan, 0, cpus)).isNull();
-    assertThat(CpuLayout.createLayout(plan, null, cpus.subList(0, 16))).isNull();
-    assertThat(CpuLayout.createLayout(createPlan(LARGE_MACHINE, "--write-rate=1000"), null, cpus))
-        .isNull();
+    assertThat(layout.createSettings(3)).containsEntry("site-c-3:node.request_cpus", "[117]");
     assertThatThrownBy(() -> CpuLayout.createLayout(plan, 6, cpus))
         .hasMessageContaining("--source-cpus is 6")
         .hasMessageContaining("the 5 that fit");

@@ -3,8 +3,6 @@ package io.headwater.local;
 import static java.util.Objects.requireNonNullElse;
 
 import io.headwater.local.emulator.LinkConditions;
-import io.headwater.runtime.CpuAssignment;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +28,6 @@ public final class DeploymentOptions {
   private @Nullable Double linkMbps;
   private @Nullable List<Double> rttMillis;
   private @Nullable Duration timeout;
-  private List<CpuAssignment> cpus = List.of();
   private boolean linkCut;
   private Consumer<String> progressListener = _ -> {};
 
@@ -82,12 +79,6 @@ public final class DeploymentOptions {
     return setConfig(NodeConfigWriter.MEMORY_KEY, size);
   }
 
-  /** Pins the initial nodes, which are in the order of their sites. */
-  public DeploymentOptions setCpus(List<CpuAssignment> cpus) {
-    this.cpus = cpus;
-    return this;
-  }
-
   /** Sets how long the deployment may take to become ready. */
   public DeploymentOptions setTimeout(@Nullable Duration timeout) {
     this.timeout = timeout;
@@ -135,12 +126,6 @@ public final class DeploymentOptions {
             requireNonNullElse(rttMillis, base.link().rttMillis()),
             base.link().cuts());
     var overrides = new TreeMap<>(base.configOverrides());
-    List<LocalNode> nodes = layout.getInitialNodes(Path.of(""));
-    for (int index = 0; index < cpus.size(); index++) {
-      String prefix = nodes.get(index).name() + ":node.";
-      overrides.put(prefix + "request_cpus", cpus.get(index).requestCpus().toString());
-      overrides.put(prefix + "worker_cpus", cpus.get(index).workerCpus().toString());
-    }
     overrides.putAll(configOverrides);
     return new DeploymentSettings(
         DeploymentSettings.FORMAT_VERSION,

@@ -111,8 +111,11 @@ class DeploymentConfigTest {
   void requiresBothCpuListsOrNeither() {
     var cpus = new CpuAssignment(List.of(3), List.of(0, 1));
     assertThat(createConfig(new DeploymentOptions(), 24, 2).node().cpus()).isNull();
-    assertThat(createConfig(new DeploymentOptions().setCpus(List.of(cpus)), 24, 2).node().cpus())
-        .isEqualTo(cpus);
+    var pinned =
+        new DeploymentOptions()
+            .setConfig("node.request_cpus", "[3]")
+            .setConfig("node.worker_cpus", "[0, 1]");
+    assertThat(createConfig(pinned, 24, 2).node().cpus()).isEqualTo(cpus);
     var options = new DeploymentOptions().setConfig("node.request_cpus", "[0]");
     assertThatThrownBy(() -> createConfig(options, 24, 2))
         .hasMessageContaining("node.worker_cpus is missing");

@@ -221,6 +221,8 @@ final class MetricsExporter {
         "Replicas that count toward no quorum",
         labels,
         report.recoveringReplicaCount());
+    samples.addGauge(
+        "node_queue_bytes", "Queues and retained records", labels, (double) report.queueBytes());
     samples.addFlag("node_disk_full", "The node refuses writes", labels, report.diskFull());
     for (SiteStatus.Link link : report.links()) {
       Labels linkLabels = labels.add("remote_site", link.site());

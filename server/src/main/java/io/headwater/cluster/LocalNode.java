@@ -22,6 +22,9 @@ public interface LocalNode {
     /** Returns whether this replica leads and answers clients. */
     boolean isServing();
 
+    /** Returns the uncompressed size of the queue and of the retained records. */
+    long getQueueBytes();
+
     /** Hands leadership to {@code nodeId} once the writes in progress have finished. */
     void transferLeadership(int nodeId);
 

@@ -119,6 +119,7 @@ final class Procedures {
         groups.size(),
         (int) groups.stream().filter(group -> group.getStatus().recovering()).count(),
         scrubs.getRemainingReplicaCount(),
+        node.getReplicas().values().stream().mapToLong(HostedReplica::getQueueBytes).sum(),
         node.isDiskFull(),
         node.hasCorruptFile(),
         metadata.getDocument().revision(),

@@ -145,6 +145,7 @@ public record SiteStatus(
    *
    * @param recoveringReplicaCount replicas that must catch up before they count toward a quorum
    * @param pendingScrubCount replicas that the running tree rebuild has not finished
+   * @param queueBytes what its replicas count toward {@code replication.queue_max_bytes}
    * @param corruptFile whether the store has a corrupt file and awaits its replacement
    */
   public record NodeReport(
@@ -152,6 +153,7 @@ public record SiteStatus(
       int replicaCount,
       int recoveringReplicaCount,
       int pendingScrubCount,
+      long queueBytes,
       boolean diskFull,
       boolean corruptFile,
       long metadataRevision,

@@ -22,6 +22,11 @@ record HostedPartition(ReplicatedPartition partition) implements LocalNode.Hoste
   }
 
   @Override
+  public long getQueueBytes() {
+    return partition.getReplica().getRetainedSnapshot().getBytesWithQueue();
+  }
+
+  @Override
   public boolean isServing() {
     return partition.getReplica().isServing();
   }

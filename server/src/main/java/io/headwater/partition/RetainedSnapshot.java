@@ -43,6 +43,7 @@ public final class RetainedSnapshot {
   private long retainedBytes;
   private long changeCount;
   private long rewriteCount;
+  private volatile long bytesWithQueue;
 
   /** {@code maxBytes} bounds the snapshot and the queue together. */
   RetainedSnapshot(PartitionStore store, LongSupplier maxBytes) {
@@ -61,6 +62,11 @@ public final class RetainedSnapshot {
   /** Returns the uncompressed size of the overwritten records that only the snapshot keeps. */
   public long getRetainedBytes() {
     return retainedBytes;
+  }
+
+  /** Returns what counts toward the bound of the queue. Any thread may call this method. */
+  public long getBytesWithQueue() {
+    return bytesWithQueue;
   }
 
   public boolean isPresent() {
@@ -96,6 +102,7 @@ public final class RetainedSnapshot {
       lease = new Lease(store.openSnapshot());
       position = state.position();
     }
+    bytesWithQueue = retainedBytes + state.getQueueBytes();
   }
 
   void discardSnapshot() {

@@ -37,6 +37,7 @@ class StoreReplacementOrderTest {
               state.equals("starting") ? 0 : 1,
               state.equals("recovering") ? 1 : 0,
               0,
+              0,
               false,
               state.equals("corrupt"),
               1,

@@ -32,13 +32,13 @@ public final class GameData {
   private static final int ITEM_GROUP_COUNT = 3;
 
   private final long seedHash;
-  private final boolean incompressible;
+  private final ValueFormat format;
   private final DocumentWriter writer;
   private final OutputBuffer nameBuffer = new OutputBuffer();
 
   public GameData(long seed, ValueFormat format) {
     seedHash = mixBits(seed + 0x1234567L);
-    incompressible = format == ValueFormat.INCOMPRESSIBLE;
+    this.format = format;
     writer = format.createWriter();
   }
 
@@ -58,7 +58,8 @@ public final class GameData {
   public byte[] buildProfile(long player, int version) {
     long playerHash = computePlayerHash(seedHash, player);
     new ProfileDocument(writer, seedHash, playerHash, version).writeDocument();
-    return takeValue(computeHash(mixBits(playerHash), version));
+    long versionHash = computeHash(mixBits(playerHash), version);
+    return ProfileVariants.convertProfile(takeValue(versionHash), format, versionHash);
   }
 
   public byte[] buildMatch(long match) {
@@ -147,7 +148,7 @@ public final class GameData {
 
   private byte[] takeValue(long randomSeed) {
     byte[] value = writer.takeDocument();
-    if (incompressible) {
+    if (format == ValueFormat.INCOMPRESSIBLE) {
       new SplittableRandom(randomSeed).nextBytes(value);
     }
     return value;

@@ -9,11 +9,17 @@ public enum ValueFormat {
   /** One {@code path=value} line for each scalar. */
   TEXT,
   /** The lengths of {@link #JSON}, but every written value consists of new random bytes. */
-  INCOMPRESSIBLE;
+  INCOMPRESSIBLE,
+  /** {@link #JSON}, but the keys of a profile's three maps have a new order in each version. */
+  UNORDERED,
+  /** {@link #UNORDERED}, and each version of a profile has a new UUID, position and HMAC. */
+  NOISY,
+  /** {@link #JSON}, but profiles are compressed with zlib. */
+  DEFLATED;
 
   DocumentWriter createWriter() {
     return switch (this) {
-      case JSON, INCOMPRESSIBLE -> new JsonDocumentWriter();
+      case JSON, INCOMPRESSIBLE, UNORDERED, NOISY, DEFLATED -> new JsonDocumentWriter();
       case BINARY -> new BinaryDocumentWriter();
       case TEXT -> new TextDocumentWriter();
     };

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.headwater.workload.GameWorkload.Write;
 import io.headwater.workload.GameWorkload.WriteType;
 import io.headwater.workload.WorkloadConfig.Writers;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -13,6 +15,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.zip.CRC32;
+import java.util.zip.InflaterInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,9 +63,21 @@ class GameWorkloadTest {
   }
 
   @Test
+  void variantsKeepTheContentOfTheJsonProfile() throws IOException {
+    String json = formatProfile(ValueFormat.JSON);
+    String unordered = formatProfile(ValueFormat.UNORDERED);
+    assertThat(unordered).isNotEqualTo(json);
+    assertThat(unordered.split("[,{}]", -1)).containsExactlyInAnyOrder(json.split("[,{}]", -1));
+    assertThat(formatProfile(ValueFormat.NOISY))
+        .contains("requestId", "position", "signature")
+        .endsWith(unordered.substring(1));
+    byte[] deflated = new GameData(7, ValueFormat.DEFLATED).buildProfile(5, 3);
+    assertThat(new InflaterInputStream(new ByteArrayInputStream(deflated))).hasContent(json);
+  }
+
+  @Test
   void textFormatHasOneLineForEachScalar() {
-    String profile =
-        new String(new GameData(7, ValueFormat.TEXT).buildProfile(5, 0), StandardCharsets.US_ASCII);
+    String profile = formatProfile(ValueFormat.TEXT);
     assertThat(profile.lines()).allMatch(line -> line.matches("[\\w.]+=[\\w.-]+"));
     assertThat(profile).contains("\nheroes.2.talents.3=", "\nwallet.gold=", "\nrecentMatches.0=");
   }
@@ -103,6 +118,10 @@ class GameWorkloadTest {
   void rejectsMoreSessionsThanHalfOfThePlayers() {
     assertThatThrownBy(() -> new WorkloadConfig(1, 10, Writers.SESSIONS, ValueFormat.JSON, 6, 180))
         .hasMessageContaining("concurrentPlayerCount=6");
+  }
+
+  private static String formatProfile(ValueFormat format) {
+    return new String(new GameData(7, format).buildProfile(5, 3), StandardCharsets.US_ASCII);
   }
 
   private static Map<ByteBuffer, ByteBuffer> indexFields(byte[][] fields) {

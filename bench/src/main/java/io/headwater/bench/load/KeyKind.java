@@ -17,8 +17,8 @@ enum KeyKind {
   static final int MATCH_PRESENT_VERSION = 1;
 
   private static final byte[] GET = "GET".getBytes(US_ASCII);
-  private static final byte[] SET = "SET".getBytes(US_ASCII);
-  private static final byte[] DEL = "DEL".getBytes(US_ASCII);
+  static final byte[] SET = "SET".getBytes(US_ASCII);
+  static final byte[] DEL = "DEL".getBytes(US_ASCII);
   private static final byte[] HGETALL = "HGETALL".getBytes(US_ASCII);
   private static final byte[] HSET = "HSET".getBytes(US_ASCII);
 

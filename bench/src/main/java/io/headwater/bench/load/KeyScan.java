@@ -7,43 +7,57 @@ import io.headwater.client.ClusterClient;
 import io.headwater.client.Reply;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
-/** Visits every key of one stream with a fixed number of visits in progress. */
+/** Visits keys, or groups of keys, with a fixed number of visits in progress. */
 final class KeyScan {
+  private static final int PROGRESS_INTERVAL_SECONDS = 5;
   private static final long RETRY_DELAY_MILLIS = 200;
   private static final long RETRY_TIMEOUT_NANOS = 120_000_000_000L;
 
-  /** Starts the work for one key, and calls {@code onCompletion} once, on the event loop. */
+  /** Starts the work for one index, and calls {@code onCompletion} once, on the event loop. */
   interface Visitor {
-    void visitKey(KeyScan scan, KeyKind kind, long id, Runnable onCompletion);
+    void visitIndex(KeyScan scan, long index, Runnable onCompletion);
   }
 
-  /** The ids {@code first, first + step, ...} below {@code playerEnd} and {@code matchEnd}. */
-  record IdRange(int first, int step, long playerEnd, long matchEnd) {}
-
   private final EventLoop eventLoop;
-  private final IdRange range;
+  private final PrimitiveIterator.OfLong indexes;
   private final Visitor visitor;
-  private final LongAdder visitedKeyCount;
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
-  private KeyKind nextKind = KeyKind.PROFILE;
-  private long nextId;
   private int visitsInProgress;
 
-  KeyScan(EventLoop eventLoop, IdRange range, LongAdder visitedKeyCount, Visitor visitor) {
+  KeyScan(EventLoop eventLoop, LongStream indexes, Visitor visitor) {
     this.eventLoop = eventLoop;
-    this.range = range;
+    this.indexes = indexes.iterator();
     this.visitor = visitor;
-    this.visitedKeyCount = visitedKeyCount;
-    nextId = range.first();
+  }
+
+  /** Waits for {@code scans}, and runs {@code onProgress} at intervals meanwhile. */
+  static void awaitScans(List<CompletableFuture<Void>> scans, Runnable onProgress)
+      throws IOException, InterruptedException {
+    var completion = CompletableFuture.allOf(scans.toArray(CompletableFuture<?>[]::new));
+    while (true) {
+      try {
+        completion.get(PROGRESS_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        return;
+      } catch (TimeoutException _) {
+        onProgress.run();
+      } catch (ExecutionException e) {
+        throw new IOException(e.getCause() == null ? e.toString() : e.getCause().getMessage(), e);
+      }
+    }
   }
 
   CompletableFuture<Void> startScan(int concurrency) {
     for (int index = 0; index < concurrency; index++) {
-      visitNextKey();
+      visitNextIndex();
     }
     return completion;
   }
@@ -70,29 +84,19 @@ final class KeyScan {
         });
   }
 
-  private void visitNextKey() {
-    if (nextId >= range.matchEnd() || completion.isDone()) {
+  private void visitNextIndex() {
+    if (!indexes.hasNext() || completion.isDone()) {
       if (visitsInProgress == 0) {
         completion.complete(null);
       }
       return;
     }
-    KeyKind kind = nextId < range.playerEnd() ? nextKind : KeyKind.MATCH;
-    long id = nextId;
-    nextKind =
-        switch (kind) {
-          case PROFILE -> KeyKind.INVENTORY;
-          case INVENTORY -> KeyKind.MATCH;
-          case MATCH -> KeyKind.PROFILE;
-        };
-    nextId += kind == KeyKind.MATCH ? range.step() : 0;
     visitsInProgress++;
-    visitor.visitKey(this, kind, id, this::completeVisit);
+    visitor.visitIndex(this, indexes.nextLong(), this::completeVisit);
   }
 
   private void completeVisit() {
     visitsInProgress--;
-    visitedKeyCount.increment();
-    visitNextKey();
+    visitNextIndex();
   }
 }

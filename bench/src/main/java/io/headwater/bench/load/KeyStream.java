@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,13 @@ final class KeyStream implements AutoCloseable {
 
   /** Over the streams of one process. */
   private static final int SCAN_CONCURRENCY = 2048;
+
+  private static final List<KeyKind> KEY_KINDS = List.of(KeyKind.values());
+
+  /** A {@link KeyScan.Visitor} of one key. */
+  private interface KeyVisitor {
+    void visitKey(KeyScan scan, KeyKind kind, long id, Runnable onCompletion);
+  }
 
   final IoEventLoop eventLoop;
 
@@ -51,13 +59,17 @@ final class KeyStream implements AutoCloseable {
     eventLoop = ClusterClient.createEventLoop("load-" + streamIndex);
     ClientOptions options =
         sites.getFirst().clientOptions().withTimeouts(REPLY_TIMEOUT, RETRY_DURATION);
-    // Replies arrive in order, so reads on the connection of the writes would wait for their fsync.
-    writeClient = new ClusterClient(sites.getFirst().clientAddresses(), options, eventLoop);
     ClientOptions readOptions = options.withReplicaReads(plan.load().replicaReads());
     readClients =
         sites.stream()
             .map(site -> new ClusterClient(site.clientAddresses(), readOptions, eventLoop))
             .toList();
+    // Replies arrive in order, so a read on a shared connection waits for the fsync of earlier
+    // writes.
+    writeClient =
+        plan.load().sharedConnections()
+            ? readClients.getFirst()
+            : new ClusterClient(sites.getFirst().clientAddresses(), options, eventLoop);
   }
 
   LoadRecording getRecording() {
@@ -151,14 +163,29 @@ final class KeyStream implements AutoCloseable {
                     expectedVersion));
   }
 
-  private CompletableFuture<Void> scanKeys(LongAdder visitedKeyCount, KeyScan.Visitor visitor) {
-    var range =
-        new KeyScan.IdRange(
-            streamIndex,
-            plan.load().countStreams(),
-            plan.workload().playerCount(),
-            workload.getNextMatchToCreate());
-    return new KeyScan(eventLoop, range, visitedKeyCount, visitor)
+  private long toId(long scanIndex) {
+    return streamIndex + scanIndex / KEY_KINDS.size() * plan.load().countStreams();
+  }
+
+  private static KeyKind toKind(long scanIndex) {
+    return KEY_KINDS.get((int) (scanIndex % KEY_KINDS.size()));
+  }
+
+  private CompletableFuture<Void> scanKeys(LongAdder visitedKeyCount, KeyVisitor visitor) {
+    long matchEnd = workload.getNextMatchToCreate();
+    // Each id of the stream has one index per kind, but only a player's id has all kinds.
+    LongStream indexes =
+        LongStream.iterate(0, index -> toId(index) < matchEnd, index -> index + 1)
+            .filter(
+                index ->
+                    toKind(index) == KeyKind.MATCH || toId(index) < plan.workload().playerCount());
+    return new KeyScan(
+            eventLoop,
+            indexes,
+            (scan, index, onCompletion) -> {
+              visitedKeyCount.increment();
+              visitor.visitKey(scan, toKind(index), toId(index), onCompletion);
+            })
         .startScan(Math.ceilDiv(SCAN_CONCURRENCY, plan.load().threadCount()));
   }
 }

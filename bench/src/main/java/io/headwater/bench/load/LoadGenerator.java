@@ -12,9 +12,6 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -25,7 +22,6 @@ import java.util.stream.IntStream;
 /** The streams of one generator process. Methods block; call them from outside the event loops. */
 public final class LoadGenerator implements AutoCloseable {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(60);
-  private static final int PROGRESS_INTERVAL_SECONDS = 5;
 
   /**
    * The current state of the load. Counts are cumulative.
@@ -90,6 +86,10 @@ public final class LoadGenerator implements AutoCloseable {
 
   public void setWriteRate(int writesPerSecond) {
     runOnStreams(stream -> stream.getLoad().setWriteRate(writesPerSecond));
+  }
+
+  public void setReadRate(int readsPerSecond) {
+    runOnStreams(stream -> stream.getLoad().setReadRate(readsPerSecond));
   }
 
   public Progress getProgress() {
@@ -162,20 +162,10 @@ public final class LoadGenerator implements AutoCloseable {
       BiFunction<KeyStream, LongAdder, CompletableFuture<Void>> scan, LongConsumer onProgress)
       throws IOException, InterruptedException {
     var keyCount = new LongAdder();
-    var completion =
-        CompletableFuture.allOf(
-            queryStreams(stream -> scan.apply(stream, keyCount))
-                .toArray(CompletableFuture<?>[]::new));
-    while (true) {
-      try {
-        completion.get(PROGRESS_INTERVAL_SECONDS, TimeUnit.SECONDS);
-        return keyCount.sum();
-      } catch (TimeoutException _) {
-        onProgress.accept(keyCount.sum());
-      } catch (ExecutionException e) {
-        throw new IOException(e.getCause() == null ? e.toString() : e.getCause().getMessage(), e);
-      }
-    }
+    KeyScan.awaitScans(
+        queryStreams(stream -> scan.apply(stream, keyCount)),
+        () -> onProgress.accept(keyCount.sum()));
+    return keyCount.sum();
   }
 
   /** Runs {@code query} on each stream's event loop, one stream after the other. */

@@ -9,22 +9,22 @@ final class RequestSchedule {
   private final long startNanos;
   private final double rampNanos;
   private double requestsPerSecond;
-  private double nextNanos;
+  private double nextNanos = Double.POSITIVE_INFINITY;
 
   RequestSchedule(long startNanos, double rampNanos, double requestsPerSecond) {
     this.startNanos = startNanos;
     this.rampNanos = Math.max(1, rampNanos);
-    this.requestsPerSecond = requestsPerSecond;
-    nextNanos = requestsPerSecond > 0 ? (double) startNanos : Double.POSITIVE_INFINITY;
+    setRate(requestsPerSecond, startNanos);
   }
 
   double getRate() {
     return requestsPerSecond;
   }
 
-  /** {@code requestsPerSecond} must be positive. */
-  void setRate(double requestsPerSecond) {
+  void setRate(double requestsPerSecond, long nowNanos) {
     this.requestsPerSecond = requestsPerSecond;
+    nextNanos =
+        requestsPerSecond > 0 ? Math.min(nextNanos, (double) nowNanos) : Double.POSITIVE_INFINITY;
   }
 
   /** Passes the scheduled time of each request that is due to {@code issuer}. */

@@ -110,7 +110,11 @@ final class StreamLoad {
   }
 
   void setWriteRate(int totalWritesPerSecond) {
-    writeSchedule.setRate(totalWritesPerSecond / (double) streamCount);
+    writeSchedule.setRate(totalWritesPerSecond / (double) streamCount, clock.getNanos());
+  }
+
+  void setReadRate(int totalReadsPerSecond) {
+    readSchedule.setRate(totalReadsPerSecond / (double) streamCount, clock.getNanos());
   }
 
   /** Throws if an exception has stopped the timer. */

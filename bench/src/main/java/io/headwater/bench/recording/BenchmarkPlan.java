@@ -1,15 +1,22 @@
 package io.headwater.bench.recording;
 
+import io.headwater.workload.FillerData;
+import io.headwater.workload.GameData;
 import io.headwater.workload.WorkloadConfig;
 import java.util.List;
 import java.util.Map;
 
-/** Every parameter of a run, after profile defaults and overrides have been resolved. */
+/**
+ * Every parameter of a run, after profile defaults and overrides have been resolved.
+ *
+ * @param fillerKeyCount the small keys beside those of {@code workload}, which the load never uses
+ */
 public record BenchmarkPlan(
     String profile,
     Mode mode,
     Recovery recovery,
     WorkloadConfig workload,
+    long fillerKeyCount,
     Load load,
     Schedule schedule,
     Cluster cluster) {
@@ -19,12 +26,16 @@ public record BenchmarkPlan(
   /** The promised bound of lag on a healthy link. */
   public static final long MAX_LAG_MILLIS = 2000;
 
+  private static final int SAMPLED_PLAYER_COUNT = 500;
+
   /** The course of a run. */
   public enum Mode {
     /** Steady load, a cut and the catch-up. */
     CUT,
     /** Steady load only. */
     STEADY,
+    /** Steady load, then its writes alone, then its reads alone. */
+    CPU,
     /** A search for the highest write rate whose lag stays within the bound. */
     SEARCH
   }
@@ -49,12 +60,14 @@ public record BenchmarkPlan(
   /**
    * Rates are totals over all processes and sites; {@code threadCount} is per process.
    *
+   * @param sharedConnections whether reads at the source use the connections of the writes
    * @param hotKeyPercent the share of all reads and writes that go to one profile
    */
   public record Load(
       int writesPerSecond,
       int readsPerSecond,
       boolean replicaReads,
+      boolean sharedConnections,
       int hotKeyPercent,
       int threadCount,
       int processCount) {
@@ -83,22 +96,37 @@ public record BenchmarkPlan(
       boolean restartDuringCut,
       boolean killDuringCatchUp,
       Fault fault,
-      boolean rebuild) {}
+      boolean rebuild) {
+    /**
+     * Returns the phase of {@link Mode#CPU} without reads. It consists of whole latency windows.
+     */
+    public Interval computeWriteOnlyInterval() {
+      double phaseSeconds = LatencySeries.roundUpToWindow(steadySeconds);
+      return new Interval(phaseSeconds, 2 * phaseSeconds);
+    }
+
+    /** Returns the phase after that one, without writes. */
+    public Interval computeReadOnlyInterval() {
+      double phaseSeconds = LatencySeries.roundUpToWindow(steadySeconds);
+      return new Interval(2 * phaseSeconds, 3 * phaseSeconds);
+    }
+  }
 
   /**
    * The sites under test.
    *
    * @param nodeMemoryBytes the configured bound of one node's resident memory; 0 if unknown
+   * @param pageCacheLimited whether the cached pages of a node's files count toward that bound
    * @param queueMaxBytes the configured bound of one node's queue; 0 if unknown
    * @param settings the configuration keys that local nodes get
    */
   public record Cluster(
       int siteCount,
       int nodeCount,
-      int replicationFactor,
       double linkMbps,
       List<Double> roundTripMillis,
       long nodeMemoryBytes,
+      boolean pageCacheLimited,
       long queueMaxBytes,
       Map<String, String> settings) {
     public double computeLinkBytesPerSecond() {
@@ -106,7 +134,25 @@ public record BenchmarkPlan(
     }
   }
 
-  public long countInitialKeys() {
+  /** Returns the uncompressed size of one copy of the preloaded values, from a sample of them. */
+  public long estimateDataBytes() {
+    return estimateDataBytes(workload, fillerKeyCount);
+  }
+
+  public static long estimateDataBytes(WorkloadConfig workload, long fillerKeyCount) {
+    var data = new GameData(workload.seed(), workload.valueFormat());
+    long sampleBytes = 0;
+    for (int player = 0; player < SAMPLED_PLAYER_COUNT; player++) {
+      sampleBytes +=
+          data.buildProfile(player, 0).length
+              + GameData.serializeFields(data.buildInventoryFields(player, 0)).length
+              + 2L * data.buildMatch(player).length;
+    }
+    return sampleBytes / SAMPLED_PLAYER_COUNT * workload.playerCount()
+        + fillerKeyCount * FillerData.VALUE_BYTES;
+  }
+
+  public long countWorkloadKeys() {
     return (long) workload.playerCount() * WorkloadConfig.KEYS_PER_PLAYER;
   }
 }

@@ -38,6 +38,10 @@ public final class LatencySeries {
     return new Interval(index * (double) WINDOW_SECONDS, (index + 1.0) * WINDOW_SECONDS);
   }
 
+  public static double roundUpToWindow(double seconds) {
+    return Math.ceil(seconds / WINDOW_SECONDS) * WINDOW_SECONDS;
+  }
+
   public Histogram getWindow(int index) {
     while (windows.size() <= index) {
       windows.add(new Histogram(SIGNIFICANT_DIGITS));

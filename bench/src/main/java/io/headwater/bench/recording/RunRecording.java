@@ -25,10 +25,11 @@ public record RunRecording(
     long startEpochMillis,
     Timeline timeline,
     LoadRecording load,
+    LatencySeries echoLatencies,
     Comparison comparison,
     List<ResourceSample> resources,
     List<StatusSample> statuses) {
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
@@ -138,6 +139,7 @@ public record RunRecording(
         first.startEpochMillis,
         first.timeline,
         load,
+        first.echoLatencies,
         new Comparison(comparedKeyCount, expectedKeyCount, first.comparison.siteKeyCounts),
         first.resources,
         first.statuses);

@@ -2,6 +2,7 @@ package io.headwater.bench.report;
 
 import static io.headwater.bench.report.Statistics.roundFigure;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.headwater.bench.recording.BenchmarkPlan;
 import io.headwater.bench.recording.RunRecording;
 import io.headwater.bench.recording.RunRecording.SearchStep;
@@ -13,11 +14,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The JSON result of a run. A figure that the run did not measure is null.
  *
- * @param valid whether no condition failed
+ * @param valid whether every condition was measured and met
  */
 public record BenchmarkReport(
     String scale,
     boolean valid,
+    Verdict verdict,
     List<Condition> conditions,
     LagFigures lag,
     @Nullable LinkFigures link,
@@ -27,19 +29,40 @@ public record BenchmarkReport(
     ResourceFigures resources,
     RequestFigures requests,
     BenchmarkPlan plan) {
+  /** The result of all conditions together. */
+  public enum Verdict {
+    @JsonProperty("valid")
+    VALID,
+    /** No condition failed, but one was not measured. */
+    @JsonProperty("incomplete")
+    INCOMPLETE,
+    @JsonProperty("invalid")
+    INVALID;
+
+    private static Verdict combineConditions(List<Condition> conditions) {
+      List<Condition.Verdict> verdicts = conditions.stream().map(Condition::verdict).toList();
+      if (verdicts.contains(Condition.Verdict.FAIL)) {
+        return INVALID;
+      }
+      return verdicts.contains(Condition.Verdict.NOT_MEASURED) ? INCOMPLETE : VALID;
+    }
+  }
+
   /** The highest sustained rate, and its ratio to the rate for which the link is sized. */
   public record Search(int maxWritesPerSecond, double multipleOfPeak) {}
 
   public static BenchmarkReport computeReport(RunRecording run) {
     Phases phases = Phases.findPhases(run);
-    RequestFigures requests = RequestFigures.computeFigures(run);
+    RequestFigures requests = RequestFigures.computeFigures(run, phases);
     LagFigures lag = LagFigures.computeFigures(run, phases);
     ResourceFigures resources = ResourceFigures.computeFigures(run, phases);
     List<Condition> conditions = ValidityChecks.evaluateConditions(run, requests, lag, resources);
     double peakRate = run.plan().load().writesPerSecond();
+    Verdict verdict = Verdict.combineConditions(conditions);
     return new BenchmarkReport(
         formatScale(run.plan()),
-        conditions.stream().noneMatch(condition -> condition.verdict() == Condition.Verdict.FAIL),
+        verdict == Verdict.VALID,
+        verdict,
         conditions,
         lag,
         LinkFigures.computeFigures(run, phases),
@@ -67,7 +90,7 @@ public record BenchmarkReport(
             : plan.mode().name();
     return String.format(
         Locale.ROOT,
-        "1/%s scale (%s): %d x %d nodes, %,d writes/s, %,d reads/s, %s Mbit/s, %,d keys, %s",
+        "1/%s of the load (%s): %d x %d nodes, %,d writes/s, %,d reads/s, %s Mbit/s, %,d keys (%s GB), %s, %s",
         formatNumber(BenchmarkPlan.PEAK_WRITES_PER_SECOND / (double) plan.load().writesPerSecond()),
         plan.profile(),
         plan.cluster().siteCount(),
@@ -75,7 +98,11 @@ public record BenchmarkReport(
         plan.load().writesPerSecond(),
         plan.load().readsPerSecond(),
         formatNumber(plan.cluster().linkMbps()),
-        plan.countInitialKeys(),
+        plan.countWorkloadKeys() + plan.fillerKeyCount(),
+        formatNumber(plan.estimateDataBytes() / 1e9),
+        plan.cluster().pageCacheLimited()
+            ? formatNumber(plan.cluster().nodeMemoryBytes() / 1e9) + " GB per node with page cache"
+            : "page cache not limited",
         (plan.workload().writers() + ", " + plan.workload().valueFormat() + ", " + course)
             .toLowerCase(Locale.ROOT));
   }

@@ -43,7 +43,9 @@ public final class LagPlot {
         font-size="12"><rect width="100%%" height="100%%" fill="white"/>
         """
             .formatted(WIDTH));
-    plot.drawText(LEFT, 20, "start", "black", BenchmarkReport.formatScale(run.plan()));
+    String[] titleLines = BenchmarkReport.formatScale(run.plan()).split("(?<=Mbit/s,) ", 2);
+    plot.drawText(LEFT, 14, "start", "black", titleLines[0]);
+    plot.drawText(LEFT, 30, "start", "black", titleLines[1]);
     plot.drawPanel(60, "Lag (s)", plot.createLagCurves());
     plot.drawPanel(330, "Link use (% of cap)", plot.createLinkCurves());
     plot.drawText(WIDTH / 2.0, 575, "middle", "black", "Time (s); cut in gray, restarts in red");

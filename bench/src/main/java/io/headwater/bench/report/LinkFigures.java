@@ -8,9 +8,17 @@ import io.headwater.bench.recording.RunRecording;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The use of the source's link. Bytes are all TCP payload, control messages included. */
+/**
+ * The use of the source's link. Bytes are all TCP payload, control messages included.
+ *
+ * @param lastTenthUtilization the fraction of the cap in use during the last tenth of the catch-up
+ */
 public record LinkFigures(
-    Traffic steady, @Nullable Traffic catchUp, @Nullable Repair repair, Roofline roofline) {
+    Traffic steady,
+    @Nullable Traffic catchUp,
+    @Nullable Double lastTenthUtilization,
+    @Nullable Repair repair,
+    Roofline roofline) {
   /**
    * The traffic of one phase. Utilizations are fractions of the cap.
    *
@@ -26,12 +34,13 @@ public record LinkFigures(
   /**
    * The cost of the writes that the sinks missed.
    *
-   * @param bytesPerMissedWritePerSink after subtracting the new writes at their steady cost
+   * @param netBytesPerMissedWritePerSink after subtracting the new writes at their steady cost; a
+   *     lower bound, because fullsync withholds many of them
    * @param grossBytesPerMissedWritePerSink with all bytes of the catch-up, an upper bound
    */
   public record Repair(
       long missedWriteCount,
-      double bytesPerMissedWritePerSink,
+      double netBytesPerMissedWritePerSink,
       double grossBytesPerMissedWritePerSink) {}
 
   /**
@@ -57,12 +66,17 @@ public record LinkFigures(
     Traffic steady = computeTraffic(run, phases.steady(), countWrites(run, phases.steady()));
     Traffic catchUp = null;
     Repair repair = null;
+    Double lastTenthUtilization = null;
     Double transferSeconds = null;
     if (phases.cut() != null && phases.catchUp() != null) {
       long missedCount = countWrites(run, phases.cut());
       long newCount = countWrites(run, phases.catchUp());
       double bytesPerSink = countBytes(run, phases.catchUp(), true) / sinkCount;
       catchUp = computeTraffic(run, phases.catchUp(), missedCount + newCount);
+      double endSeconds = phases.catchUp().endSeconds();
+      double tenthSeconds = phases.catchUp().computeDurationSeconds() / 10;
+      lastTenthUtilization =
+          computeUtilization(run, new Interval(endSeconds - tenthSeconds, endSeconds), true);
       repair =
           new Repair(
               missedCount,
@@ -77,6 +91,7 @@ public record LinkFigures(
     return new LinkFigures(
         steady,
         catchUp,
+        lastTenthUtilization,
         repair,
         new Roofline(
             roundFigure(budget),

@@ -6,6 +6,8 @@ import io.headwater.bench.recording.RunRecording;
 import io.headwater.bench.recording.RunRecording.SearchStep;
 import io.headwater.bench.recording.TimeSeries;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,32 @@ record Phases(
     @Nullable Interval cut,
     @Nullable Interval catchUp,
     @Nullable Interval afterCatchUp) {
+  static final String STEADY = "steady";
+  static final String WRITE_ONLY = "write_only";
+  static final String READ_ONLY = "read_only";
+
   private static final double STABLE_SECONDS = 5;
+
+  /** Returns the phases of {@code run} that have a duration, by their names in the report. */
+  Map<String, Interval> listIntervals(RunRecording run) {
+    Map<String, Interval> intervals = new LinkedHashMap<>();
+    intervals.put(STEADY, steady);
+    double endSeconds = run.timeline().endSeconds();
+    if (cut != null) {
+      double currentSeconds = catchUp == null ? endSeconds : catchUp.endSeconds();
+      intervals.put("cut", cut);
+      intervals.put("catch_up", new Interval(cut.endSeconds(), currentSeconds));
+      intervals.put("after_catch_up", new Interval(currentSeconds, endSeconds));
+    } else if (run.plan().mode() == BenchmarkPlan.Mode.CPU) {
+      Interval writeOnly = run.plan().schedule().computeWriteOnlyInterval();
+      intervals.put(WRITE_ONLY, writeOnly);
+      intervals.put(READ_ONLY, new Interval(writeOnly.endSeconds(), endSeconds));
+    } else if (run.plan().mode() != BenchmarkPlan.Mode.SEARCH) {
+      intervals.put("after_steady", new Interval(steady.endSeconds(), endSeconds));
+    }
+    intervals.values().removeIf(interval -> interval.computeDurationSeconds() <= 0);
+    return intervals;
+  }
 
   static Phases findPhases(RunRecording run) {
     Interval cut = run.timeline().cut();

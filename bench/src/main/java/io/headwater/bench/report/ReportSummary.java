@@ -5,6 +5,8 @@ import static io.headwater.bench.report.BenchmarkReport.formatNumber;
 import io.headwater.bench.recording.RunRecording;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The main figures of a report as lines of text. */
@@ -53,9 +55,43 @@ public final class ReportSummary {
           rebuild.interval().computeDurationSeconds(),
           "s");
     }
-    summary.addLine("Write p99", report.requests().writes().p99Ms(), "ms");
+    summary.addCpuLines(report.resources());
+    report
+        .requests()
+        .writeP99MsByPhase()
+        .forEach((phase, millis) -> summary.addLine("Write p99, " + phase, millis, "ms"));
     summary.addLine("Read p99, worst site and window", report.requests().worstReadP99Ms(), "ms");
+    summary.addLine(
+        "Echo p99, worst window",
+        report.requests().windows().stream()
+            .map(RequestFigures.Window::echoP99Ms)
+            .max(Double::compare)
+            .orElse(null),
+        "ms");
     return summary.lines;
+  }
+
+  private void addCpuLines(ResourceFigures resources) {
+    resources
+        .phases()
+        .forEach((phase, usage) -> addSiteLine("CPU by site, " + phase, usage.cpuSeconds(), "s"));
+    addLine("CPU per write, all nodes, without reads", resources.cpuMicrosPerWrite(), "us");
+    addSiteLine("CPU per read by site, without writes", resources.cpuMicrosPerRead(), "us");
+  }
+
+  private void addSiteLine(String label, Map<String, Double> values, String unit) {
+    if (!values.isEmpty()) {
+      addText(
+          label,
+          values.values().stream()
+              .map(BenchmarkReport::formatNumber)
+              .collect(Collectors.joining(", ")),
+          unit);
+    }
+  }
+
+  private void addText(String label, String text, String unit) {
+    lines.add("  %-40s %8s %s".formatted(label, text, unit).stripTrailing());
   }
 
   private void addLinkLines(LinkFigures link) {
@@ -63,14 +99,23 @@ public final class ReportSummary {
     addLine("  at which the link is full", link.roofline().budgetBytesPerWritePerSink(), "");
     if (link.catchUp() != null && link.repair() != null) {
       addLine(
-          "Repair bytes per missed write per sink", link.repair().bytesPerMissedWritePerSink(), "");
+          "Bytes per missed write per sink, gross",
+          link.repair().grossBytesPerMissedWritePerSink(),
+          "");
+      addLine(
+          "  net of new writes at their steady cost",
+          link.repair().netBytesPerMissedWritePerSink(),
+          "");
       addLine("Link utilization during catch-up", 100 * link.catchUp().utilization(), "%");
+    }
+    if (link.lastTenthUtilization() != null) {
+      addLine("  in its last tenth", 100 * link.lastTenthUtilization(), "%");
     }
   }
 
   private void addLine(String label, @Nullable Double value, String unit) {
     if (value != null) {
-      lines.add("  %-40s %8s %s".formatted(label, formatNumber(value), unit).stripTrailing());
+      addText(label, formatNumber(value), unit);
     }
   }
 }

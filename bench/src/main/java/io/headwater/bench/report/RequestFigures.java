@@ -6,6 +6,7 @@ import io.headwater.bench.recording.ErrorLog;
 import io.headwater.bench.recording.Interval;
 import io.headwater.bench.recording.LatencySeries;
 import io.headwater.bench.recording.LoadRecording;
+import io.headwater.bench.recording.ResourceSample;
 import io.headwater.bench.recording.RunRecording;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,12 +18,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Latencies from the scheduled time. A failed request counts as 100,000 ms.
  *
+ * @param writeP99MsByPhase over the windows that overlap each phase
  * @param worstReadP99Ms over the sites and {@code windows}; null if they contain no read
  * @param windows the 10 s windows without a deliberate restart
  * @param restartWindows the other windows
  */
 public record RequestFigures(
     Summary writes,
+    Map<String, Double> writeP99MsByPhase,
     double writeP99OutsideRestartsMs,
     Map<String, Summary> reads,
     @Nullable Double worstReadP99Ms,
@@ -30,6 +33,8 @@ public record RequestFigures(
     ErrorLog unknownOutcomes,
     List<Window> windows,
     List<Window> restartWindows) {
+  private static final double PHASE_TOLERANCE_SECONDS = 0.1;
+
   /** All requests of one kind; those that succeeded within 1 s are on schedule. */
   public record Summary(
       long offeredCount,
@@ -50,12 +55,20 @@ public record RequestFigures(
     }
   }
 
-  /** {@code generatorDelayP99Ms} is the part of each latency that the generator itself caused. */
+  /**
+   * The latencies of one window, and what may explain them.
+   *
+   * @param generatorDelayP99Ms the part of each latency that the generator itself caused
+   * @param echoP99Ms the round trip to an echo server on the generator's machine
+   * @param stealSeconds the time that the hypervisor withheld, summed over that machine's CPUs
+   */
   public record Window(
       double startSeconds,
       Map<String, Double> readP99Ms,
       double writeP99Ms,
       double generatorDelayP99Ms,
+      double echoP99Ms,
+      double stealSeconds,
       Map<String, LeaderWindow> leaders) {}
 
   /** The requests of one window that were first sent to one node; retries count in their time. */
@@ -69,11 +82,15 @@ public record RequestFigures(
     }
   }
 
-  static RequestFigures computeFigures(RunRecording run) {
+  static RequestFigures computeFigures(RunRecording run, Phases phases) {
     LoadRecording load = run.load();
     List<Window> windows = new ArrayList<>();
     List<Window> restartWindows = new ArrayList<>();
-    for (int index = 0; index < load.writeLatencies().getWindowCount(); index++) {
+    int windowCount =
+        Math.max(
+            load.writeLatencies().getWindowCount(),
+            load.sites().getFirst().readLatencies().getWindowCount());
+    for (int index = 0; index < windowCount; index++) {
       Interval interval = LatencySeries.getWindowInterval(index);
       Map<String, Double> readP99s = new LinkedHashMap<>();
       for (LoadRecording.Site site : load.sites()) {
@@ -91,14 +108,29 @@ public record RequestFigures(
                   readP99s,
                   computePercentileMillis(load.writeLatencies().getWindow(index), 99),
                   computePercentileMillis(load.schedulingDelays().getWindow(index), 99),
+                  computePercentileMillis(run.echoLatencies().getWindow(index), 99),
+                  Statistics.roundFigure(
+                      Statistics.computeIncrease(
+                          run.resources(), interval, ResourceSample::stealSeconds)),
                   leaders));
     }
     Map<String, Summary> reads = new LinkedHashMap<>();
     for (LoadRecording.Site site : load.sites()) {
       reads.put(site.name(), Summary.summarizeSeries(site.readLatencies()));
     }
+    Map<String, Double> writeP99s = new LinkedHashMap<>();
+    phases
+        .listIntervals(run)
+        .forEach(
+            (name, phase) ->
+                writeP99s.put(
+                    name,
+                    computePercentileMillis(
+                        load.writeLatencies().sumWindows(window -> isInPhase(window, phase)), 99)));
+    writeP99s.remove(Phases.READ_ONLY);
     return new RequestFigures(
         Summary.summarizeSeries(load.writeLatencies()),
+        writeP99s,
         computePercentileMillis(
             load.writeLatencies().sumWindows(window -> !containsRestart(run, window)), 99),
         reads,
@@ -111,6 +143,12 @@ public record RequestFigures(
         load.unknownOutcomes(),
         windows,
         restartWindows);
+  }
+
+  /** A phase that is scheduled to end with a window ends slightly later. */
+  private static boolean isInPhase(Interval window, Interval phase) {
+    return phase.overlapsInterval(
+        new Interval(window.startSeconds() + PHASE_TOLERANCE_SECONDS, window.endSeconds()));
   }
 
   private static boolean containsRestart(RunRecording run, Interval window) {

@@ -9,6 +9,7 @@ import io.headwater.bench.report.Condition.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +73,10 @@ final class ValidityChecks {
         false);
     BenchmarkPlan.Fault fault = run.plan().schedule().fault();
     if (fault == BenchmarkPlan.Fault.NONE) {
-      checkMaximum("write_p99_ms", requests.writes().p99Ms(), MAX_WRITE_P99_MILLIS, false);
+      double worstP99 =
+          requests.writeP99MsByPhase().values().stream()
+              .reduce(requests.writes().p99Ms(), Math::max);
+      checkMaximum("write_p99_ms", worstP99, MAX_WRITE_P99_MILLIS, false);
     } else {
       checkMaximum(
           "write_p99_ms", requests.writeP99OutsideRestartsMs(), MAX_WRITE_P99_MILLIS, false);
@@ -86,7 +90,11 @@ final class ValidityChecks {
   }
 
   private void checkLag(LagFigures lag, ResourceFigures resources) {
-    checkMaximum("steady_lag_p99_seconds", lag.steadyP99Seconds(), MAX_LAG_SECONDS, false);
+    checkMaximum(
+        "steady_lag_p99_seconds",
+        run.load().listSinks().isEmpty() ? null : lag.steadyP99Seconds(),
+        MAX_LAG_SECONDS,
+        false);
     if (lag.faultRecoverySeconds() != null) {
       checkMaximum(
           "lag_recovery_seconds", lag.faultRecoverySeconds(), MAX_LAG_RECOVERY_SECONDS, false);
@@ -137,11 +145,14 @@ final class ValidityChecks {
 
   private void checkResources(ResourceFigures resources) {
     BenchmarkPlan.Cluster cluster = run.plan().cluster();
-    checkBound(
-        "resident_bytes",
-        resources.maxResidentBytes().values().stream().max(Long::compare).orElse(null),
-        cluster.nodeMemoryBytes());
-    checkBound("queue_bytes", resources.maxQueueBytesPerNode(), cluster.queueMaxBytes());
+    checkBound("resident_bytes", resources.maxResidentBytes(), cluster.nodeMemoryBytes());
+    if (cluster.pageCacheLimited()) {
+      checkBound(
+          "resident_and_cached_bytes",
+          resources.maxResidentAndCachedBytes(),
+          cluster.nodeMemoryBytes());
+    }
+    checkBound("queue_bytes", resources.maxQueueBytes(), cluster.queueMaxBytes());
     var exitedNodes = new TreeSet<String>();
     for (ResourceSample sample : run.resources()) {
       var interval =
@@ -164,7 +175,8 @@ final class ValidityChecks {
                 restart.node().equals(node) && restart.interval().overlapsInterval(interval));
   }
 
-  private void checkBound(String name, @Nullable Long bytes, long boundBytes) {
+  private void checkBound(String name, Map<String, Long> bytesByNode, long boundBytes) {
+    Long bytes = bytesByNode.values().stream().max(Long::compare).orElse(null);
     Boolean passed = (bytes == null || boundBytes == 0) ? null : bytes <= boundBytes;
     addCondition(name, passed, bytes + " on one node, maximum " + boundBytes, false);
   }

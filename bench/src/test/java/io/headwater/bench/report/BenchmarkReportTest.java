@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
@@ -42,7 +43,36 @@ class BenchmarkReportTest {
         .isEqualTo(new LinkFigures.Roofline(200, 4000, 0.3333, 10.0));
     assertThat(report.resources().phases().get("steady").cpuMicrosPerWrite())
         .containsEntry("a", 500.0);
-    assertThat(report.scale()).startsWith("1/300 scale");
+    assertThat(report.scale())
+        .startsWith("1/300 of the load")
+        .contains("400 keys", "with page cache");
+    assertThat(report.link().lastTenthUtilization()).isEqualTo(1);
+    assertThat(report.resources().phases().get("catch_up").cpuSeconds()).containsEntry("a", 5.0);
+    assertThat(report.resources().phases().get("cut").diskGrowthMb()).containsEntry("a-1", 40.0);
+    assertThat(report.resources().cpuMicrosPerWrite()).isNull();
+  }
+
+  @Test
+  void takesCpuPerWriteAndPerReadFromSeparatePhases() {
+    run.mode = BenchmarkPlan.Mode.CPU;
+    run.resources.add(createSample(100, 0, 1000));
+    recordRequests(run.load.sites().getFirst().readLatencies(), 45, 60_000, 1);
+    ResourceFigures resources = run.computeReport().resources();
+    assertThat(resources.cpuMicrosPerWrite()).isEqualTo(500);
+    assertThat(resources.cpuMicrosPerRead()).isEqualTo(Map.of("a", 250.0));
+  }
+
+  @Test
+  void reportsEchoLatencyAndStealTimeInTheirWindow() {
+    recordRequests(run.echoLatencies, 95, 100, 40);
+    assertThat(run.computeReport().requests().windows())
+        .filteredOn(window -> window.echoP99Ms() > 0 || window.stealSeconds() > 0)
+        .singleElement()
+        .matches(
+            window ->
+                window.startSeconds() == 90
+                    && window.echoP99Ms() >= 40
+                    && window.stealSeconds() == 9);
   }
 
   @Test
@@ -68,6 +98,8 @@ class BenchmarkReportTest {
             "requests_on_schedule",
             run -> recordRequests(run.load.sites().get(2).readLatencies(), 5, 1100, 1500)),
         createCase("write_p99_ms", run -> recordRequests(run.load.writeLatencies(), 5, 1100, 26)),
+        // These writes are 2% of those of the catch-up, and 0.2% of all.
+        createCase("write_p99_ms", run -> recordRequests(run.load.writeLatencies(), 65, 200, 26)),
         createCase(
             "read_p99_ms_in_every_window",
             run -> recordRequests(run.load.sites().get(2).readLatencies(), 65, 110, 11)),
@@ -79,12 +111,18 @@ class BenchmarkReportTest {
         createCase("no_wrong_answers", run -> run.load.wrongAnswers().recordError("stale")),
         createCase("final_values_equal", run -> run.load.mismatches().recordError("missing")),
         createCase("final_key_counts_equal", run -> run.keyCounts.put("c", 401L)),
-        createCase("status_understatement_seconds", run -> run.recordStatus(65, 44, 0)),
+        createCase("status_understatement_seconds", run -> run.recordStatus(65, 44)),
         createCase(
             "resident_bytes",
             run -> run.resources.add(createSample(100, 0, SyntheticRun.MEMORY_BOUND_BYTES + 1))),
         createCase(
-            "queue_bytes", run -> run.recordStatus(99, 1, SyntheticRun.QUEUE_BOUND_BYTES + 1)),
+            "queue_bytes",
+            run ->
+                run.resources.add(createSample(100, 0, 1, 1, SyntheticRun.QUEUE_BOUND_BYTES + 1))),
+        createCase(
+            "resident_and_cached_bytes",
+            run ->
+                run.resources.add(createSample(100, 0, 1, SyntheticRun.MEMORY_BOUND_BYTES + 1, 1))),
         createCase("no_unplanned_node_exit", run -> run.resources.add(createSample(100, 0, 0))));
   }
 
@@ -116,15 +154,18 @@ class BenchmarkReportTest {
   }
 
   @Test
-  void marksConditionsWithoutSamplesAsNotMeasured() {
+  void conditionsWithoutSamplesMakeTheRunIncomplete() {
     run.resources.clear();
     run.statuses.clear();
     BenchmarkReport report = run.computeReport();
     assertThat(report.link()).isNull();
+    assertThat(report.valid()).isFalse();
+    assertThat(report.verdict()).isEqualTo(BenchmarkReport.Verdict.INCOMPLETE);
     assertThat(listNames(report, Verdict.NOT_MEASURED))
         .containsExactly(
             "status_understatement_seconds",
             "resident_bytes",
+            "resident_and_cached_bytes",
             "queue_bytes",
             "no_unplanned_node_exit");
   }

@@ -25,12 +25,14 @@ final class SyntheticRun {
   private static final int END_SECONDS = 100;
 
   final LoadRecording load = LoadRecording.createEmpty(List.of("a", "b", "c"));
+  final LatencySeries echoLatencies = new LatencySeries();
   final List<ResourceSample> resources = new ArrayList<>();
   final List<StatusSample> statuses = new ArrayList<>();
   final List<RunRecording.Restart> restarts = new ArrayList<>();
   final Map<String, Long> keyCounts = new HashMap<>(Map.of("a", 400L, "b", 400L, "c", 400L));
   BenchmarkPlan.Recovery recovery = BenchmarkPlan.Recovery.DEFAULT;
   BenchmarkPlan.Fault fault = BenchmarkPlan.Fault.NONE;
+  BenchmarkPlan.Mode mode = BenchmarkPlan.Mode.CUT;
   boolean rebuild;
   int processCount = 1;
   int processIndex;
@@ -47,7 +49,7 @@ final class SyntheticRun {
       load.acknowledgedWrites().addValue(second * 1000L, 1000);
       recordLag(second, second + 1, lagMillis);
       load.sites().get(1).provenLagMillis().recordMaximum(second * 1000L, lagMillis);
-      recordStatus(second, lagMillis / 1000.0 + 0.1, 1000);
+      recordStatus(second, lagMillis / 1000.0 + 0.1);
       resources.add(createSample(second, sentBytes, 1000));
       sentBytes += !behind ? 100_000 : second >= 60 ? 400_000 : 0;
     }
@@ -60,11 +62,25 @@ final class SyntheticRun {
   }
 
   static ResourceSample createSample(int second, long sentBytes, long residentBytes) {
+    return createSample(second, sentBytes, residentBytes, 2000, 1000);
+  }
+
+  static ResourceSample createSample(
+      int second, long sentBytes, long residentBytes, long memoryBytes, long queueBytes) {
     return new ResourceSample(
         second,
         new ResourceSample.LinkCounters(sentBytes, sentBytes / 10),
-        List.of(new ResourceSample.NodeUsage("a", "a-1", second / 2.0, residentBytes)),
+        List.of(
+            new ResourceSample.NodeUsage(
+                "a",
+                "a-1",
+                new ResourceSample.Work(second / 2.0, 0, 0, 0),
+                residentBytes,
+                memoryBytes,
+                second * 1_000_000L,
+                queueBytes)),
         0,
+        Math.max(0, second - 90),
         0);
   }
 
@@ -74,23 +90,23 @@ final class SyntheticRun {
     }
   }
 
-  void recordStatus(int second, double lagSeconds, long queueBytes) {
+  void recordStatus(int second, double lagSeconds) {
     statuses.add(
-        new StatusSample(
-            new Interval(second, second + 0.01), "b", "streaming", lagSeconds, 0, queueBytes, 0));
+        new StatusSample(new Interval(second, second + 0.01), "b", "streaming", lagSeconds, 0, 0));
   }
 
   RunRecording buildRecording() {
     var plan =
         new BenchmarkPlan(
             "test",
-            BenchmarkPlan.Mode.CUT,
+            mode,
             recovery,
             new WorkloadConfig(1, 100, WorkloadConfig.Writers.ZIPF, ValueFormat.JSON),
-            new BenchmarkPlan.Load(1000, 3000, false, 0, 1, processCount),
+            0,
+            new BenchmarkPlan.Load(1000, 3000, false, false, 0, 1, processCount),
             new BenchmarkPlan.Schedule(0, 20, 40, 10, 120, false, false, false, fault, rebuild),
             new BenchmarkPlan.Cluster(
-                3, 3, 3, 3.2, List.of(80.0), MEMORY_BOUND_BYTES, QUEUE_BOUND_BYTES, Map.of()));
+                3, 3, 3.2, List.of(80.0), MEMORY_BOUND_BYTES, true, QUEUE_BOUND_BYTES, Map.of()));
     return new RunRecording(
         RunRecording.FORMAT_VERSION,
         plan,
@@ -98,13 +114,16 @@ final class SyntheticRun {
         0,
         new RunRecording.Timeline(
             1,
-            fault == BenchmarkPlan.Fault.NONE ? new Interval(20, 60) : null,
+            mode == BenchmarkPlan.Mode.CUT && fault == BenchmarkPlan.Fault.NONE
+                ? new Interval(20, 60)
+                : null,
             END_SECONDS,
             restarts,
             null,
             null,
             List.of()),
         load,
+        echoLatencies,
         new RunRecording.Comparison(500, 400 / processCount, keyCounts),
         resources,
         statuses);
