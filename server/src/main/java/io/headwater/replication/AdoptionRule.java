@@ -62,10 +62,7 @@ record AdoptionRule(History history, Version tombstoneHorizon, boolean deletesUn
     KeyMetadata local = state == null ? null : state.metadata();
     Version origin = change.origin();
     // A lost write can have a higher epoch than a change that the source's sinks have followed.
-    if (change.lost()
-        && (local == null
-            ? hasPurgedUnknownDelete(context)
-            : !history.containsVersion(getFirstVersion(local)))) {
+    if (change.lost() && local != null && !history.containsVersion(getFirstVersion(local))) {
       return Decision.SUPERSEDED;
     }
     if (origin.equals(Version.ZERO)) {
@@ -82,7 +79,10 @@ record AdoptionRule(History history, Version tombstoneHorizon, boolean deletesUn
               && tombstoneHorizon.isAfter(local.origin());
       return undecidable ? Decision.UNDECIDABLE : keepLocalChange(local, origin);
     }
-    if (!delete && !localLive && context.getTombstoneHorizon().isAfter(origin)) {
+    if (!delete
+        && !localLive
+        && (context.getTombstoneHorizon().isAfter(origin)
+            || (change.lost() && hasPurgedUnknownDelete(context)))) {
       return Decision.UNDECIDABLE;
     }
     return new Decision(
