@@ -44,6 +44,6 @@ and a purge of the sink's tombstones. With an epoch above everything that the si
 and so revived a key that the new source had created and deleted. It now reports a conflict if the
 tombstone horizon is above the lost write. Alone, that would make every lost creation a conflict a second
 after the rejoin, when the first tombstone is purged. So the former source's acknowledgements ask the source
-to keep the tombstones of its epoch, until `apply` has run or they exceed their bound. Safety does not
-depend on that request. Rejected by reasoning: a retention time, which every switchover would pay for, and
+to keep its tombstones, until the lost writes are resolved or the tombstones exceed their bound
+([lost-writes.md](lost-writes.md)). Safety does not depend on that request. Rejected by reasoning: a retention time, which every switchover would pay for, and
 marking conflicts at the former source, which needs an index by key and every tombstone to arrive there.

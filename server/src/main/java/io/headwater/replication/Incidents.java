@@ -57,7 +57,7 @@ final class Incidents {
   /** Call this only while {@link #exporter} is null. */
   void subtractWrites(UnresolvedWrite.Kind kind, long epoch, long writeCount) {
     getOrCreateIncident(kind, epoch).writeCount -= writeCount;
-    incidents.removeIf(incident -> incident.writeCount <= 0);
+    removeEmptyIncidents();
   }
 
   UnresolvedWrite.Counts countWrites() {
@@ -95,5 +95,10 @@ final class Incidents {
       exporter = null;
     }
     currentEpoch = Epochs.NONE;
+    removeEmptyIncidents();
+  }
+
+  private void removeEmptyIncidents() {
+    incidents.removeIf(incident -> incident.writeCount == 0);
   }
 }

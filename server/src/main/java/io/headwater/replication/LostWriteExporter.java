@@ -132,6 +132,11 @@ final class LostWriteExporter {
     }
   }
 
+  /** Returns whether {@link #exportDeletes} has work. No tombstone may be purged meanwhile. */
+  static boolean isExportingDeletes(ReplicationState state) {
+    return state.incidents.exporter != null && state.ownEpochs.isEmpty();
+  }
+
   /**
    * After the rejoin, saves one page of the remaining deletes of lost transactions, and ends the
    * export after the last. Runs {@code onCommitted} once that is applied.

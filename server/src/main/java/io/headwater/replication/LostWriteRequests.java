@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -47,9 +48,9 @@ final class LostWriteRequests {
     if (!incidents.migrated) {
       preparing = true;
       context.commitState(this::resumePreparation);
-    } else if (incidents.exporter != null && context.state().ownEpochs.isEmpty()) {
+    } else if (LostWriteExporter.isExportingDeletes(context.state())) {
       preparing = true;
-      incidents.exporter.exportDeletes(context, this::resumePreparation);
+      Objects.requireNonNull(incidents.exporter).exportDeletes(context, this::resumePreparation);
     }
     while (!preparing && !waitingRequests.isEmpty()) {
       waitingRequests.remove().run();

@@ -56,6 +56,7 @@ final class SinkRole implements SiteRole {
   public void runTick() {
     ReplicationState state = context.state();
     if (state.epoch == state.history.getLastEpoch()
+        && !LostWriteExporter.isExportingDeletes(state)
         && context.leader().getState().publishingLeaves() == null) {
       // A tombstone above the complete position is the only evidence that a reader may have seen
       // its delete.
