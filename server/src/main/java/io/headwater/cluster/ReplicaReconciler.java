@@ -95,7 +95,7 @@ final class ReplicaReconciler {
     }
   }
 
-  /** Each save flushes the whole store, so the moves of other nodes cause none. */
+  /** Each save costs a flush, so the moves of other nodes cause none. */
   private boolean affectsRestart(SiteMetadata previous, SiteMetadata next) {
     return !getHostedPartitions(previous).equals(getHostedPartitions(next))
         || !previous.members().equals(next.members())

@@ -110,15 +110,6 @@ public final class SiteOperations {
     return context.runOperation(collector::getSiteStatus);
   }
 
-  /** Completes with whether this node has a corrupt store that the site can spare now. */
-  public CompletableFuture<Boolean> mayReplaceLocalStore() {
-    return getStatus()
-        .thenApply(
-            status ->
-                StoreReplacementOrder.findNextNode(group.getDocument().layout(), status)
-                    == context.getLocalNodeId());
-  }
-
   /** Compares all partitions, repairs the differences, and completes then. */
   public CompletableFuture<FullsyncReport> runFullsync(@Nullable String sink) {
     return context.runOperation(() -> awaitFullsync(selectSinks(group.getDocument(), sink)));

@@ -146,7 +146,7 @@ public record SiteStatus(
    * @param recoveringReplicaCount replicas that must catch up before they count toward a quorum
    * @param pendingScrubCount replicas that the running tree rebuild has not finished
    * @param queueBytes what its replicas count toward {@code replication.queue_max_bytes}
-   * @param corruptFile whether the store has a corrupt file and awaits its replacement
+   * @param corruptFile whether a replica has a corrupt file and awaits its replacement
    */
   public record NodeReport(
       int leaderCount,

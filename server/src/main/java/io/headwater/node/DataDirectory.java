@@ -30,7 +30,7 @@ final class DataDirectory implements AutoCloseable {
       int partitionCount,
       int replicationFactor) {}
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /** Closing any descriptor of a file drops the process's lock on it, so none is opened twice. */
   private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
@@ -63,6 +63,27 @@ final class DataDirectory implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(
           "cannot use node.data_directory = \"%s\": %s".formatted(configured, e), e);
+    }
+  }
+
+  /** Call this once the store is migrated: release 0.1.0 would mistake it for an empty one. */
+  void upgradeIdentity() {
+    Path file = path.resolve("identity.json");
+    try {
+      Identity stored = readIdentity(file);
+      if (stored.formatVersion() < FORMAT_VERSION) {
+        writeIdentity(
+            file,
+            new Identity(
+                FORMAT_VERSION,
+                stored.site(),
+                stored.node(),
+                stored.siteNodes(),
+                stored.partitionCount(),
+                stored.replicationFactor()));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot upgrade %s: %s".formatted(file, e), e);
     }
   }
 
@@ -161,9 +182,9 @@ final class DataDirectory implements AutoCloseable {
     } catch (IOException e) {
       throw createUnidentifiedError(file, "is damaged");
     }
-    if (stored.formatVersion() != FORMAT_VERSION) {
+    if (stored.formatVersion() < 1 || stored.formatVersion() > FORMAT_VERSION) {
       throw new ConfigException(
-          "%s has format_version %d; expected %d"
+          "%s has format_version %d; expected 1 to %d"
               .formatted(file, stored.formatVersion(), FORMAT_VERSION));
     }
     return stored;

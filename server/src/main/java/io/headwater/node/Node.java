@@ -11,10 +11,8 @@ import io.headwater.resp.RespServer;
 import io.headwater.runtime.DescriptorBudget;
 import io.headwater.runtime.SystemClock;
 import io.headwater.security.NodeSecurity;
-import io.headwater.storage.DamagedDataException;
-import io.headwater.storage.EngineNodeStore;
 import io.headwater.storage.NodeStore;
-import io.headwater.storage.RocksEngine;
+import io.headwater.storage.RocksEngineProvider;
 import io.headwater.transport.Network;
 import io.headwater.wal.FileDisk;
 import io.headwater.wal.LogEnvironment;
@@ -29,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -55,20 +52,17 @@ public final class Node implements AutoCloseable {
 
   private static final long MIN_STORE_BYTES = 32L << 20;
 
-  private record OpenStore(RocksEngine engine, NodeStore store) {}
-
   /** The steps of {@link #close}, last started first. */
   private final Deque<Runnable> stopSteps;
 
   private final NodeCore core;
-  private final RocksEngine engine;
+
   private final RespServer clientServer;
 
   private Node(
       NodeConfig config,
       SiteMarker siteMarker,
       UnaryOperator<Network> decorator,
-      RocksEngine.FailureListener storeListener,
       Deque<Runnable> stopSteps) {
     this.stopSteps = stopSteps;
     int descriptorLimit = DescriptorBudget.readProcessLimit().limit();
@@ -85,14 +79,14 @@ public final class Node implements AutoCloseable {
             ? null
             : new NodeSecurity(config.security(), config.cluster().site());
 
-    OpenStore opened = openStore(config, directory.getStoreDirectory(), storeListener);
-    engine = opened.engine();
-    stopSteps.push(opened.store()::close);
+    NodeStore store = openStore(config, directory.getStoreDirectory());
+    stopSteps.push(store::close);
+    directory.upgradeIdentity();
     var metrics = new ClientMetrics();
     var threads = new NodeThreads(config, metrics, security, Node::haltProcess);
     stopSteps.push(threads::close);
     NodeResources resources =
-        createResources(config, directory, siteMarker, opened, threads, decorator);
+        createResources(config, directory, siteMarker, store, threads, decorator);
     NodeCore started = startCore(config, resources);
     core = started;
     stopSteps.push(() -> awaitStep(started.stopConsensus()));
@@ -135,18 +129,14 @@ public final class Node implements AutoCloseable {
    * @param decorator wraps the network of the peer and link connections, to inject faults
    */
   public static Node start(NodeConfig config, UnaryOperator<Network> decorator) {
-    return start(config, config.node().dataDirectory(), decorator, Node::haltProcess);
+    return start(config, config.node().dataDirectory(), decorator);
   }
 
   private static Node start(
-      NodeConfig config,
-      Path markerDirectory,
-      UnaryOperator<Network> decorator,
-      RocksEngine.FailureListener storeListener) {
+      NodeConfig config, Path markerDirectory, UnaryOperator<Network> decorator) {
     Deque<Runnable> stopSteps = new ArrayDeque<>();
     try {
-      return new Node(
-          config, new FileSiteMarker(markerDirectory, config), decorator, storeListener, stopSteps);
+      return new Node(config, new FileSiteMarker(markerDirectory, config), decorator, stopSteps);
     } catch (RuntimeException e) {
       runSteps(stopSteps);
       throw e;
@@ -155,44 +145,24 @@ public final class Node implements AutoCloseable {
 
   /**
    * Runs a node until SIGTERM, SIGINT or its removal from the site, then stops it and ends the
-   * process with exit code 0. If a corrupt file stops the store, the process restarts itself; see
-   * {@link StoreReplacement}.
+   * process with exit code 0.
    */
   public static void runUntilStopped(Path configFile, UnaryOperator<Network> decorator) {
     NodeConfig config = NodeConfig.load(configFile);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
     NodeThreads.startAdjustingPriorities(config.node());
     ClassPreloader.initializeClasses();
-    var stopping = new AtomicBoolean();
-    var restart = new ProcessRestart();
-    RocksEngine.FailureListener storeListener =
-        failure -> {
-          if (failure instanceof DamagedDataException && !stopping.get()) {
-            LOGGER.error("restarting because the store is damaged");
-            restart.restartProcess(stopping::get);
-          }
-          haltProcess(failure);
-        };
-    Node node = start(config, FileSiteMarker.findDirectory(configFile), decorator, storeListener);
-    Runtime.getRuntime()
-        .addShutdownHook(
-            new Thread(
-                () -> {
-                  stopping.set(true);
-                  node.stopProcess();
-                },
-                "shutdown"));
+    Node node = start(config, FileSiteMarker.findDirectory(configFile), decorator);
+    Runtime.getRuntime().addShutdownHook(new Thread(node::stopProcess, "shutdown"));
     Runnable stopAfterRemoval =
         () -> {
           LOGGER.info("{}", node.core.getRemoval().join());
           LockSupport.parkNanos(REMOVAL_GRACE_PERIOD.toNanos());
-          stopping.set(true);
+
           node.stopProcess();
         };
     Thread.ofPlatform().name("removal").start(stopAfterRemoval);
     try {
-      StoreReplacement.waitForTurn(config, node.engine, node.core);
-      node.replaceStore(config, storeListener);
       new CountDownLatch(1).await();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -207,22 +177,6 @@ public final class Node implements AutoCloseable {
   @Override
   public synchronized void close() {
     runSteps(stopSteps);
-  }
-
-  /** Moves leadership and clients to other nodes, as a stop does, and gives up the store. */
-  private synchronized void replaceStore(NodeConfig config, RocksEngine.FailureListener listener) {
-    if (stopSteps.isEmpty()) {
-      return;
-    }
-    awaitStep(core.handOverLeadership());
-    clientServer.drainConnections();
-    if (StoreReplacement.isDue(config, engine, core)) {
-      engine.abandonDatabase();
-    } else {
-      // Only a restart undoes the drain.
-      LOGGER.warn("keeping the corrupt store, because this node's turn has ended");
-      listener.onEngineFailed(new DamagedDataException("the store awaits its replacement"));
-    }
   }
 
   private void stopProcess() {
@@ -262,39 +216,25 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  private static OpenStore openStore(
-      NodeConfig config, Path directory, RocksEngine.FailureListener listener) {
-    try {
-      return openIntactStore(config, directory, listener);
-    } catch (DamagedDataException e) {
-      if (config.cluster().replicationFactor() == 1) {
-        throw new DamagedDataException(
-            "the store in %s is damaged, and with cluster.replication_factor = 1 no node has a copy: %s"
-                .formatted(directory, e.getMessage()));
-      }
-      LOGGER.error(
-          "the store is damaged; it was moved to {} and will be refilled from other nodes: {}",
-          RocksEngine.quarantineDirectory(directory),
-          e.getMessage());
-      return openIntactStore(config, directory, listener);
-    }
-  }
-
-  private static OpenStore openIntactStore(
-      NodeConfig config, Path directory, RocksEngine.FailureListener listener) {
+  private static NodeStore openStore(NodeConfig config, Path directory) {
     // A third of the budget is the Java heap, and a sixteenth is left to network buffers.
     long totalBytes = config.node().memoryBytes();
     long storeBytes = totalBytes - totalBytes / 3 - totalBytes / 16 - RUNTIME_BYTES;
-    RocksEngine engine =
-        RocksEngine.openEngine(directory, Math.max(MIN_STORE_BYTES, storeBytes), listener);
-    return new OpenStore(engine, new EngineNodeStore(engine));
+    NodeConfig.Cluster cluster = config.cluster();
+    return RocksEngineProvider.openStore(
+        new RocksEngineProvider.Config(
+            directory,
+            Math.max(MIN_STORE_BYTES, storeBytes),
+            Math.ceilDiv(
+                cluster.partitionCount() * cluster.replicationFactor(), cluster.nodes().size()),
+            cluster.replicationFactor() > 1));
   }
 
   private static NodeResources createResources(
       NodeConfig config,
       DataDirectory directory,
       SiteMarker siteMarker,
-      OpenStore opened,
+      NodeStore store,
       NodeThreads threads,
       UnaryOperator<Network> decorator) {
     RaftConfig defaults = RaftConfig.DEFAULT;
@@ -312,8 +252,7 @@ public final class Node implements AutoCloseable {
             threads.getConsensusLoop(),
             threads.createScheduler("log-sync"),
             threads.createLogIoPool()),
-        opened.store(),
-        opened.engine()::isDiskFull,
+        store,
         siteMarker,
         decorator.apply(threads.getNetwork()),
         new SecureRandom(),

@@ -240,7 +240,7 @@ public final class NodeCore implements KeyValueService {
   }
 
   private boolean isDiskFull() {
-    return raftHost.isDiskFull() || resources.storeBlocked().getAsBoolean();
+    return raftHost.isDiskFull() || resources.store().getStatus().writeFailure() != null;
   }
 
   private void deliverPacket(String remoteSite, Packet packet) {
@@ -314,7 +314,7 @@ public final class NodeCore implements KeyValueService {
 
     @Override
     public boolean hasCorruptFile() {
-      return resources.store().hasCorruptFile();
+      return resources.store().getStatus().corruptFile();
     }
   }
 }

@@ -9,7 +9,6 @@ import io.headwater.transport.Network;
 import io.headwater.wal.LogEnvironment;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
@@ -18,7 +17,6 @@ import java.util.random.RandomGenerator;
  * and closes them.
  *
  * @param logEnvironment also provides the clock and the consensus scheduler
- * @param storeBlocked whether {@code store} is waiting for disk space
  * @param random thread-safe, and seeded differently at every start
  * @param linkSchedulers creates a scheduler of {@code network} for a thread name
  */
@@ -26,7 +24,6 @@ public record NodeResources(
     RaftConfig raftConfig,
     LogEnvironment logEnvironment,
     NodeStore store,
-    BooleanSupplier storeBlocked,
     SiteMarker siteMarker,
     Network network,
     RandomGenerator random,

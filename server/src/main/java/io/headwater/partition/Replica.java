@@ -80,7 +80,7 @@ public final class Replica {
         context
             .consensus()
             .startGroup(partition, initialMembership, header.applied(), new Machine(), scheduler));
-    expireReadsRepeatedly();
+    scheduleMaintenance();
   }
 
   /**
@@ -103,13 +103,14 @@ public final class Replica {
                     }));
   }
 
-  private void expireReadsRepeatedly() {
+  private void scheduleMaintenance() {
     scheduler.schedule(
         ReadBarrier.TIMEOUT,
         () -> {
           readBarrier.failExpiredWaiters();
           if (!deleted) {
-            expireReadsRepeatedly();
+            replaceDamagedStore();
+            scheduleMaintenance();
           }
         });
   }
@@ -205,6 +206,21 @@ public final class Replica {
 
   ReadBarrier getReadBarrier() {
     return readBarrier;
+  }
+
+  /**
+   * Acts on damage that only a compaction has found. The undamaged keys remain available here until
+   * another replica can supply a copy.
+   */
+  private void replaceDamagedStore() {
+    String damage = store.getDamage();
+    if (damage != null) {
+      RaftGroup.Status status = getRaftGroup().getStatus();
+      boolean following = status.current() && status.currentNodeIds().isEmpty();
+      if (following || status.currentNodeIds().size() > 1) {
+        handleDamage(new DamagedDataException(damage));
+      }
+    }
   }
 
   void handleDamage(DamagedDataException damage) {

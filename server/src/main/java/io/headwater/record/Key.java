@@ -5,7 +5,10 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** A key and its 64-bit hash. Keys sort by unsigned hash, which is also their order on disk. */
+/**
+ * A key and its 64-bit hash. Keys sort by unsigned hash, which is also their order on disk. The
+ * hash's top 6 bits are the slot group, so only the other 58 are uniform.
+ */
 public final class Key implements Comparable<Key> {
   public static final int MAX_BYTES = 64 << 10;
 
@@ -13,7 +16,9 @@ public final class Key implements Comparable<Key> {
   public static final int LEAF_COUNT = 1 << 12;
 
   /** The number of equal ranges of leaves, each of which holds all keys of its slots. */
-  public static final int SLOT_GROUP_COUNT = 1;
+  public static final int SLOT_GROUP_COUNT = 64;
+
+  private static final int SLOT_GROUP_BITS = Integer.numberOfTrailingZeros(SLOT_GROUP_COUNT);
 
   private static final int LEAF_SHIFT = Long.SIZE - Integer.numberOfTrailingZeros(LEAF_COUNT);
   private static final Hasher64 HASHER = Hashing.xxh3_64();
@@ -24,7 +29,10 @@ public final class Key implements Comparable<Key> {
   /** Takes ownership of {@code bytes}. */
   public Key(byte[] bytes) {
     this.bytes = bytes;
-    this.hash = HASHER.hashBytesToLong(bytes);
+    long slotGroup = Slots.computeSlot(bytes) % SLOT_GROUP_COUNT;
+    this.hash =
+        (slotGroup << (Long.SIZE - SLOT_GROUP_BITS))
+            | (HASHER.hashBytesToLong(bytes) >>> SLOT_GROUP_BITS);
   }
 
   /** Returns the lowest hash, as an unsigned number, of a key in {@code leaf}. */

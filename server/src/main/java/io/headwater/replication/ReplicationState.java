@@ -123,6 +123,10 @@ final class ReplicationState {
     state.sourceSite = reader.readString();
     state.history = History.readFrom(reader);
     state.coverage = Coverage.readFrom(reader);
+    if (formatVersion == 1) {
+      // Its leaves are those of store format 1, whose keys are now spread over all leaves.
+      state.coverage.extendGapToAllLeaves();
+    }
     state.seeded = reader.readBoolean();
     state.completeThroughMillis = reader.readVarint();
     state.inheritedHorizon = Version.readFrom(reader);

@@ -13,8 +13,6 @@ import java.util.List;
 
 /** Confines a thread to some of the cores of this process. Linux only. */
 public final class CoreAffinity {
-  /** The thread id that means the calling thread. */
-  public static final int CURRENT_THREAD = 0;
 
   public static final int MAX_CPU_COUNT = 8192;
 

@@ -1,43 +1,39 @@
 package io.headwater.storage;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An ordered key-value store without a log of its own. After a crash it holds a prefix of its
- * writes, across all families, that includes every flushed write. Thread-safe.
+ * The ordered key-value store of one partition, without a log of its own. After a crash it holds a
+ * prefix of its writes, across all families, that includes every flushed write. Thread-safe.
  */
-public interface Engine extends EngineView, AutoCloseable {
+public interface Engine extends EngineView {
   /** An immutable view. No read may run during or after {@link #close}. */
   interface Snapshot extends EngineView, AutoCloseable {
     @Override
     void close();
   }
 
-  /** Applies {@code mutations} atomically and in order. Takes ownership of their arrays. */
+  /**
+   * Applies {@code mutations} atomically and in order. Takes ownership of their arrays. Waits while
+   * the disk fails or flushes lag.
+   *
+   * @throws DamagedDataException if damage prevents all writes until {@link #clear}
+   */
   void writeBatch(List<Mutation> mutations);
 
   Snapshot openSnapshot();
 
-  /** Returns whether a read has found a corrupt file since the engine was opened. */
-  default boolean hasCorruptFile() {
-    return false;
+  /** Returns the description of a corrupt file that the engine holds, or null. Never blocks. */
+  default @Nullable String getDamage() {
+    return null;
   }
 
-  /** Returns the part of the memory budget that the engine leaves to the store's record cache. */
-  long getRecordCacheBytes();
+  /** Deletes all rows and files, durably. Open snapshots and cursors keep their contents. */
+  void clear();
 
   /** Runs {@code callback}, on any thread, once all earlier writes are durable. Does not block. */
   void flush(Runnable callback);
-
-  @Override
-  void close();
-
-  /**
-   * Returns a value in [0, 1) that keeps nodes with equal writes from flushing at the same time.
-   */
-  default double getFlushPhase() {
-    return 0;
-  }
 
   /** Runs {@code task}, on another thread if the engine has any. Nobody waits for its result. */
   default void runInBackground(Runnable task) {

@@ -130,6 +130,11 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   }
 
   @Override
+  public @Nullable String getDamage() {
+    return engine.getDamage();
+  }
+
+  @Override
   public long getKeyCount() {
     return keyCount;
   }
@@ -172,12 +177,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
   @Override
   public synchronized void clear() {
-    List<Mutation> mutations = new ArrayList<>();
-    for (Family family : Family.values()) {
-      mutations.add(
-          new Mutation.DeleteRange(family, rowKeys.getPartitionStart(), rowKeys.getPartitionEnd()));
-    }
-    keyRows.commitUnknownUpdates(mutations);
+    keyRows.clearEngine();
     header = null;
     importer = null;
     treeLog.clear();

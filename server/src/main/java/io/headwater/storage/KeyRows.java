@@ -166,12 +166,11 @@ final class KeyRows {
     commitStamp = stamp + 2;
   }
 
-  /** Writes {@code mutations}, which may change any key. */
-  void commitUnknownUpdates(List<Mutation> mutations) {
+  void clearEngine() {
     long stamp = commitStamp;
     commitStamp = stamp + 1;
     cacheOwner = cache.createOwner();
-    engine.writeBatch(mutations);
+    engine.clear();
     commitStamp = stamp + 2;
   }
 

@@ -11,7 +11,7 @@ record MemoryBudget(long totalBytes) {
   /**
    * The allocator keeps the peak of the memtables beyond this budget (journal/cpu-assignment.md).
    */
-  private static final long MAX_MEMTABLE_BYTES = 512L << 20;
+  private static final long MAX_MEMTABLE_BYTES = 256L << 20;
 
   MemoryBudget {
     if (totalBytes < MIN_BYTES) {
@@ -20,9 +20,9 @@ record MemoryBudget(long totalBytes) {
     }
   }
 
-  /** Returns the size of RocksDB's cache, which memtables, indexes and filters are charged to. */
+  /** Returns the size of RocksDB's cache, which indexes and filters are charged to. */
   long getBlockCacheBytes() {
-    return totalBytes / 5 + getMemtableBytes();
+    return totalBytes / 5 + getMemtableBytes() / 2;
   }
 
   /** At least a fifth remains for compaction buffers, table readers and fragmentation. */
@@ -30,8 +30,8 @@ record MemoryBudget(long totalBytes) {
     return totalBytes * 2 / 5;
   }
 
-  /** Returns the size of all memtables together at which RocksDB starts a flush. */
+  /** Returns the limit of all memtables together. The {@link RedoLog}s hold as much again. */
   long getMemtableBytes() {
-    return Math.min(totalBytes / 5, MAX_MEMTABLE_BYTES);
+    return Math.min(totalBytes / 10, MAX_MEMTABLE_BYTES);
   }
 }

@@ -5,8 +5,8 @@ public interface NodeStore extends AutoCloseable {
   /** Opens the partition of the Raft group {@code groupId} without scanning its data. */
   PartitionStore openPartition(int groupId);
 
-  /** See {@link Engine#hasCorruptFile}. */
-  boolean hasCorruptFile();
+  /** See {@link EngineProvider#getStatus}. */
+  StoreStatus getStatus();
 
   @Override
   void close();

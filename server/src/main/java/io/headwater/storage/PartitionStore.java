@@ -52,6 +52,9 @@ public interface PartitionStore extends PartitionView {
   /** Returns the approximate space that tombstones take. Thread-safe. */
   long getTombstoneBytes();
 
+  /** See {@link Engine#getDamage}. Thread-safe. */
+  @Nullable String getDamage();
+
   /** Thread-safe. */
   PartitionSnapshot openSnapshot();
 

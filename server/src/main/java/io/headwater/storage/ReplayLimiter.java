@@ -11,20 +11,17 @@ final class ReplayLimiter {
   /** About 2.5 s of replay on 8 cores. */
   static final long CHANGES_PER_FLUSH = 300_000;
 
-  private final Engine engine;
+  private final Runnable flushEngines;
+  private final AtomicLong changeCount = new AtomicLong();
 
-  private final AtomicLong changeCount;
-
-  /** The first flush comes earlier by the fraction {@code phase} of the interval. */
-  ReplayLimiter(Engine engine, double phase) {
-    changeCount = new AtomicLong((long) (phase * CHANGES_PER_FLUSH));
-    this.engine = engine;
+  ReplayLimiter(Runnable flushEngines) {
+    this.flushEngines = flushEngines;
   }
 
   /** Records that a batch has changed {@code keyCount} keys in the engine. */
   void addChanges(int keyCount) {
     if (changeCount.addAndGet(keyCount) % CHANGES_PER_FLUSH < keyCount) {
-      engine.flush(() -> {});
+      flushEngines.run();
     }
   }
 }

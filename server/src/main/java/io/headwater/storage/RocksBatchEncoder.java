@@ -21,9 +21,9 @@ final class RocksBatchEncoder {
 
   private RocksBatchEncoder() {}
 
-  /** {@code familyIds} is indexed by the ordinal of {@link Family}. Each id is below 128. */
+  /** RocksDB numbers column families in the order of their creation, that of {@link Family}. */
   @SuppressWarnings("EnumOrdinal")
-  static byte[] encodeBatch(List<Mutation> mutations, int[] familyIds) {
+  static byte[] encodeBatch(List<Mutation> mutations) {
     int length = HEADER_BYTES;
     for (Mutation mutation : mutations) {
       length +=
@@ -38,7 +38,7 @@ final class RocksBatchEncoder {
     ByteWriter writer = new ByteWriter(length);
     writer.writeLong(0).writeInt(Integer.reverseBytes(mutations.size()));
     for (Mutation mutation : mutations) {
-      int familyId = familyIds[mutation.family().ordinal()];
+      int familyId = mutation.family().ordinal();
       switch (mutation) {
         case Mutation.Put put -> {
           writer.writeByte(PUT_TAG).writeByte(familyId);

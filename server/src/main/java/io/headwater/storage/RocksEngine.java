@@ -1,431 +1,393 @@
 package io.headwater.storage;
 
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.StampedLock;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.FlushOptions;
-import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * One RocksDB database with a column family per {@link Family}, without a write-ahead log and with
- * atomic flushes. While the disk is full, reads continue, and writes and flushes wait for space.
+ * The {@link Engine} of one partition: a current {@link RocksDatabase}, which the first write
+ * creates.
+ *
+ * <p>After any failed write, flush or compaction, reads continue in the failed database and writes
+ * wait. The engine repeatedly tries to open a copy of its durable files and to replay the {@link
+ * RedoLog} there, so recovery does not depend on the kind of error (journal/storage-unit.md).
  */
-public final class RocksEngine implements Engine {
-  /** Learns that a flush or a compaction failed for a reason other than a full disk. */
-  public interface FailureListener {
-    /**
-     * The engine accepts no more writes. Called once, on any thread; must not block or close the
-     * engine.
-     *
-     * @param failure a {@link DamagedDataException} means that the next {@link #openEngine}
-     *     disables compactions. It throws one too if they were disabled already, or after {@link
-     *     #abandonDatabase}.
-     */
-    void onEngineFailed(RuntimeException failure);
-  }
+final class RocksEngine implements Engine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RocksEngine.class);
 
-  private interface NativeCall<T extends @Nullable Object> {
-    T runCall() throws RocksDBException;
-  }
+  private static final Duration RECOVERY_INTERVAL = Duration.ofSeconds(1);
 
-  private static final Duration FULL_DISK_RETRY_INTERVAL = Duration.ofMillis(100);
-  private static final int RECORD_READS_PER_FILL = 16;
-  private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
+  private final RocksEngineProvider provider;
+  private final RocksDirectory directory;
 
-  private final MemoryBudget budget;
-  private final RocksHealth health;
-  private final RocksOptions options;
-  private final RocksDB database;
-  private final List<ColumnFamilyHandle> handles = new ArrayList<>();
-  private final int[] familyIds;
-  private final WriteOptions writeOptions;
-  private final ReadOptions readOptions;
-  private final ReadOptions uncachedReadOptions;
-  private final FlushCoalescer flushCoalescer;
-  private final ParallelReader parallelReader = new ParallelReader();
+  /** Serializes flushes and changes of {@link #database}. Taken before this object's lock. */
+  private final Object lifecycleLock = new Object();
 
-  /** Native calls hold it shared, because a call on a closed database would crash the process. */
-  private final StampedLock closeLock = new StampedLock();
+  private final RedoLog redoLog;
+  private final List<Runnable> flushCallbacks = new ArrayList<>();
 
-  private final Set<NativeResource> openResources = ConcurrentHashMap.newKeySet();
+  /** Replaced databases, until their last snapshot or cursor is closed. */
+  private final Queue<RocksDatabase> obsoleteDatabases = new ConcurrentLinkedQueue<>();
+
+  private boolean flushScheduled;
   private boolean closed;
+  private volatile @Nullable RocksDatabase database;
 
-  RocksEngine(
-      Path directory,
-      MemoryBudget budget,
-      FailureListener listener,
-      RocksOptions.Adjuster optionsAdjuster) {
-    RocksDirectory.prepareDirectory(directory);
-    this.budget = budget;
-    health = new RocksHealth(directory, listener);
-    options = new RocksOptions(budget, optionsAdjuster);
-    if (health.isCompactionDisabled()) {
-      options
-          .getDescriptors()
-          .forEach(family -> family.getOptions().setDisableAutoCompactions(true));
-    }
-    try {
-      database =
-          RocksDB.open(
-              options.getDatabaseOptions(),
-              directory.toString(),
-              options.getDescriptors(),
-              handles);
-    } catch (RocksDBException exception) {
-      options.close();
-      throw health.translateOpenException(exception);
-    }
-    familyIds = handles.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
-    writeOptions = new WriteOptions().setDisableWAL(true);
-    readOptions = new ReadOptions();
-    uncachedReadOptions = new ReadOptions().setFillCache(false);
-    ScheduledExecutorService maintenanceExecutor =
-        Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("storage-flush").daemon().factory());
-    flushCoalescer = new FlushCoalescer(maintenanceExecutor, this::flushMemtables);
-    // The exception of a failed engine ends the probes; the listener has received it by then.
-    var _ =
-        maintenanceExecutor.scheduleWithFixedDelay(
-            this::probeHealth, 0, PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
-  }
+  /** The size of the batches that no scheduled or running flush covers. */
+  private volatile long dirtyBytes;
+
+  /** Why writes wait for a recovery. */
+  private volatile @Nullable RuntimeException failure;
+
+  private volatile @Nullable String damage;
 
   /**
-   * Opens or creates the database in {@code directory}.
+   * Whether {@link #damage} prevents recovery, so that only {@link #clear} makes the engine
+   * writable.
+   */
+  private boolean unrecoverable;
+
+  /**
+   * Opens the current generation of {@code directory}, if any.
    *
-   * @param memoryBytes the limit on all of storage's memory outside the Java heap; at least 32 MiB
-   * @throws DamagedDataException if the database is beyond use; see {@link #quarantineDirectory}
-   * @throws java.io.UncheckedIOException for other failures, such as a directory in use
+   * @throws DamagedDataException if damage prevents that
    */
-  public static RocksEngine openEngine(Path directory, long memoryBytes, FailureListener listener) {
-    return new RocksEngine(
-        directory, new MemoryBudget(memoryBytes), listener, RocksOptions.Adjuster.NONE);
-  }
-
-  /**
-   * Renames a closed, damaged database, so that {@link #openEngine} creates an empty one. Replaces
-   * the database that an earlier call left. Returns the new path.
-   */
-  public static Path quarantineDirectory(Path directory) {
-    return RocksDirectory.quarantineDirectory(directory);
-  }
-
-  /** Returns whether writes are waiting for disk space. */
-  public boolean isDiskFull() {
-    return health.isDiskFull();
-  }
-
-  /**
-   * Returns the sum of a numeric RocksDB property, such as {@code rocksdb.total-sst-files-size}.
-   */
-  public long getPropertySum(String name) {
-    return callDatabase(() -> database.getAggregatedLongProperty(name));
-  }
-
-  @Override
-  public boolean hasCorruptFile() {
-    return health.getCorruption() != null;
-  }
-
-  /** If {@link #hasCorruptFile}, marks the database as beyond use and tells the listener. */
-  public void abandonDatabase() {
-    RocksDBException corruption = health.getCorruption();
-    if (corruption != null) {
-      health.reportFailure(corruption, RocksDirectory.DAMAGE_MARKER);
-    }
-  }
-
-  @Override
-  public long getRecordCacheBytes() {
-    return budget.getRecordCacheBytes();
-  }
-
-  @Override
-  public double getFlushPhase() {
-    return ThreadLocalRandom.current().nextDouble();
-  }
-
-  @Override
-  public void runInBackground(Runnable task) {
-    var _ = CompletableFuture.runAsync(task);
-  }
-
-  RocksDB getDatabase() {
-    return database;
-  }
-
-  @SuppressWarnings("EnumOrdinal")
-  ColumnFamilyHandle getHandle(Family family) {
-    return handles.get(family.ordinal());
-  }
-
-  @Override
-  public byte @Nullable [] getValue(Family family, byte[] key) {
-    ReadOptions options = shouldFillCache(family) ? readOptions : uncachedReadOptions;
-    return this.<byte @Nullable []>callDatabase(
-        () -> database.get(getHandle(family), options, key));
-  }
-
-  /**
-   * The record cache keeps the records that are read, so their blocks would only displace metadata.
-   * A few record reads still fill the block cache, because only those cache index partitions.
-   */
-  private static boolean shouldFillCache(Family family) {
-    return family != Family.RECORDS
-        || ThreadLocalRandom.current().nextInt(RECORD_READS_PER_FILL) == 0;
-  }
-
-  @Override
-  public Cursor openCursor(Family family, byte[] startKey, byte[] endKey) {
-    return callDatabase(() -> new RocksCursor(family, startKey, endKey, null));
-  }
-
-  @Override
-  public void runReads(int count, IntConsumer read) {
-    parallelReader.runReads(count, read);
-  }
-
-  @Override
-  public void writeBatch(List<Mutation> mutations) {
-    try (WriteBatch batch = new WriteBatch(RocksBatchEncoder.encodeBatch(mutations, familyIds))) {
-      while (!callDatabase(() -> tryWrite(writeOptions, batch))) {
-        LockSupport.parkNanos(FULL_DISK_RETRY_INTERVAL.toNanos());
-        if (Thread.currentThread().isInterrupted()) {
-          throw new IllegalStateException("interrupted while a write waited for disk space");
+  RocksEngine(RocksEngineProvider provider, RocksDirectory directory) {
+    this.provider = provider;
+    this.directory = directory;
+    redoLog = provider.createRedoLog();
+    directory.deleteTemporaryFiles();
+    Path generation = directory.recoverCurrentGeneration();
+    if (generation != null) {
+      try {
+        database = provider.openDatabase(generation, RocksOptions.Mode.NORMAL);
+      } catch (UncheckedIOException exception) {
+        if (RocksErrors.isLockFailure(exception)) {
+          throw exception;
         }
+        // A node whose disk is full still starts, and serves reads.
+        database = provider.openDatabase(generation, RocksOptions.Mode.READ_ONLY);
+        recordFailure(exception);
       }
     }
   }
 
   @Override
+  public byte @Nullable [] getValue(Family family, byte[] key) {
+    return this.<byte @Nullable []>readDatabase(current -> current.getValue(family, key), null);
+  }
+
+  @Override
+  public Cursor openCursor(Family family, byte[] startKey, byte[] endKey) {
+    return readDatabase(
+        current -> current.openCursor(family, startKey, endKey), EmptyView.INSTANCE);
+  }
+
+  @Override
   public Snapshot openSnapshot() {
-    return callDatabase(RocksSnapshot::new);
+    return readDatabase(RocksDatabase::openSnapshot, EmptyView.INSTANCE);
   }
 
   @Override
-  public void flush(Runnable callback) {
-    flushCoalescer.requestFlush(callback);
+  public void runReads(int count, IntConsumer read) {
+    provider.getParallelReader().runReads(count, read);
   }
 
-  /** Flushes and closes. Later calls, on cursors and snapshots too, throw an exception. */
   @Override
-  public synchronized void close() {
+  public void runInBackground(Runnable task) {
+    provider.runInBackground(task);
+  }
+
+  @Override
+  public @Nullable String getDamage() {
+    RocksDatabase current = database;
+    return damage != null || current == null ? damage : current.getDamage();
+  }
+
+  @Nullable RuntimeException getFailure() {
+    return failure;
+  }
+
+  long getDirtyBytes() {
+    return dirtyBytes;
+  }
+
+  /** Applies {@code reader} to the current database; returns {@code emptyResult} without one. */
+  <T extends @Nullable Object> T readDatabase(Function<RocksDatabase, T> reader, T emptyResult) {
+    for (RocksDatabase current; (current = database) != null; ) {
+      try {
+        return reader.apply(current);
+      } catch (RocksDatabase.ClosedException exception) {
+        if (current.equals(database)) {
+          throw exception;
+        }
+      }
+    }
+    return emptyResult;
+  }
+
+  @Override
+  public void writeBatch(List<Mutation> mutations) {
+    RedoLog.Batch batch = RedoLog.encodeBatch(mutations);
+    try {
+      provider.retryWrite(() -> provider.hasWriteMemory() && tryWrite(batch));
+    } catch (RuntimeException exception) {
+      batch.nativeBatch().close();
+      throw exception;
+    }
+    provider.limitDirtyBytes();
+  }
+
+  @Override
+  public synchronized void flush(Runnable callback) {
+    flushCallbacks.add(callback);
+    scheduleFlush();
+  }
+
+  /** Flushes in the background, or recovers after a failure. */
+  synchronized void scheduleFlush() {
+    provider.addDirtyBytes(-dirtyBytes);
+    dirtyBytes = 0;
+    if (!flushScheduled && !closed) {
+      flushScheduled = true;
+      provider.scheduleFlush(
+          failure == null ? Duration.ZERO : RECOVERY_INTERVAL,
+          () -> runFlush().forEach(Runnable::run));
+    }
+  }
+
+  @Override
+  public void clear() {
+    provider.retryWrite(this::tryClear);
+  }
+
+  /**
+   * Detects a failed compaction, which no write or flush may report. Does not wait for the disk.
+   */
+  void checkBackgroundWork() {
+    RocksDatabase current = database;
+    if (current != null && failure == null) {
+      try {
+        current.checkBackgroundWork();
+      } catch (UncheckedIOException | DamagedDataException exception) {
+        synchronized (this) {
+          if (current.equals(database) && !closed && !unrecoverable) {
+            recordFailure(exception);
+          }
+        }
+      } catch (RocksDatabase.ClosedException exception) {
+        // The database was replaced meanwhile.
+      }
+    }
+  }
+
+  void deleteObsoleteDatabases() {
+    for (RocksDatabase obsolete : List.copyOf(obsoleteDatabases)) {
+      if (obsolete.closeIfUnused()) {
+        directory.deleteGeneration(obsolete.getDirectory());
+        obsoleteDatabases.remove(obsolete);
+      }
+    }
+  }
+
+  /** Flushes if possible. Later calls, on cursors and snapshots too, throw an exception. */
+  void close() {
+    synchronized (lifecycleLock) {
+      runFlush();
+      synchronized (this) {
+        closed = true;
+        redoLog.releaseFirstBatches(redoLog.getBatchCount());
+      }
+      obsoleteDatabases.forEach(RocksDatabase::close);
+      RocksDatabase current = database;
+      if (current != null) {
+        current.close();
+      }
+    }
+  }
+
+  private synchronized boolean tryWrite(RedoLog.Batch batch) {
     if (closed) {
+      throw new RocksDatabase.ClosedException(directory.path());
+    }
+    if (unrecoverable) {
+      throw new DamagedDataException(String.valueOf(damage));
+    }
+    if (failure != null) {
+      return false;
+    }
+    try {
+      RocksDatabase current = database;
+      if (current == null) {
+        current = openGeneration(directory.prepareGeneration());
+        database = current;
+      }
+      if (!current.tryWrite(batch.nativeBatch())) {
+        return false;
+      }
+    } catch (UncheckedIOException | DamagedDataException exception) {
+      recordFailure(exception);
+      return false;
+    }
+    redoLog.addBatch(batch);
+    if (!flushScheduled) {
+      dirtyBytes += batch.byteCount();
+      provider.addDirtyBytes(batch.byteCount());
+    }
+    return true;
+  }
+
+  private boolean tryClear() {
+    synchronized (lifecycleLock) {
+      try {
+        stopBackgroundWork();
+        directory.markGenerationsObsolete();
+        directory.deleteSubdirectory(RocksDirectory.DAMAGED_NAME);
+      } catch (UncheckedIOException exception) {
+        recordFailure(exception);
+        return false;
+      }
+      synchronized (this) {
+        replaceDatabase(null);
+        damage = null;
+        unrecoverable = false;
+        scheduleFlush();
+      }
+      return true;
+    }
+  }
+
+  /** Makes all batches durable, and returns the callbacks that are due. */
+  private List<Runnable> runFlush() {
+    synchronized (lifecycleLock) {
+      int batchCount;
+      int callbackCount;
+      synchronized (this) {
+        flushScheduled = false;
+        if (closed || unrecoverable) {
+          return List.of();
+        }
+        batchCount = redoLog.getBatchCount();
+        callbackCount = flushCallbacks.size();
+      }
+      try {
+        if (failure != null) {
+          recoverDatabase();
+        } else if (batchCount > 0) {
+          Objects.requireNonNull(database).flushMemtables();
+          synchronized (this) {
+            redoLog.releaseFirstBatches(batchCount);
+          }
+        }
+      } catch (UncheckedIOException | DamagedDataException exception) {
+        recordFailure(exception);
+        return List.of();
+      }
+      synchronized (this) {
+        List<Runnable> dueCallbacks = List.copyOf(flushCallbacks.subList(0, callbackCount));
+        flushCallbacks.subList(0, callbackCount).clear();
+        return dueCallbacks;
+      }
+    }
+  }
+
+  private synchronized void recordFailure(RuntimeException exception) {
+    if (unrecoverable) {
       return;
     }
-    flushCoalescer.close();
-    parallelReader.close();
-    // Flushes, then ends the waits of stalled writes and of flushes, which hold the lock.
-    database.cancelAllBackgroundWork(false);
-    long stamp = closeLock.writeLock();
-    try {
-      closed = true;
-      openResources.forEach(NativeResource::releaseResource);
-      handles.forEach(ColumnFamilyHandle::close);
-      database.close();
-      readOptions.close();
-      uncachedReadOptions.close();
-      writeOptions.close();
-      options.close();
-    } finally {
-      closeLock.unlockWrite(stamp);
+    if (exception instanceof DamagedDataException) {
+      damage = exception.getMessage();
     }
+    RocksDatabase current = database;
+    if (failure == null) {
+      LOGGER.warn("Storage failed, and its writes wait: {}", exception.getMessage());
+      failure = exception;
+      if (current != null) {
+        current.stopBackgroundWork(false);
+      }
+    }
+    scheduleFlush();
   }
 
-  /** Returns false if the disk is full. RocksDB polls for space and then resumes by itself. */
-  private boolean tryWrite(WriteOptions options, WriteBatch batch) throws RocksDBException {
+  /** No write changes the redo log meanwhile, because {@link #failure} is set. */
+  private void recoverDatabase() {
+    RocksDatabase failed = database;
+    stopBackgroundWork();
+    damage = getDamage();
     try {
-      database.write(options, batch);
-      health.onWriteSucceeded();
-      return true;
-    } catch (RocksDBException exception) {
-      if (health.onWriteFailed(exception)) {
-        return false;
+      replaceDatabase(
+          openGeneration(
+              failed == null
+                  ? directory.prepareGeneration()
+                  : directory.copyGeneration(failed.getDirectory())));
+      LOGGER.info("Storage resumed in {}", directory.path());
+    } catch (DamagedDataException exception) {
+      LOGGER.error("Storage cannot recover: {}", exception.getMessage());
+      synchronized (this) {
+        damage = exception.getMessage();
+        unrecoverable = true;
+        failure = null;
+        redoLog.releaseFirstBatches(redoLog.getBatchCount());
       }
       throw exception;
     }
   }
 
-  /** Writes an empty batch, so that an idle node also learns of a background error. */
-  private void probeHealth() {
-    try (WriteOptions options = new WriteOptions().setDisableWAL(true).setNoSlowdown(true);
-        WriteBatch batch = new WriteBatch()) {
-      callDatabase(() -> tryWrite(options, batch));
-    }
-  }
-
-  private boolean flushMemtables() {
-    if (health.isDiskFull()) {
-      return false;
-    }
-    return callDatabase(
-        () -> {
-          try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
-            database.flush(flushOptions, handles);
-            return true;
-          } catch (RocksDBException exception) {
-            // The next write or probe reports the cause.
-            return false;
-          }
-        });
-  }
-
-  private <T extends @Nullable Object> T callDatabase(NativeCall<T> call) {
-    long stamp = closeLock.readLock();
+  /** Opens {@code generation} and makes the redo log durable in it; deletes it if that fails. */
+  private RocksDatabase openGeneration(Path generation) {
+    RocksDatabase opened = null;
     try {
-      if (closed) {
-        throw new IllegalStateException("the storage engine is closed");
+      // The next compaction would fail on the same damage.
+      opened =
+          provider.openDatabase(
+              generation,
+              damage == null ? RocksOptions.Mode.NORMAL : RocksOptions.Mode.NO_COMPACTION);
+      replayBatches(opened);
+      return opened;
+    } catch (RuntimeException exception) {
+      if (opened != null) {
+        opened.close();
       }
-      return call.runCall();
-    } catch (RocksDBException exception) {
-      throw health.translateException(exception);
-    } finally {
-      closeLock.unlockRead(stamp);
+      directory.deleteGeneration(generation);
+      throw exception;
     }
   }
 
-  /** Native objects that are released once, by their user or when the engine closes. */
-  private abstract class NativeResource implements AutoCloseable {
-    private boolean released;
-
-    abstract void releaseResource();
-
-    final <T extends @Nullable Object> T callResource(NativeCall<T> call) {
-      if (released) {
-        throw new IllegalStateException(getClass().getSimpleName() + " is closed");
-      }
-      return callDatabase(call);
+  private void replayBatches(RocksDatabase target) {
+    for (RedoLog.Batch batch : redoLog.findMissingBatches(target)) {
+      provider.retryWrite(
+          () -> {
+            target.checkBackgroundWork();
+            return target.tryWrite(batch.nativeBatch());
+          });
     }
+    target.flushMemtables();
+  }
 
-    @Override
-    public final void close() {
-      long stamp = closeLock.readLock();
-      try {
-        if (!closed && openResources.remove(this)) {
-          released = true;
-          releaseResource();
-        }
-      } finally {
-        closeLock.unlockRead(stamp);
-      }
+  private void stopBackgroundWork() {
+    RocksDatabase current = database;
+    if (current != null) {
+      current.stopBackgroundWork(true);
     }
   }
 
-  private final class RocksSnapshot extends NativeResource implements Snapshot {
-    private final org.rocksdb.Snapshot snapshot = database.getSnapshot();
-    private final ReadOptions snapshotOptions = new ReadOptions().setSnapshot(snapshot);
-
-    private final ReadOptions uncachedOptions =
-        new ReadOptions(snapshotOptions).setFillCache(false);
-
-    RocksSnapshot() {
-      openResources.add(this);
-    }
-
-    @Override
-    public byte @Nullable [] getValue(Family family, byte[] key) {
-      ReadOptions options = shouldFillCache(family) ? snapshotOptions : uncachedOptions;
-      return this.<byte @Nullable []>callResource(
-          () -> database.get(getHandle(family), options, key));
-    }
-
-    @Override
-    public Cursor openCursor(Family family, byte[] startKey, byte[] endKey) {
-      return callResource(() -> new RocksCursor(family, startKey, endKey, snapshot));
-    }
-
-    @Override
-    public void runReads(int count, IntConsumer read) {
-      parallelReader.runReads(count, read);
-    }
-
-    @Override
-    void releaseResource() {
-      snapshotOptions.close();
-      uncachedOptions.close();
-      database.releaseSnapshot(snapshot);
-    }
-  }
-
-  private final class RocksCursor extends NativeResource implements Cursor {
-    private static final byte[] NO_BYTES = {};
-
-    private final Slice upperBound;
-    private final ReadOptions cursorOptions;
-    private final RocksIterator iterator;
-    private byte @Nullable [] pendingSeekKey;
-    private boolean exhausted;
-    private byte[] key = NO_BYTES;
-    private byte[] value = NO_BYTES;
-
-    RocksCursor(
-        Family family, byte[] startKey, byte[] endKey, org.rocksdb.@Nullable Snapshot snapshot) {
-      upperBound = new Slice(endKey);
-      cursorOptions =
-          new ReadOptions()
-              .setFillCache(false)
-              .setIterateUpperBound(upperBound)
-              .setSnapshot(snapshot);
-      iterator = database.newIterator(getHandle(family), cursorOptions);
-      pendingSeekKey = startKey;
-      openResources.add(this);
-    }
-
-    @Override
-    public boolean advanceRow() {
-      return !exhausted && callResource(this::readNextRow);
-    }
-
-    @Override
-    public byte[] getKey() {
-      return key;
-    }
-
-    @Override
-    public byte[] getValue() {
-      return value;
-    }
-
-    @Override
-    void releaseResource() {
-      iterator.close();
-      cursorOptions.close();
-      upperBound.close();
-    }
-
-    private boolean readNextRow() throws RocksDBException {
-      if (pendingSeekKey == null) {
-        iterator.next();
-      } else {
-        iterator.seek(pendingSeekKey);
-        pendingSeekKey = null;
-      }
-      if (!iterator.isValid()) {
-        exhausted = true;
-        iterator.status();
-        return false;
-      }
-      key = iterator.key();
-      value = iterator.value();
-      return true;
+  private synchronized void replaceDatabase(@Nullable RocksDatabase next) {
+    RocksDatabase previous = database;
+    database = next;
+    failure = null;
+    redoLog.releaseFirstBatches(redoLog.getBatchCount());
+    if (previous != null) {
+      obsoleteDatabases.add(previous);
     }
   }
 }

@@ -1,12 +1,11 @@
 package io.headwater.storage;
 
+import io.headwater.runtime.DescriptorBudget;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
-import java.util.Properties;
 import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -20,17 +19,16 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
+import org.rocksdb.Priority;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RateLimiterMode;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
-import org.rocksdb.SstPartitionerFixedPrefixFactory;
-import org.rocksdb.WriteBufferManager;
 
 /**
- * RocksDB's settings, and the native objects behind them. The measurements that chose them are in
- * journal/storage-layout.md.
+ * RocksDB's settings, and the native objects that a node's databases share. The measurements that
+ * chose them are in journal/storage-layout.md and journal/storage-unit.md.
  */
 final class RocksOptions implements AutoCloseable {
   /** Lets a benchmark or a test depart from the settings. */
@@ -43,6 +41,46 @@ final class RocksOptions implements AutoCloseable {
         Family family, ColumnFamilyOptions options, BlockBasedTableConfig table) {}
   }
 
+  /** How a database is opened. */
+  enum Mode {
+    NORMAL,
+    NO_COMPACTION,
+    READ_ONLY
+  }
+
+  /**
+   * The options of one database. A shared file manager could deadlock when one database closes
+   * during its recovery from a full disk and another then starts one.
+   */
+  record DatabaseOptions(DBOptions options, SstFileManager fileManager) implements AutoCloseable {
+    /**
+     * Makes a large database delete files gradually, which costs it a thread. Discarding their
+     * blocks at once delays the Raft log's syncs (journal/cpu-assignment.md).
+     */
+    void updateDeletionRate() {
+      if (fileManager.getTotalSize() > GRADUAL_DELETION_MIN_BYTES) {
+        fileManager.setDeleteRateBytesPerSecond(DELETED_BYTES_PER_SECOND);
+      }
+    }
+
+    @Override
+    public void close() {
+      options.close();
+      fileManager.close();
+    }
+  }
+
+  /** A small flush mostly waits for its syncs. */
+  static final int FLUSH_THREAD_COUNT = 4;
+
+  private static final long GRADUAL_DELETION_MIN_BYTES = 32L << 20;
+
+  /** A database has 10 descriptors besides those of its data files, and RocksDB accepts no less. */
+  private static final int MIN_OPEN_FILES = 20;
+
+  /** From this limit on, all files stay open, which saves each read a cache lookup. */
+  private static final int UNLIMITED_OPEN_FILES = 2000;
+
   /** RocksDB adjusts the rate to the demand, between a twentieth of this and all of it. */
   private static final long MAX_BACKGROUND_BYTES_PER_SECOND = 512L << 20;
 
@@ -53,7 +91,7 @@ final class RocksOptions implements AutoCloseable {
   /** While deleted files exceed this share of the live ones, further files are removed at once. */
   private static final double MAX_TRASH_RATIO = 1;
 
-  private static final long QUEUE_BASE_LEVEL_BYTES = 16L << 20;
+  private static final long MIN_BASE_LEVEL_BYTES = 4L << 20;
 
   /** Between the two values of the allocator's {@code mmap_threshold} in {@code NodeJvmOptions}. */
   private static final long ARENA_BLOCK_BYTES = 512 << 10;
@@ -67,19 +105,23 @@ final class RocksOptions implements AutoCloseable {
    */
   private static final double RECORD_LEVEL_MULTIPLIER = 4;
 
-  private static final int RECORD_SLOWDOWN_FILE_COUNT = 40;
   private static final int RECORD_STOP_FILE_COUNT = 56;
 
   private static final int BLOOM_BITS_PER_KEY = 10;
 
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
   private final MemoryBudget budget;
+  private final int replicaCount;
   private final Cache cache;
   private final DBOptions databaseOptions;
   private final List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
 
-  RocksOptions(MemoryBudget budget, Adjuster adjuster) {
+  private final List<ColumnFamilyDescriptor> descriptorsWithoutCompaction = new ArrayList<>();
+
+  RocksOptions(MemoryBudget budget, int replicaCount, Adjuster adjuster) {
     this.budget = budget;
+    this.replicaCount = replicaCount;
+    int maxOpenFiles = computeMaxOpenFiles(replicaCount);
     // This cache takes no lock, so a preempted reader delays no other.
     cache = addResource(new HyperClockCache(budget.getBlockCacheBytes(), 0, -1, false));
     databaseOptions =
@@ -89,8 +131,10 @@ final class RocksOptions implements AutoCloseable {
             .setAtomicFlush(true)
             // Otherwise a write group waits until each of its threads has had a core.
             .setAllowConcurrentMemtableWrite(false)
-            .setWriteBufferManager(
-                addResource(new WriteBufferManager(budget.getMemtableBytes(), cache)))
+            .setAvoidFlushDuringShutdown(true)
+            .setMaxOpenFiles(maxOpenFiles)
+            .setTableCacheNumshardbits(1)
+            .setMaxFileOpeningThreads(1)
             .setRateLimiter(
                 addResource(
                     new RateLimiter(
@@ -101,13 +145,16 @@ final class RocksOptions implements AutoCloseable {
                         true)))
             // Without it a whole file is written back at once, ahead of the Raft log's syncs.
             .setBytesPerSync(1 << 20)
-            .setSstFileManager(addResource(createFileManager()))
             .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 3, 4))
             .setEnableWriteThreadAdaptiveYield(false)
             .setAvoidUnnecessaryBlockingIO(true)
             .setAllowFAllocate(false)
-            .setMaxLogFileSize(16 << 20)
-            .setKeepLogFileNum(4);
+            .setStatsDumpPeriodSec(0)
+            .setStatsPersistPeriodSec(0)
+            .setMaxManifestFileSize(4 << 20)
+            .setMaxLogFileSize(1 << 20)
+            .setKeepLogFileNum(2);
+    Env.getDefault().incBackgroundThreadsIfNeeded(FLUSH_THREAD_COUNT, Priority.HIGH);
     adjuster.adjustDatabase(databaseOptions);
     for (Family family : Family.values()) {
       ColumnFamilyOptions options = createFamilyOptions(family, adjuster);
@@ -116,16 +163,26 @@ final class RocksOptions implements AutoCloseable {
               ? RocksDB.DEFAULT_COLUMN_FAMILY
               : family.name().getBytes(StandardCharsets.US_ASCII);
       descriptors.add(new ColumnFamilyDescriptor(name, options));
+      descriptorsWithoutCompaction.add(
+          new ColumnFamilyDescriptor(
+              name, addResource(new ColumnFamilyOptions(options)).setDisableAutoCompactions(true)));
     }
   }
 
-  DBOptions getDatabaseOptions() {
-    return databaseOptions;
+  DatabaseOptions createDatabaseOptions() {
+    try {
+      var fileManager =
+          new SstFileManager(Env.getDefault(), null, 0, MAX_TRASH_RATIO, DELETION_CHUNK_BYTES);
+      return new DatabaseOptions(
+          new DBOptions(databaseOptions).setSstFileManager(fileManager), fileManager);
+    } catch (RocksDBException exception) {
+      throw new IllegalStateException("RocksDB refused to create its file manager", exception);
+    }
   }
 
   /** Returns one descriptor per {@link Family}, in its order. */
-  List<ColumnFamilyDescriptor> getDescriptors() {
-    return descriptors;
+  List<ColumnFamilyDescriptor> getDescriptors(Mode mode) {
+    return mode == Mode.NORMAL ? descriptors : descriptorsWithoutCompaction;
   }
 
   @Override
@@ -135,21 +192,20 @@ final class RocksOptions implements AutoCloseable {
     }
   }
 
-  /**
-   * Deletes files gradually. Discarding their blocks at once delays the Raft log's syncs
-   * (journal/cpu-assignment.md).
-   */
-  private static SstFileManager createFileManager() {
-    try {
-      return new SstFileManager(
-          Env.getDefault(), null, DELETED_BYTES_PER_SECOND, MAX_TRASH_RATIO, DELETION_CHUNK_BYTES);
-    } catch (RocksDBException exception) {
-      throw new IllegalStateException("RocksDB refused to create its file manager", exception);
+  /** Divides half of the process's descriptor limit among the databases; -1 means no limit. */
+  private static int computeMaxOpenFiles(int replicaCount) {
+    DescriptorBudget descriptors = DescriptorBudget.readProcessLimit();
+    int fileCount = descriptors.getStoreCount() / replicaCount;
+    if (fileCount < MIN_OPEN_FILES) {
+      throw new IllegalStateException(
+          "the limit of open files (ulimit -n) is %d; a node with %d replicas needs at least %d"
+              .formatted(descriptors.limit(), replicaCount, 2L * MIN_OPEN_FILES * replicaCount));
     }
+    return fileCount >= UNLIMITED_OPEN_FILES ? -1 : fileCount;
   }
 
   private ColumnFamilyOptions createFamilyOptions(Family family, Adjuster adjuster) {
-    long memtableBytes = budget.getMemtableBytes() / 2;
+    long memtableBytes = budget.getMemtableBytes();
     BlockBasedTableConfig table =
         new BlockBasedTableConfig()
             .setBlockCache(cache)
@@ -159,17 +215,19 @@ final class RocksOptions implements AutoCloseable {
             .setMetadataBlockSize(METADATA_BLOCK_BYTES)
             .setBlockSize(family == Family.METADATA ? 4 << 10 : 8 << 10);
     ColumnFamilyOptions options =
-        addResource(createBaseOptions(family))
+        addResource(new ColumnFamilyOptions())
             .setWriteBufferSize(memtableBytes)
             .setArenaBlockSize(Math.min(memtableBytes / 16, ARENA_BLOCK_BYTES))
-            // When flushes lag, writes stop at under twice the memtable limit, within the cache.
+            // With more, RocksDB would delay writes before it stops them.
             .setMaxWriteBufferNumber(3)
-            .setMaxBytesForLevelBase(Math.max(memtableBytes, 64L << 20))
+            // About the size of the flushes that one compaction of level 0 merges.
+            .setMaxBytesForLevelBase(
+                Math.clamp(8 * memtableBytes / replicaCount, MIN_BASE_LEVEL_BYTES, 256L << 20))
             .setCompressionType(CompressionType.LZ4_COMPRESSION);
     if (family == Family.METADATA || family == Family.RECORDS) {
       table.setFilterPolicy(addResource(new BloomFilter(BLOOM_BITS_PER_KEY)));
       table.setPartitionFilters(true);
-      options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.01);
+
       // A flush leaves small files in these families; merging more at once rewrites less.
       // Replicas get the same writes, and with equal triggers would all compact at the same time.
       options.setLevel0FileNumCompactionTrigger(ThreadLocalRandom.current().nextInt(6, 11));
@@ -180,7 +238,6 @@ final class RocksOptions implements AutoCloseable {
       // Only a cache miss probes these files, so twice as many may wait for one merge.
       options
           .setLevel0FileNumCompactionTrigger(2 * options.level0FileNumCompactionTrigger())
-          .setLevel0SlowdownWritesTrigger(RECORD_SLOWDOWN_FILE_COUNT)
           .setLevel0StopWritesTrigger(RECORD_STOP_FILE_COUNT)
           .setMaxBytesForLevelBase(4 * options.maxBytesForLevelBase())
           .setMaxBytesForLevelMultiplier(RECORD_LEVEL_MULTIPLIER);
@@ -189,30 +246,12 @@ final class RocksOptions implements AutoCloseable {
       options.setBottommostCompressionOptions(
           addResource(new CompressionOptions()).setEnabled(true).setLevel(1));
     }
-    if (family == Family.QUEUE) {
-      // A file of one partition's rows overlaps no other, so it moves down without a rewrite.
-      options.setSstPartitionerFactory(
-          addResource(new SstPartitionerFixedPrefixFactory(RowKeys.SUFFIX_OFFSET)));
-      options.setMaxBytesForLevelBase(QUEUE_BASE_LEVEL_BYTES);
-    }
     adjuster.adjustFamily(family, options, table);
-    return options.setTableFormatConfig(table);
-  }
-
-  /**
-   * Each section of STATE and QUEUE is written next to its previous write. An insert hint per
-   * section saves the memtable search. The option has no Java setter.
-   */
-  private static ColumnFamilyOptions createBaseOptions(Family family) {
-    if (family != Family.STATE && family != Family.QUEUE) {
-      return new ColumnFamilyOptions();
-    }
-    Properties properties = new Properties();
-    properties.setProperty(
-        "memtable_insert_with_hint_prefix_extractor", "fixed:" + RowKeys.SUFFIX_OFFSET);
-    return Objects.requireNonNull(
-        ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties),
-        "RocksDB refused the insert hint option");
+    // RocksDB charges each retry of a delayed write again, so writes either proceed or stop.
+    return options
+        .setLevel0SlowdownWritesTrigger(options.level0StopWritesTrigger())
+        .setSoftPendingCompactionBytesLimit(options.hardPendingCompactionBytesLimit())
+        .setTableFormatConfig(table);
   }
 
   private <T extends AbstractNativeReference> T addResource(T resource) {

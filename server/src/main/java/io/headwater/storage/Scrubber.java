@@ -39,11 +39,13 @@ public final class Scrubber {
   /** About two milliseconds of reading, decompressing and hashing. */
   private static final int TASK_BYTES = 512 << 10;
 
+  private static final int MAX_STEP_LEAVES = 512;
+
   private final EnginePartitionStore store;
   private final BackgroundExecutor executor;
   private final Listener listener;
   private int nextLeaf;
-  private int stepLeafCount = 1;
+
   private long verifiedKeyCount;
   private @Nullable Step step;
   private volatile boolean cancelled;
@@ -101,7 +103,8 @@ public final class Scrubber {
 
   private long continueStep() {
     if (step == null) {
-      step = new Step(new LeafRange(nextLeaf, Math.min(Key.LEAF_COUNT, nextLeaf + stepLeafCount)));
+      step =
+          new Step(new LeafRange(nextLeaf, Math.min(Key.LEAF_COUNT, nextLeaf + MAX_STEP_LEAVES)));
     }
     Step current = step;
     long startBytes = current.readBytes;
@@ -110,9 +113,6 @@ public final class Scrubber {
       if (entry == null) {
         verifiedKeyCount += current.verifyLeaves();
         nextLeaf = current.range.end();
-        // Keys are spread evenly, so this step's size predicts the leaves that fill one task.
-        long fittingLeafCount = (long) stepLeafCount * TASK_BYTES / (current.readBytes + 1);
-        stepLeafCount = Math.clamp(fittingLeafCount, 1, 16 * stepLeafCount);
         closeStep();
         listener.onProgress(nextLeaf, verifiedKeyCount);
         break;
@@ -141,9 +141,17 @@ public final class Scrubber {
     private final TreeSummary[] recomputedLeaves;
     private long readBytes;
 
-    Step(LeafRange range) {
-      this.range = range;
-      treeSnapshot = store.openTreeSnapshot(range);
+    /** Takes the first leaves of {@code candidates} that fill one task. */
+    Step(LeafRange candidates) {
+      treeSnapshot = store.openTreeSnapshot(candidates);
+      int leafCount = 0;
+      for (long byteCount = 0;
+          leafCount < candidates.getLeafCount() && byteCount < TASK_BYTES;
+          leafCount++) {
+        TreeSummary leaf = treeSnapshot.leaves().get(leafCount);
+        byteCount += leaf.recordBytes() + leaf.keyCount() * StateCursor.METADATA_BYTES;
+      }
+      range = new LeafRange(candidates.start(), candidates.start() + leafCount);
       cursor = treeSnapshot.snapshot().openStateCursor(range);
       recomputedLeaves = new TreeSummary[range.getLeafCount()];
       Arrays.fill(recomputedLeaves, EMPTY_LEAF);

@@ -14,7 +14,7 @@ final class StateCursor implements AutoCloseable {
     }
   }
 
-  private static final int METADATA_BYTES = 48;
+  static final int METADATA_BYTES = 48;
 
   private final EngineView.Cursor metadataCursor;
   private final EngineView.Cursor recordCursor;

@@ -1,7 +1,7 @@
 /**
  * The durable state of partitions: records, hash trees, queues and indexes.
  *
- * <p>{@link io.headwater.storage.EngineNodeStore} keeps all partitions of a node in one ordered
+ * <p>{@link io.headwater.storage.EngineNodeStore} keeps each partition of a node in its own ordered
  * key-value {@link io.headwater.storage.Engine}. Only the {@code Rocks} classes know RocksDB and
  * start threads; the rest runs unchanged in the simulator.
  *

@@ -176,7 +176,7 @@ class FramesTest {
           encoder.encodeFrame(createPackets(new byte[] {0, (byte) index}), Effort.FAST));
       previous = text;
     }
-    assertThat(checksum.getValue()).isEqualTo(3500454614L);
+    assertThat(checksum.getValue()).isEqualTo(1086957407L);
   }
 
   @Test

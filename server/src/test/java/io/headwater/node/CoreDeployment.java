@@ -15,7 +15,7 @@ import io.headwater.record.Records;
 import io.headwater.record.Slots;
 import io.headwater.replication.ReplicationStatus.State;
 import io.headwater.runtime.Scheduler;
-import io.headwater.simulation.MemoryEngine;
+import io.headwater.simulation.MemoryEngineProvider;
 import io.headwater.simulation.SimulatedDisk;
 import io.headwater.simulation.SimulatedHighWaterMark;
 import io.headwater.simulation.SimulatedNetwork;
@@ -51,7 +51,7 @@ final class CoreDeployment {
     final SimulatedDisk disk = new SimulatedDisk();
     final SimulatedHighWaterMark mark = new SimulatedHighWaterMark();
     SimulatedProcess process;
-    MemoryEngine engine;
+    MemoryEngineProvider engine;
     NodeCore core;
     EngineNodeStore store;
   }
@@ -133,8 +133,8 @@ final class CoreDeployment {
     processConfigurer.accept(process);
     host.process = process;
     host.engine =
-        new MemoryEngine(
-            host.engine == null ? MemoryEngine.Image.EMPTY : host.engine.getDurableImage(),
+        new MemoryEngineProvider(
+            host.engine == null ? MemoryEngineProvider.Image.EMPTY : host.engine.getDurableImage(),
             simulator.getRandom().nextLong(),
             process.createExecutor());
     host.store = new EngineNodeStore(host.engine);
@@ -151,7 +151,6 @@ final class CoreDeployment {
                     process.createSyncScheduler(),
                     process.createExecutor()),
                 host.store,
-                () -> false,
                 siteMarkers.computeIfAbsent(name, _ -> new SimulatedSiteMarker()),
                 networkDecorator.apply(network.attach(process)),
                 simulator.splitRandom(),

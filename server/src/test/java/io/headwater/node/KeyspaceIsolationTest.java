@@ -77,7 +77,7 @@ class KeyspaceIsolationTest {
     }
     waitUntilPurged();
     if (restart) {
-      deployment.hosts.values().forEach(host -> host.engine.flush(() -> {}));
+      deployment.hosts.values().forEach(host -> host.store.openPartition(0).flush(() -> {}));
       deployment.simulator.runFor(Duration.ofSeconds(1));
       List.of("a-1", "a-2", "a-3").forEach(deployment::crashNode);
       List.of("a-1", "a-2", "a-3").forEach(deployment::startNode);

@@ -89,15 +89,13 @@ class NodeTest {
     // The slot of the key "b" is in partition 0, which a-1 leads.
     await().atMost(TIMEOUT).until(() -> sendCommand("SET b value").startsWith("+OK"));
     node.close();
-    Files.writeString(directory.resolve("a-1/store/CURRENT"), "damaged");
+    Files.writeString(directory.resolve("a-1/store/0/1/CURRENT"), "damaged");
 
     startReadyNode();
 
     await().atMost(TIMEOUT).until(() -> sendCommand("GET b").contains("value"));
-    try (var files = Files.list(directory.resolve("a-1"))) {
-      assertThat(files.filter(file -> file.getFileName().toString().startsWith("store")))
-          .hasSize(2);
-    }
+    assertThat(directory.resolve("a-1/store/0/damaged")).isNotEmptyDirectory();
+    assertThat(directory.resolve("a-1/store/1/damaged")).doesNotExist();
   }
 
   @Test

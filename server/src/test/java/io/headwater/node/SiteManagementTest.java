@@ -18,9 +18,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SiteManagementTest {
-  /**
-   * A node replaces its corrupt store only while no replica recovers, or the last copy could go.
-   */
   @Test
   void replicaWithIntactLogAndEmptyStoreIsReportedAsRecovering() {
     var deployment = new CoreDeployment(1, List.of("a"), 3, 1);

@@ -72,11 +72,6 @@ public final class MemoryEngine implements Engine {
   private Image durable;
   private int openSnapshotCount;
 
-  /** Creates an empty engine. */
-  public MemoryEngine(long seed, Executor flushExecutor) {
-    this(Image.EMPTY, seed, flushExecutor);
-  }
-
   /**
    * Creates an engine that holds {@code image}.
    *
@@ -174,10 +169,10 @@ public final class MemoryEngine implements Engine {
     };
   }
 
-  /** Returns 0, so that every read sees injected damage at once. */
   @Override
-  public long getRecordCacheBytes() {
-    return 0;
+  public synchronized void clear() {
+    current = Image.EMPTY;
+    durable = current;
   }
 
   @Override
@@ -189,13 +184,7 @@ public final class MemoryEngine implements Engine {
         });
   }
 
-  /** Flushes, as a clean shutdown does. */
-  @Override
-  public void close() {
-    makeDurable();
-  }
-
-  private synchronized void makeDurable() {
+  synchronized void makeDurable() {
     durable = current;
   }
 }

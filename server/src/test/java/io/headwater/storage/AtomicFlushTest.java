@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.RateLimiter;
 
@@ -28,31 +28,36 @@ class AtomicFlushTest {
 
   @Test
   void batchWrittenDuringAnAutomaticFlushIsDurableAtTheCallback() throws Exception {
-    try (RocksEngine engine = openEngine("original")) {
+    try (RocksEngineProvider engines = openThrottledEngines()) {
+      Engine engine = engines.openEngine(0);
       // The memtable identifiers of STATE must exceed those of the other families.
       for (int count = 0; count < 3; count++) {
         engine.writeBatch(STATE_BATCH);
-        waitForFlush(engine);
+        TestStores.waitForFlush(engine::flush);
       }
-      writeUntilAutomaticFlush(engine);
+      writeUntilAutomaticFlush(engines);
       engine.writeBatch(
           List.of(
               new Mutation.Put(
                   Family.STATE, LAST_KEY, TestStores.createRecord(0, FLUSH_BYTES_PER_SECOND))));
-      waitForFlush(engine);
-      TestStores.copyDurableFiles(engine, directory.resolve("copy"));
+      TestStores.waitForFlush(engine::flush);
+      TestStores.copyDurableFiles(engines, 0, directory.resolve("copy"));
     }
-    try (RocksEngine copy = openEngine("copy")) {
-      assertThat(copy.getValue(Family.STATE, LAST_KEY)).isNotNull();
+    try (EngineProvider copy = TestStores.openEngines(directory.resolve("copy"))) {
+      assertThat(copy.openEngine(0).getValue(Family.STATE, LAST_KEY)).isNotNull();
     }
   }
 
-  private RocksEngine openEngine(String name) {
-    return new RocksEngine(
-        directory.resolve(name),
-        new MemoryBudget(MemoryBudget.MIN_BYTES),
-        Throwable::printStackTrace,
+  private RocksEngineProvider openThrottledEngines() {
+    return new RocksEngineProvider(
+        TestStores.createConfig(directory.resolve("original"), false),
         new RocksOptions.Adjuster() {
+          @Override
+          public void adjustFamily(
+              Family family, ColumnFamilyOptions options, BlockBasedTableConfig table) {
+            options.setWriteBufferSize(1 << 20);
+          }
+
           @Override
           public void adjustDatabase(DBOptions options) {
             options.setRateLimiter(new RateLimiter(FLUSH_BYTES_PER_SECOND));
@@ -61,8 +66,9 @@ class AtomicFlushTest {
   }
 
   /** RocksDB switches memtables at the start of a write, so a STATE batch triggers the flush. */
-  private static void writeUntilAutomaticFlush(RocksEngine engine) {
-    for (int index = 0; engine.getPropertySum("rocksdb.num-immutable-mem-table") == 0; index++) {
+  private static void writeUntilAutomaticFlush(RocksEngineProvider engines) {
+    Engine engine = engines.openEngine(0);
+    for (int index = 0; engines.getPropertySum("rocksdb.num-immutable-mem-table") == 0; index++) {
       byte[] key = TestStores.createKey(index).getBytes();
       byte[] record = TestStores.createRecord(index, 8192);
       engine.writeBatch(
@@ -72,11 +78,5 @@ class AtomicFlushTest {
               .toList());
       engine.writeBatch(STATE_BATCH);
     }
-  }
-
-  private static void waitForFlush(Engine engine) throws Exception {
-    CompletableFuture<Void> flushed = new CompletableFuture<>();
-    engine.flush(() -> flushed.complete(null));
-    flushed.get(1, TimeUnit.MINUTES);
   }
 }

@@ -8,11 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.headwater.binary.ByteWriter;
-import io.headwater.binary.MalformedDataException;
 import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Records;
 import io.headwater.simulation.MemoryEngine;
+import io.headwater.simulation.MemoryEngineProvider;
 import io.headwater.storage.RowKeys.Section;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -21,16 +21,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class EngineNodeStoreTest {
-  private final MemoryEngine engine = new MemoryEngine(1, Runnable::run);
-  private final PartitionStore store = new EngineNodeStore(engine).openPartition(0);
-
-  @Test
-  void refusesUnknownFormatVersion() {
-    engine.writeBatch(List.of(new Mutation.Put(Family.STATE, RowKeys.FORMAT_KEY, new byte[] {99})));
-    assertThatThrownBy(() -> new EngineNodeStore(engine))
-        .isInstanceOf(MalformedDataException.class)
-        .hasMessageContaining("format version 99");
-  }
+  private final MemoryEngineProvider engines = new MemoryEngineProvider(1, Runnable::run);
+  private final MemoryEngine engine = engines.openEngine(0);
+  private final PartitionStore store = new EngineNodeStore(engines).openPartition(0);
 
   @Test
   void loadsTreeAfterSeveralCheckpoints() {
@@ -50,7 +43,7 @@ class EngineNodeStoreTest {
 
   @Test
   void flushesOnceTheChangesSinceTheLastFlushReachTheLimit() {
-    var limiter = new ReplayLimiter(engine, 0);
+    var limiter = new ReplayLimiter(() -> engine.flush(() -> {}));
     writeRecords(store, 1, 300);
     limiter.addChanges((int) ReplayLimiter.CHANGES_PER_FLUSH - 1);
     assertThat(engine.getDurableImage()).isSameAs(MemoryEngine.Image.EMPTY);
@@ -104,7 +97,7 @@ class EngineNodeStoreTest {
 
   @Test
   void readersShareTheCurrentVersionOfALargeRecordUntilItIsEvicted() {
-    try (var nodeStore = new EngineNodeStore(engine, 8 << 20, KeyRows.DEFAULT_PATCH_DIVISOR)) {
+    try (var nodeStore = new EngineNodeStore(engines, 8 << 20, KeyRows.DEFAULT_PATCH_DIVISOR)) {
       PartitionStore cached = nodeStore.openPartition(1);
       Key key = createKey(0);
       byte[] first = createRecord(1, Records.MIN_LARGE_BYTES);
@@ -181,7 +174,16 @@ class EngineNodeStoreTest {
                   calls.add(method.getName());
                   return method.invoke(engine, arguments);
                 });
-    PartitionStore polled = new EngineNodeStore(recordingEngine).openPartition(1);
+    var recordingEngines =
+        (EngineProvider)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {EngineProvider.class},
+                (_, method, arguments) ->
+                    method.getName().equals("openEngine")
+                        ? recordingEngine
+                        : method.invoke(engines, arguments));
+    PartitionStore polled = new EngineNodeStore(recordingEngines).openPartition(1);
     writeRecord(polled, createKey(1), 1, null);
     writeRecord(polled, createKey(2), 2, Records.createRecord(0, 60_000, new byte[0], 0, 0));
     StoreBatch batch = polled.beginBatch();
@@ -201,7 +203,7 @@ class EngineNodeStoreTest {
   }
 
   private PartitionStore reopenPartition(int partition) {
-    return new EngineNodeStore(engine).openPartition(partition);
+    return new EngineNodeStore(engines).openPartition(partition);
   }
 
   private List<byte[]> exportChunks() {

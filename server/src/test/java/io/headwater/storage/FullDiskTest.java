@@ -45,10 +45,7 @@ final class FullDiskTest {
   public static void main(String[] arguments) throws Exception {
     Path storeDirectory = Path.of(arguments[0], "store");
     Path fillerFile = Path.of(arguments[0], "filler");
-    CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
-    RocksEngine engine =
-        RocksEngine.openEngine(storeDirectory, MemoryBudget.MIN_BYTES, failure::complete);
-    try (NodeStore nodeStore = new EngineNodeStore(engine)) {
+    try (NodeStore nodeStore = new EngineNodeStore(TestStores.openEngines(storeDirectory))) {
       PartitionStore store = nodeStore.openPartition(0);
       TestStores.writeRecords(store, KEY_COUNT, PAYLOAD_BYTES);
       assertThatThrownBy(() -> Files.write(fillerFile, new byte[FILE_SYSTEM_MIB << 20]))
@@ -56,7 +53,9 @@ final class FullDiskTest {
 
       CompletableFuture<Void> flushed = new CompletableFuture<>();
       store.flush(() -> flushed.complete(null));
-      await().atMost(Duration.ofMinutes(1)).until(engine::isDiskFull);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> nodeStore.getStatus().writeFailure() != null);
       byte[] lastRecord = createRecord(KEY_COUNT, PAYLOAD_BYTES);
       CompletableFuture<Void> written =
           CompletableFuture.runAsync(
@@ -70,14 +69,13 @@ final class FullDiskTest {
       Files.delete(fillerFile);
       CompletableFuture.allOf(flushed, written).get(1, TimeUnit.MINUTES);
       waitForFlush(store);
-      await().atMost(Duration.ofMinutes(1)).until(() -> !engine.isDiskFull());
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> nodeStore.getStatus().writeFailure() == null);
     }
-    try (NodeStore nodeStore =
-        new EngineNodeStore(
-            RocksEngine.openEngine(storeDirectory, MemoryBudget.MIN_BYTES, failure::complete))) {
+    try (NodeStore nodeStore = new EngineNodeStore(TestStores.openEngines(storeDirectory))) {
       verifyRecords(nodeStore.openPartition(0), KEY_COUNT + 1);
     }
-    assertThat(failure).isNotDone();
   }
 
   private static void verifyRecords(PartitionView view, int keyCount) {

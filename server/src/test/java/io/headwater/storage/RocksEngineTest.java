@@ -7,31 +7,25 @@ import static io.headwater.storage.TestStores.writeRecord;
 import static io.headwater.storage.TestStores.writeRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
-import io.headwater.record.LeafRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,19 +34,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksEngineTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
   @TempDir Path parentDirectory;
 
-  private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
   private Path directory;
-  private RocksEngine engine;
+  private RocksEngineProvider engines;
   private NodeStore nodeStore;
   private PartitionStore store;
 
   @BeforeEach
   void openStore() {
     directory = parentDirectory.resolve("store");
-    engine = RocksEngine.openEngine(directory, MemoryBudget.MIN_BYTES, failure::complete);
-    nodeStore = new EngineNodeStore(engine);
+    engines = TestStores.openEngines(directory);
+    nodeStore = new EngineNodeStore(engines);
     store = nodeStore.openPartition(0);
   }
 
@@ -75,7 +70,22 @@ class RocksEngineTest {
   }
 
   @Test
-  void directoryInUseIsNotDamage() {
+  void refusesUnknownFormatVersion() throws Exception {
+    writeRecords(store, 1, 300);
+    waitForFlush(store);
+    RocksDatabase database = TestStores.getDatabase(engines, 0);
+    database.getNativeDatabase().put(RowKeys.FORMAT_KEY, new byte[] {99});
+    database.flushMemtables();
+    closeStore();
+    assertThatThrownBy(this::openStore)
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("format version 99");
+  }
+
+  @Test
+  void directoryInUseIsNotDamage() throws Exception {
+    writeRecords(store, 1, 300);
+    waitForFlush(store);
     assertThatThrownBy(this::openStore)
         .isInstanceOf(UncheckedIOException.class)
         .hasMessageContaining("LOCK");
@@ -90,17 +100,38 @@ class RocksEngineTest {
   }
 
   @Test
-  void simultaneousRequestsShareOneFlush() throws InterruptedException {
-    CountDownLatch flushed = new CountDownLatch(100);
-    List<Runnable> requests = new ArrayList<>();
-    for (int partition = 0; partition < 100; partition++) {
-      PartitionStore partitionStore = nodeStore.openPartition(partition);
-      writeRecord(partitionStore, createKey(1), 1, createRecord(1, 10));
-      requests.add(() -> partitionStore.flush(flushed::countDown));
+  void snapshotRetainsNoDataOfAnotherPartition() throws Exception {
+    PartitionStore idleStore = nodeStore.openPartition(1);
+    List<PartitionSnapshot> snapshots = new ArrayList<>();
+    for (int round = 1; round <= 8; round++) {
+      writeRecord(idleStore, createKey(0), round, createRecord(round, 10));
+      writeRecords(store, 100, 10_000);
+      waitForFlush(store);
+      waitForFlush(idleStore);
+      snapshots.add(idleStore.openSnapshot());
     }
-    requests.forEach(Runnable::run);
-    assertThat(flushed.await(1, TimeUnit.MINUTES)).isTrue();
-    assertThat(listFiles(".sst")).as("one file each for STATE and METADATA").hasSize(2);
+    RocksDatabase database = TestStores.getDatabase(engines, 0);
+    database
+        .getNativeDatabase()
+        .compactRange(
+            database.getHandle(Family.RECORDS), new byte[1], new RowKeys(0).getPartitionEnd());
+    await().atMost(TIMEOUT).until(() -> database.getFileBytes() < 2 << 20);
+    snapshots.forEach(PartitionSnapshot::close);
+  }
+
+  @Test
+  void clearIsDurableAndDeletesTheFilesAfterTheLastSnapshot() throws Exception {
+    writeRecords(store, 10, 300);
+    waitForFlush(store);
+    Path generation = TestStores.getDatabase(engines, 0).getDirectory();
+    try (PartitionSnapshot snapshot = store.openSnapshot()) {
+      store.clear();
+      ((RocksEngine) engines.openEngine(0)).deleteObsoleteDatabases();
+      assertThat(RocksFiles.containsDatabase(generation)).isFalse();
+      assertThat(store.getRecord(createKey(1))).isNull();
+      assertThat(snapshot.getRecord(createKey(1))).isEqualTo(createRecord(1, 300));
+    }
+    await().atMost(TIMEOUT).until(() -> Files.notExists(generation));
   }
 
   @Test
@@ -108,10 +139,7 @@ class RocksEngineTest {
     writeRecords(store, 300, 3000);
     waitForFlush(store);
     closeStore();
-    Path table = findLargestTable();
-    try (FileChannel channel = FileChannel.open(table, StandardOpenOption.WRITE)) {
-      channel.write(ByteBuffer.allocate(64), channel.size() / 2);
-    }
+    TestStores.corruptLargestFile(directory);
     openStore();
     assertThatThrownBy(
             () -> {
@@ -121,54 +149,50 @@ class RocksEngineTest {
             })
         .isInstanceOf(DamagedDataException.class)
         .hasMessageContaining("checksum");
-    assertThat(failure).isNotDone();
+    assertThat(store.getDamage()).contains("checksum");
 
-    // Overlapping files make RocksDB compact the corrupt one, after which writes fail.
-    assertThatThrownBy(
-            () -> {
-              for (int round = 0; round < 100; round++) {
-                for (int index = 1000; index < 1100; index++) {
-                  writeRecord(store, createKey(index), index, createRecord(round, 300));
-                }
-                CompletableFuture<Void> flushed = new CompletableFuture<>();
-                store.flush(() -> flushed.complete(null));
-                CompletableFuture.anyOf(flushed, failure).get(1, TimeUnit.MINUTES);
-              }
-            })
-        .isInstanceOf(DamagedDataException.class);
-    assertThat(failure.get(1, TimeUnit.MINUTES)).isInstanceOf(DamagedDataException.class);
     closeStore();
-
     openStore();
-    assertThat(engine.hasCorruptFile()).isTrue();
-    // With compactions, RocksDB stops writes at 36 files in level 0.
-    for (int round = 0; round < 40; round++) {
-      writeRecord(store, createKey(2000), 2000 + round, createRecord(round, 3000));
-      waitForFlush(store);
+    assertThat(store.getDamage()).isNull();
+    // Overlapping files make RocksDB compact the corrupt one. With compactions, it would then stop
+    // writes at 56 files in level 0.
+    Engine engine = engines.openEngine(0);
+    List<byte[]> rowKeys = List.of(new byte[1], new byte[] {1});
+    byte[] value = {};
+    for (int round = 0, damagedRoundCount = 0; damagedRoundCount < 60; round++) {
+      assertThat(round).isLessThan(2000);
+      value = createRecord(round, 30_000);
+      for (byte[] rowKey : rowKeys) {
+        engine.writeBatch(List.of(new Mutation.Put(Family.RECORDS, rowKey, value)));
+      }
+      TestStores.waitForFlush(engine::flush);
+      damagedRoundCount += store.getDamage() == null ? 0 : 1;
     }
-    assertThat(store.getRecord(createKey(2000))).isEqualTo(createRecord(39, 3000));
+    assertThat(engine.getValue(Family.RECORDS, rowKeys.getLast())).isEqualTo(value);
     assertThat(store.getRecord(createKey(0))).isEqualTo(createRecord(0, 3000));
+    await().atMost(TIMEOUT).until(() -> nodeStore.getStatus().corruptFile());
 
-    engine.abandonDatabase();
-    closeStore();
-    verifyQuarantineRecovers();
+    store.clear();
+    await().atMost(TIMEOUT).until(() -> !nodeStore.getStatus().corruptFile());
   }
 
   @ParameterizedTest
   @ValueSource(strings = {".sst", "MANIFEST", "CURRENT"})
   void missingFileIsDamage(String namePart) throws IOException {
+    writeRecords(nodeStore.openPartition(1), 10, 300);
     writeRecords(store, 10, 300);
     closeStore();
-    Files.delete(listFiles(namePart).getFirst());
+    Files.delete(TestStores.listFiles(directory.resolve("0"), namePart).getFirst());
     verifyQuarantineRecovers();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {".sst", "MANIFEST", "CURRENT"})
   void overwrittenFileIsDamage(String namePart) throws IOException {
+    writeRecords(nodeStore.openPartition(1), 10, 300);
     writeRecords(store, 10, 300);
     closeStore();
-    Path file = listFiles(namePart).getFirst();
+    Path file = TestStores.listFiles(directory.resolve("0"), namePart).getFirst();
     Files.write(file, createRecord(1, (int) Files.size(file) - 1));
     verifyQuarantineRecovers();
   }
@@ -177,10 +201,11 @@ class RocksEngineTest {
   void concurrentReadersSeeNeitherDamageNorStaleRecords() throws Exception {
     int keyCount = 8;
     // The cache is so small that readers keep refilling it while the writer commits.
-    try (RecordCache cache = new RecordCache(12 << 10, engine::runInBackground);
+    closeStore();
+    try (NodeStore smallCacheStore =
+            new EngineNodeStore(TestStores.openEngines(directory), 12 << 10, 4);
         ExecutorService readers = Executors.newFixedThreadPool(2)) {
-      PartitionStore shared =
-          new EnginePartitionStore(engine, 1, cache, 4, new ReplayLimiter(engine, 0));
+      PartitionStore shared = smallCacheStore.openPartition(1);
       AtomicLongArray committedSequences = new AtomicLongArray(keyCount);
       AtomicBoolean finished = new AtomicBoolean();
       Runnable reader =
@@ -213,23 +238,10 @@ class RocksEngineTest {
 
   private void verifyQuarantineRecovers() {
     assertThatThrownBy(this::openStore).isInstanceOf(DamagedDataException.class);
-    assertThat(RocksEngine.quarantineDirectory(directory)).isNotEmptyDirectory();
-    openStore();
-    assertThat(store.getHeader()).isNull();
-    assertThat(store.summarizeLeaves(LeafRange.ALL).keyCount()).isZero();
-  }
-
-  private Path findLargestTable() {
-    return listFiles(".sst").stream()
-        .max(Comparator.comparingLong(file -> file.toFile().length()))
-        .orElseThrow();
-  }
-
-  private List<Path> listFiles(String namePart) {
-    try (Stream<Path> files = Files.list(directory)) {
-      return files.filter(file -> file.getFileName().toString().contains(namePart)).toList();
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
+    nodeStore = RocksEngineProvider.openStore(TestStores.createConfig(directory, true));
+    assertThat(directory.resolve("0/damaged")).isNotEmptyDirectory();
+    assertThat(nodeStore.openPartition(0).getHeader()).isNull();
+    assertThat(nodeStore.openPartition(0).getKeyCount()).isZero();
+    assertThat(nodeStore.openPartition(1).getKeyCount()).isEqualTo(10);
   }
 }

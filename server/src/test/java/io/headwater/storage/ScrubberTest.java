@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.record.Key;
 import io.headwater.simulation.MemoryEngine;
+import io.headwater.simulation.MemoryEngineProvider;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,9 +24,10 @@ class ScrubberTest {
   private static final Key DAMAGED_KEY = createKey(7);
   private static final byte[] DAMAGED_ROW_KEY = new RowKeys(0).encodeKey(DAMAGED_KEY);
 
-  private final MemoryEngine engine = new MemoryEngine(1, Runnable::run);
+  private final MemoryEngineProvider engines = new MemoryEngineProvider(1, Runnable::run);
+  private final MemoryEngine engine = engines.openEngine(0);
   private final NodeStore nodeStore =
-      new EngineNodeStore(engine, 16 << 20, KeyRows.DEFAULT_PATCH_DIVISOR);
+      new EngineNodeStore(engines, 16 << 20, KeyRows.DEFAULT_PATCH_DIVISOR);
   private final PartitionStore store = nodeStore.openPartition(0);
   private final Queue<LongSupplier> tasks = new ArrayDeque<>();
   private final List<String> outcomes = new ArrayList<>();

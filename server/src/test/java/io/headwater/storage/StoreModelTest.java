@@ -9,10 +9,9 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyState;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
-import io.headwater.simulation.MemoryEngine;
+import io.headwater.simulation.MemoryEngineProvider;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,9 +28,9 @@ import org.rocksdb.RocksDBException;
 
 /** Compares both engines with {@link PartitionModel} under random operations and crashes. */
 class StoreModelTest {
-  /** Returns an engine that holds what a crash of {@code engine} would leave. */
+  /** Returns engines that hold what a crash of {@code engines} would leave. */
   private interface CrashInjector {
-    Engine crashEngine(Engine engine) throws Exception;
+    EngineProvider crashEngines(EngineProvider engines) throws Exception;
   }
 
   private static final int[] PARTITIONS = {255, 256, 16384};
@@ -45,36 +44,38 @@ class StoreModelTest {
   private final PartitionStore[] stores = new PartitionStore[PARTITIONS.length];
   private final PartitionModel[] models = new PartitionModel[PARTITIONS.length];
 
-  /** The states of all partitions since the last flush; a crash leaves one of them. */
-  private final List<PartitionModel[]> history = new ArrayList<>();
+  /** The states of each partition since its last flush; a crash leaves one of them. */
+  private final List<List<PartitionModel>> histories = new ArrayList<>();
 
   private SplittableRandom random;
-  private Engine engine;
+  private EngineProvider engines;
   private NodeStore nodeStore;
   private long sequence;
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void memoryEngineMatchesModel(long seed) throws Exception {
-    engine = new MemoryEngine(seed, Runnable::run);
+    engines = new MemoryEngineProvider(seed, Runnable::run);
     runOperations(
         seed,
         crashed ->
-            new MemoryEngine(
-                ((MemoryEngine) crashed).getDurableImage(), random.nextLong(), Runnable::run));
+            new MemoryEngineProvider(
+                ((MemoryEngineProvider) crashed).getDurableImage(),
+                random.nextLong(),
+                Runnable::run));
   }
 
   @ParameterizedTest
   @ValueSource(longs = {7, 8})
   void rocksEngineMatchesModel(long seed) throws Exception {
-    engine = openRocksEngine(directory.resolve("initial"));
-    runOperations(seed, this::crashRocksEngine);
+    engines = TestStores.openEngines(directory.resolve("initial"));
+    runOperations(seed, this::crashRocksEngines);
   }
 
   private void runOperations(long seed, CrashInjector crashInjector) throws Exception {
     random = new SplittableRandom(seed);
     Arrays.setAll(models, _ -> new PartitionModel());
-    history.add(models.clone());
+    Stream.of(models).forEach(model -> histories.add(new ArrayList<>(List.of(model))));
     openStores();
     PartitionSnapshot snapshot = stores[0].openSnapshot();
     PartitionModel snapshotModel = models[0];
@@ -84,7 +85,7 @@ class StoreModelTest {
         int choice = random.nextInt(1000);
         if (choice < 8) {
           snapshot.close();
-          engine = crashInjector.crashEngine(engine);
+          engines = crashInjector.crashEngines(engines);
           nodeStore.close();
           openStores();
           restoreModels();
@@ -94,7 +95,7 @@ class StoreModelTest {
           CompletableFuture<Void> flushed = new CompletableFuture<>();
           stores[index].flush(() -> flushed.complete(null));
           flushed.get(1, TimeUnit.MINUTES);
-          history.subList(0, history.size() - 1).clear();
+          histories.get(index).retainAll(List.of(models[index]));
         } else if (choice < 22) {
           copyPartition((index + 1) % PARTITIONS.length, index);
         } else if (choice < 50) {
@@ -117,33 +118,28 @@ class StoreModelTest {
   private void openStores() {
     // No cache, one that evicts constantly, and one that holds everything.
     long cacheBytes = List.of(0, 32 << 10, 4 << 20).get(random.nextInt(3));
-    nodeStore = new EngineNodeStore(engine, cacheBytes, KeyRows.DEFAULT_PATCH_DIVISOR);
+    nodeStore = new EngineNodeStore(engines, cacheBytes, KeyRows.DEFAULT_PATCH_DIVISOR);
     Arrays.setAll(stores, index -> nodeStore.openPartition(PARTITIONS[index]));
   }
 
   private void restoreModels() {
-    PartitionModel[] recovered =
-        history.stream()
-            .filter(
-                candidate ->
-                    IntStream.range(0, stores.length)
-                        .allMatch(
-                            index ->
-                                Arrays.equals(candidate[index].header, stores[index].getHeader())))
-            .findFirst()
-            .orElse(null);
-    assertThat(recovered).as("a state at or after the last flush").isNotNull();
-    history.clear();
-    history.add(recovered);
     for (int index = 0; index < stores.length; index++) {
-      models[index] = recovered[index];
-      models[index].verifyStore(stores[index], KEYS, random);
+      byte[] header = stores[index].getHeader();
+      PartitionModel recovered =
+          histories.get(index).stream()
+              .filter(candidate -> Arrays.equals(candidate.header, header))
+              .findFirst()
+              .orElse(null);
+      assertThat(recovered).as("a state at or after the last flush").isNotNull();
+      histories.get(index).clear();
+      recordModel(index, recovered);
+      recovered.verifyStore(stores[index], KEYS, random);
     }
   }
 
   private void recordModel(int index, PartitionModel model) {
     models[index] = model;
-    history.add(models.clone());
+    histories.get(index).add(model);
   }
 
   private void copyPartition(int sourceIndex, int targetIndex) {
@@ -239,26 +235,12 @@ class StoreModelTest {
     return bytes;
   }
 
-  /** Copies the files of the open database, which lack the contents of its memtables. */
-  private Engine crashRocksEngine(Engine crashed) throws IOException, RocksDBException {
-    RocksEngine rocksEngine = (RocksEngine) crashed;
-    rocksEngine.getDatabase().pauseBackgroundWork();
-    rocksEngine.getDatabase().disableFileDeletions();
+  private EngineProvider crashRocksEngines(EngineProvider crashed)
+      throws IOException, RocksDBException {
     Path copy = Files.createTempDirectory(directory, "crash");
-    try (Stream<Path> files = Files.list(Path.of(rocksEngine.getDatabase().getName()))) {
-      for (Path file : files.toList()) {
-        try {
-          Files.copy(file, copy.resolve(file.getFileName()));
-        } catch (NoSuchFileException exception) {
-          // The deletion of this obsolete file was already scheduled.
-        }
-      }
+    for (int partition : PARTITIONS) {
+      TestStores.copyDurableFiles(crashed, partition, copy);
     }
-    rocksEngine.getDatabase().continueBackgroundWork();
-    return openRocksEngine(copy);
-  }
-
-  private static RocksEngine openRocksEngine(Path path) {
-    return RocksEngine.openEngine(path, MemoryBudget.MIN_BYTES, Throwable::printStackTrace);
+    return TestStores.openEngines(copy);
   }
 }

@@ -8,11 +8,17 @@ import io.headwater.record.KeyState;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.rocksdb.RocksDBException;
 
@@ -54,27 +60,65 @@ final class TestStores {
   }
 
   static void waitForFlush(PartitionStore store) throws Exception {
+    waitForFlush(store::flush);
+  }
+
+  static void waitForFlush(Consumer<Runnable> flushRequest) throws Exception {
     CompletableFuture<Void> flushed = new CompletableFuture<>();
-    store.flush(() -> flushed.complete(null));
+    flushRequest.accept(() -> flushed.complete(null));
     flushed.get(1, TimeUnit.MINUTES);
   }
 
-  /** Copies the files of {@code engine} as a crash would leave them; waits for no flush. */
-  static void copyDurableFiles(RocksEngine engine, Path target)
+  static RocksEngineProvider.Config createConfig(Path directory, boolean replicated) {
+    return new RocksEngineProvider.Config(directory, MemoryBudget.MIN_BYTES, 3, replicated);
+  }
+
+  /** Opens engines that refuse damage. */
+  static RocksEngineProvider openEngines(Path directory) {
+    return new RocksEngineProvider(createConfig(directory, false), RocksOptions.Adjuster.NONE);
+  }
+
+  /** Returns null if the engine of {@code groupId} is empty. */
+  static RocksDatabase getDatabase(EngineProvider engines, int groupId) {
+    return ((RocksEngine) engines.openEngine(groupId)).readDatabase(database -> database, null);
+  }
+
+  /**
+   * Copies what a crash would leave of the engine of {@code groupId} into {@code storeDirectory}.
+   */
+  static void copyDurableFiles(EngineProvider engines, int groupId, Path storeDirectory)
       throws IOException, RocksDBException {
-    engine.getDatabase().disableFileDeletions();
-    Files.createDirectories(target);
-    try (Stream<Path> files = Files.list(Path.of(engine.getDatabase().getName()))) {
-      for (Path file : files.filter(path -> !path.toString().endsWith(".sst")).toList()) {
-        Files.copy(file, target.resolve(file.getFileName()));
-      }
+    RocksDatabase database = getDatabase(engines, groupId);
+    if (database != null) {
+      database.getNativeDatabase().disableFileDeletions();
+      Path groupDirectory =
+          Files.createDirectories(storeDirectory.resolve(Integer.toString(groupId)));
+      RocksFiles.linkDatabase(database.getDirectory(), groupDirectory.resolve("1"));
+      database.getNativeDatabase().enableFileDeletions();
     }
-    // Listed after the manifest was copied, so these include every table that it names.
-    try (Stream<Path> files = Files.list(Path.of(engine.getDatabase().getName()))) {
-      for (Path file : files.filter(path -> path.toString().endsWith(".sst")).toList()) {
-        Files.copy(file, target.resolve(file.getFileName()));
-      }
+  }
+
+  /**
+   * Returns the files below {@code directory} whose name contains {@code namePart}, largest first.
+   */
+  static List<Path> listFiles(Path directory, String namePart) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files
+          .filter(file -> file.getFileName().toString().contains(namePart))
+          .sorted(Comparator.comparingLong(file -> -file.toFile().length()))
+          .toList();
     }
-    engine.getDatabase().enableFileDeletions();
+  }
+
+  /** Overwrites bytes in the middle of the largest data file below {@code directory}. */
+  static void corruptLargestFile(Path directory) throws IOException {
+    Path file =
+        listFiles(directory, ".").stream()
+            .filter(path -> RocksFiles.isDataFile(path.getFileName().toString()))
+            .findFirst()
+            .orElseThrow();
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      channel.write(ByteBuffer.allocate(64), channel.size() / 2);
+    }
   }
 }

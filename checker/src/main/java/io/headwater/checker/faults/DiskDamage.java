@@ -78,13 +78,16 @@ public final class DiskDamage {
     invertBytes(segment, random.nextLong(findWrittenLength(segment)));
   }
 
-  /** Inverts bytes in the first half of the largest data file, where its records are. */
-  public static void corruptDataFile(LocalNode node, RandomGenerator random) throws IOException {
+  /**
+   * Inverts bytes in the first half of the largest data file, where its records are; returns it.
+   */
+  public static Path corruptDataFile(LocalNode node, RandomGenerator random) throws IOException {
     Path file =
         Collections.max(
             listFiles(node, "store", ".sst"),
             Comparator.comparingLong(path -> path.toFile().length()));
     invertBytes(file, random.nextLong(Files.size(file) / 2));
+    return file;
   }
 
   private static Path getCopyDirectory(LocalNode node) {

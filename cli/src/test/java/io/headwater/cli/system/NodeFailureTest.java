@@ -89,29 +89,17 @@ class NodeFailureTest {
     deployment.assertConvergence(data);
     LocalNode node = sites.getNode("site-a-3");
     DiskDamage.stopNode(sites, node);
-    DiskDamage.corruptDataFile(node, random);
+    Path corruptFile = DiskDamage.corruptDataFile(node, random);
     deployment.runLocal("node", "start", node.name());
     awaitCurrentNodes(3);
 
-    // The request fails if the node restarts meanwhile.
-    awaitCondition()
-        .until(() -> deployment.runAdmin(SOURCE, "tree", "rebuild", "--wait").exitCode() == 0);
+    deployment.runAdmin(SOURCE, "tree", "rebuild", "--wait").assertSuccess();
     assertThat(node.getLogFile()).content().contains("damaged");
     assertNodeAnswersCorrectly(node, data);
 
-    // Each stop flushes a new file, until a compaction reads the corrupt one.
-    awaitCondition()
-        .until(
-            () -> {
-              data.writeKeys(KEYS, VALUE_BYTES);
-              awaitCurrentNodes(3);
-              if (Files.exists(node.getDataDirectory().resolve("store.damaged"))) {
-                return true;
-              }
-              DiskDamage.stopNode(sites, node);
-              deployment.runLocal("node", "start", node.name());
-              return false;
-            });
+    awaitCondition().until(() -> Files.notExists(corruptFile));
+    data.writeKeys(KEYS, VALUE_BYTES);
+    awaitCurrentNodes(3);
     assertNodeAnswersCorrectly(node, data);
     assertThat(
             deployment
@@ -125,7 +113,7 @@ class NodeFailureTest {
   }
 
   @Test
-  void keepsAStoreWhoseCompactionFailedUntilOtherNodesAreHealthy() throws Exception {
+  void replacesAReplicaWhoseCompactionFailedWhileAnotherNodeIsDown() throws Exception {
     deployment.start(1, 3, "--set=cluster.partition_count=3", "--set=node.memory=512MiB");
     LocalDeployment sites = deployment.getLocalDeployment();
     var data = new ExpectedData(deployment.getClient(SOURCE));
@@ -133,12 +121,12 @@ class NodeFailureTest {
     LocalNode node = sites.getNode("site-a-3");
     assertNodeAnswersCorrectly(node, data);
     DiskDamage.stopNode(sites, node);
-    DiskDamage.corruptDataFile(node, random);
+    Path corruptFile = DiskDamage.corruptDataFile(node, random);
     deployment.runLocal("node", "start", node.name());
     awaitCurrentNodes(3);
     deployment.runLocal("node", "kill", "site-a-2");
 
-    // These writes fill memtables until a compaction starts, and fail while the node restarts.
+    // These writes fill memtables until a compaction starts.
     awaitCondition()
         .until(
             () -> {
@@ -147,14 +135,11 @@ class NodeFailureTest {
                       .allMatch(key -> data.sendSet(key, 500_000).join().isSuccess());
               return Files.readString(node.getLogFile()).contains("Storage failed");
             });
+    awaitCondition().until(() -> Files.notExists(corruptFile));
     awaitCondition()
-        .until(() -> deployment.getSiteStatus(SOURCE).at("/nodes/2/corrupt_file").asBoolean());
+        .until(() -> !deployment.getSiteStatus(SOURCE).at("/nodes/2/corrupt_file").asBoolean(true));
     awaitCondition().until(() -> data.sendSet("accepted", VALUE_BYTES).join().isSuccess());
-    Path replacedStore = node.getDataDirectory().resolve("store.damaged");
-    assertThat(replacedStore).doesNotExist();
-
-    deployment.runLocal("node", "start", "site-a-2");
-    awaitCondition().until(() -> Files.exists(replacedStore));
+    assertThat(node.getLogFile()).content().containsOnlyOnce("will be copied from another replica");
     assertNodeAnswersCorrectly(node, data);
   }
 

@@ -57,6 +57,11 @@ public final class Coverage {
     updateRange(range, complete -> Version.min(complete, position));
   }
 
+  /** Gives every leaf the lowest complete position of any leaf. */
+  public void extendGapToAllLeaves() {
+    openGap(LeafRange.ALL, getCompletePosition(CURRENT));
+  }
+
   public void closeGap(LeafRange range) {
     updateRange(range, _ -> CURRENT);
   }

@@ -9,7 +9,7 @@ import io.headwater.raft.RaftConfig;
 import io.headwater.replication.ReplicationConfig;
 import io.headwater.resp.ClientLimits;
 import io.headwater.runtime.Scheduler;
-import io.headwater.simulation.MemoryEngine;
+import io.headwater.simulation.MemoryEngineProvider;
 import io.headwater.simulation.SimulatedDisk;
 import io.headwater.simulation.SimulatedHighWaterMark;
 import io.headwater.simulation.SimulatedProcess;
@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 /** One node across its restarts: a {@link NodeCore} with simulated resources. */
 final class SiteNode {
   /** The log and the store of a node. */
-  record DataDirectory(SimulatedDisk disk, MemoryEngine.Image image) {}
+  record DataDirectory(SimulatedDisk disk, MemoryEngineProvider.Image image) {}
 
   private static final RaftConfig TINY_RAFT_CONFIG =
       RaftConfig.DEFAULT.withLog(new LogConfig(2 << 10, 16 << 10, 4 << 10, Duration.ofMillis(2)));
@@ -39,14 +39,14 @@ final class SiteNode {
   final String name;
   SimulatedProcess process;
   NodeCore core;
-  MemoryEngine engine;
+  MemoryEngineProvider engine;
   SimulatedDisk disk = new SimulatedDisk();
 
   /** Whether an operator has asked to remove or replace this node. */
   boolean leaving;
 
   private final Deployment deployment;
-  private MemoryEngine.Image image = MemoryEngine.Image.EMPTY;
+  private MemoryEngineProvider.Image image = MemoryEngineProvider.Image.EMPTY;
   private HighWaterMark mark = new SimulatedHighWaterMark();
   private Scheduler clientScheduler;
   private long clockOffsetMillis;
@@ -79,7 +79,8 @@ final class SiteNode {
             deployment.log.reportViolation("NoFatalError", failure + " on " + name, failure);
           }
         });
-    engine = new MemoryEngine(image, deployment.random.nextLong(), process.createExecutor());
+    engine =
+        new MemoryEngineProvider(image, deployment.random.nextLong(), process.createExecutor());
     process.addCrashListener(() -> image = engine.getDurableImage());
     clientScheduler = process.createScheduler();
     NodeResources resources =
@@ -93,7 +94,6 @@ final class SiteNode {
                 process.createScheduler(),
                 process.createExecutor()),
             ObservedStores.observeStore(new EngineNodeStore(engine), site, deployment),
-            () -> false,
             new SimulatedSiteMarker(),
             deployment.network.attach(process),
             deployment.simulator.splitRandom(),
@@ -169,7 +169,7 @@ final class SiteNode {
   }
 
   void wipeData() {
-    restoreData(new DataDirectory(new SimulatedDisk(), MemoryEngine.Image.EMPTY));
+    restoreData(new DataDirectory(new SimulatedDisk(), MemoryEngineProvider.Image.EMPTY));
   }
 
   void jumpClock(long offsetMillis) {

@@ -1,0 +1,19 @@
+package io.headwater.storage;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The condition of a node's storage.
+ *
+ * @param writeFailure the error for which some partition's writes wait, or null
+ * @param corruptFile whether a replica has a corrupt file and awaits its replacement
+ * @param fileBytes the size of the data files, including those that only snapshots retain
+ * @param compactionDebtBytes the estimated bytes that overdue compactions must rewrite
+ * @param writeStallSeconds the total time that writers have waited since the process started
+ */
+public record StoreStatus(
+    @Nullable String writeFailure,
+    boolean corruptFile,
+    long fileBytes,
+    long compactionDebtBytes,
+    double writeStallSeconds) {}
