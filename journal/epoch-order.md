@@ -31,6 +31,7 @@ it, as a reset does, so adoption, fullsync and the stored versions are unchanged
 | A sink passes a rejected claim to its source. | A rival that reaches only the sink accepts writes indefinitely. |
 | A site that is promoted again before it has exported its writes keeps its old base. | Those writes have the higher versions, and win the adoption. |
 | A source with an established stream also rejects its direct successor. | The first source restarts and serves a sink, and the returning site takes that sink back just the same. |
+| A reset does not bypass the comparison. | A reset that the isolated site had ordered overwrites the live source. The simulation found this one. |
 | "Established" means 3 s. | When all links return at once, the order of reconnection decides whether a day of the promoted site's writes is lost. Sites of 40 nodes dial every 2 s. |
 
 A raised epoch is unfollowed until a site accepts it. The first design counted it as followed, but then a long-deposed

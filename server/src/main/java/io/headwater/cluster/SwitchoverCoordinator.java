@@ -81,16 +81,29 @@ final class SwitchoverCoordinator {
     return metadata
         .readDocument()
         .thenCompose(
-            document -> {
-              if (document.epoch() == epoch
-                  && document.sourceSite().equals(context.getSiteName())) {
-                return drainForPromotion(epoch, target);
-              }
-              return CompletableFuture.completedFuture(
-                  document.epoch() > epoch && document.sourceSite().equals(target)
-                      ? new Reply(DrainResult.DRAINED, document.epoch(), null)
-                      : Reply.createUndrained(DrainResult.NOT_SOURCE));
-            });
+            document ->
+                document.epoch() == epoch && document.sourceSite().equals(context.getSiteName())
+                    ? drainForPromotion(epoch, target)
+                        .exceptionallyCompose(failure -> awaitOtherDrain(target, failure))
+                    : CompletableFuture.completedFuture(
+                        document.epoch() > epoch && document.sourceSite().equals(target)
+                            ? new Reply(DrainResult.DRAINED, document.epoch(), null)
+                            : Reply.createUndrained(DrainResult.NOT_SOURCE)));
+  }
+
+  /** After a leader change in partition 0, two nodes serve the same request, and one fails. */
+  private CompletableFuture<Reply> awaitOtherDrain(String target, Throwable failure) {
+    return context
+        .pollUntil(
+            metadata::readDocument,
+            document -> document.drain() == null,
+            context.computeDeadline(PROMOTION_DRAIN_TIMEOUT))
+        .thenCompose(
+            document ->
+                document.sourceSite().equals(target)
+                    ? CompletableFuture.completedFuture(
+                        new Reply(DrainResult.DRAINED, document.epoch(), null))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private CompletableFuture<Reply> drainForPromotion(long epoch, String target) {

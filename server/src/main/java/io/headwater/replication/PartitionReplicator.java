@@ -385,7 +385,9 @@ final class PartitionReplicator implements LeaderListener {
     long epoch = open.history().getLastEpoch();
     Runnable retry = () -> receiveOpen(remoteSite, packet, open);
     SinkMessage.Refuse refusal = gate.findRefusal(open.claim());
-    if (epoch > state.epoch && (reset || gate.admitClaim(open.claim()))) {
+    // Only a reset of another deployment's data has no epoch to compare the claim with.
+    boolean foreignReset = reset && state.history.getRootEpoch() != open.history().getRootEpoch();
+    if (epoch > state.epoch && (foreignReset || gate.admitClaim(open.claim()))) {
       changeEpoch(epoch, remoteSite, retry);
     } else if (epoch > state.epoch && refusal != null) {
       sendReply(remoteSite, packet, refusal);

@@ -61,6 +61,15 @@ final class RivalEpochTest {
   }
 
   @Test
+  void keepsTheFollowedSourceThatTheRivalTriesToReset() {
+    Operator operator = sites.deployment.operator;
+    assertThat(operator.awaitResult(operator.resetSink(sites.siteB, sites.siteC))).isPresent();
+    promoteSecondSite();
+
+    assertRivalLoses(sites.siteC);
+  }
+
+  @Test
   void keepsTheFirstSourceWhileASinkStreamsFromIt() {
     sites.connectOnly(sites.siteA, sites.siteC);
     sites.runForSeconds(5);

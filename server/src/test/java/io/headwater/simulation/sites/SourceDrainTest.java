@@ -43,6 +43,20 @@ final class SourceDrainTest {
   }
 
   @Test
+  void promotionSucceedsIfTwoSourceNodesServeItsRequest() {
+    SiteNode leader = sites.findLeader(sites.siteA);
+    dropAcknowledgements();
+    var promotion = operator.promoteSite(sites.siteB, 0);
+    sites.runForSeconds(0.5);
+
+    leader.core.findPartition(0).transferLeadership((leader.nodeId + 1) % 3);
+    sites.runForSeconds(0.3);
+    sites.deployment.packets.filter = (_, _, _, _) -> false;
+
+    assertThat(awaitCommand(promotion, 8).resultNow().drain()).isEqualTo(DrainResult.DRAINED);
+  }
+
+  @Test
   void switchoverLeavesNoLossWindow() {
     assertThat(operator.awaitResult(operator.switchSource(sites.siteA, sites.siteB))).isPresent();
     sites.waitUntilStreaming();
