@@ -77,6 +77,9 @@ final class NodeConnection {
       enqueueHandshake(ClusterClient.encodeCommand("AUTH", options.password()), true);
     }
     if (options.replicaReads()) {
+      // A node lists followers only to libraries that it knows.
+      enqueueHandshake(
+          ClusterClient.encodeCommand("CLIENT", "SETINFO", "LIB-NAME", "headwater"), false);
       enqueueHandshake(ClusterClient.encodeCommand("READONLY"), false);
     }
   }

@@ -115,8 +115,10 @@ class ClusterClientTest {
           reply.get();
         }
       }
-      assertThat(leader.commands).containsExactly("READONLY", "GET foo");
-      assertThat(follower.commands).containsExactly("READONLY", "GET foo");
+      assertThat(leader.commands)
+          .containsExactly("CLIENT SETINFO LIB-NAME headwater", "READONLY", "GET foo");
+      assertThat(follower.commands)
+          .containsExactly("CLIENT SETINFO LIB-NAME headwater", "READONLY", "GET foo");
     }
   }
 

@@ -5,6 +5,7 @@ import io.headwater.binary.MalformedDataException;
 import io.headwater.cluster.ControlMessage.Announcement;
 import io.headwater.cluster.ControlMessage.Request;
 import io.headwater.cluster.ControlMessage.Response;
+import io.headwater.command.PartitionScan;
 import io.headwater.config.Address;
 import io.headwater.keyspace.Topology;
 import io.headwater.raft.Consensus;
@@ -134,6 +135,7 @@ public final class ControlPlane {
         new DataOperations(
             context, metadata, metadataClient, calls, directory, procedures::getControl);
     dataOperations.registerHandlers(server);
+    ForwardedScans.registerHandler(server, node.getKeyValueService());
     operations =
         new SiteOperations(
             context,
@@ -179,6 +181,10 @@ public final class ControlPlane {
 
   public Topology getTopology() {
     return directory.getTopology();
+  }
+
+  public PartitionScan.Forwarder createScanForwarder() {
+    return new ForwardedScans(context, calls);
   }
 
   public SiteOperations getOperations() {

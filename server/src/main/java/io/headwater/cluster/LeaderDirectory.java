@@ -33,6 +33,8 @@ final class LeaderDirectory {
   private final ControlContext context;
   private final MetadataGroup metadata;
   private final SortedMap<Integer, Peer> livePeers = new TreeMap<>();
+  private final Map<Integer, Integer> lastLeaderNodeIds = new HashMap<>();
+  private final Map<Integer, Long> lastLocalTerms = new HashMap<>();
   private volatile Map<Integer, Leader> leaders = Map.of();
   private volatile Topology topology;
   private long publishedRevision;
@@ -41,7 +43,7 @@ final class LeaderDirectory {
   LeaderDirectory(ControlContext context, MetadataGroup metadata) {
     this.context = context;
     this.metadata = metadata;
-    topology = createTopology(context, metadata.getDocument(), livePeers, leaders);
+    topology = createTopology(metadata.getDocument());
   }
 
   /** Thread-safe. */
@@ -103,6 +105,9 @@ final class LeaderDirectory {
     livePeers.forEach(
         (nodeId, peer) -> {
           for (Claim claim : peer.announcement().claims()) {
+            if (nodeId == context.getLocalNodeId()) {
+              lastLocalTerms.put(claim.groupId(), claim.term());
+            }
             newLeaders.merge(
                 claim.groupId(),
                 new Leader(nodeId, claim.term(), claim.serving()),
@@ -110,17 +115,14 @@ final class LeaderDirectory {
           }
         });
     leaders = newLeaders;
-    Topology newTopology = createTopology(context, document, livePeers, newLeaders);
+    newLeaders.forEach((groupId, leader) -> lastLeaderNodeIds.put(groupId, leader.nodeId()));
+    Topology newTopology = createTopology(document);
     if (!newTopology.equals(topology)) {
       topology = newTopology;
     }
   }
 
-  private static Topology createTopology(
-      ControlContext context,
-      SiteMetadata document,
-      Map<Integer, Peer> livePeers,
-      Map<Integer, Leader> leaders) {
+  private Topology createTopology(SiteMetadata document) {
     Map<Integer, Topology.Node> nodes = new LinkedHashMap<>();
     for (Member member : document.members()) {
       nodes.put(member.nodeId(), createNode(context, member, livePeers));
@@ -147,7 +149,9 @@ final class LeaderDirectory {
           new Topology.Partition(
               nodes.get(leader.nodeId()),
               leader.term(),
-              serving.stream().map(nodeId -> requireNode(nodes, nodeId)).toList()));
+              serving.stream().map(nodeId -> requireNode(nodes, nodeId)).toList(),
+              nodes.get(lastLeaderNodeIds.getOrDefault(partitions.size(), RaftGroup.NO_LEADER)),
+              lastLocalTerms.getOrDefault(partitions.size(), 0L)));
     }
     return new Topology(
         context.getSiteName(),

@@ -112,6 +112,8 @@ final class LocalLeadership {
     lastAnnouncement = announcement;
     nextAnnouncementNanos = context.computeDeadline(ANNOUNCEMENT_PERIOD);
     directory.handleAnnouncement(context.getLocalNodeId(), announcement);
+    // This node's SCAN must cover a partition before other nodes name it as the owner.
+    directory.publishChanges();
     byte[] message = announcement.encode();
     for (int nodeId : metadata.getDocument().getNodeIds()) {
       if (nodeId != context.getLocalNodeId()) {

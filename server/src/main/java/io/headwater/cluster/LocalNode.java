@@ -1,5 +1,6 @@
 package io.headwater.cluster;
 
+import io.headwater.keyspace.KeyValueService;
 import io.headwater.raft.Membership;
 import io.headwater.raft.RaftGroup;
 import io.headwater.replication.ReplicationControl;
@@ -72,6 +73,8 @@ public interface LocalNode {
 
   /** Returns the number of operations that clients have submitted since the start. */
   long getOperationCount();
+
+  KeyValueService getKeyValueService();
 
   boolean isDiskFull();
 

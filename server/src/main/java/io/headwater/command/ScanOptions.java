@@ -7,6 +7,7 @@ final class ScanOptions {
   int count = 10;
   boolean omitsValues;
   @Nullable ValueType keyType;
+  byte @Nullable [] patternBytes;
   private @Nullable GlobPattern pattern;
 
   /** Parses from {@code firstIndex} on; {@code scannedType} is null for a scan of keys. */
@@ -14,7 +15,8 @@ final class ScanOptions {
     for (int index = firstIndex; index < arguments.getCount(); index++) {
       String option = arguments.getKeyword(index);
       if (option.equals("match")) {
-        pattern = new GlobPattern(arguments.getBytes(++index));
+        patternBytes = arguments.getBytes(++index);
+        pattern = new GlobPattern(patternBytes);
       } else if (option.equals("count")) {
         count = Math.clamp(arguments.parseLong(++index), 0, Integer.MAX_VALUE);
         if (count == 0) {

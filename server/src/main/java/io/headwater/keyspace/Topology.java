@@ -21,6 +21,13 @@ public record Topology(
    *
    * @param leader null while no leader is known
    * @param replicas the voters, the leader included
+   * @param lastLeader the last value of {@code leader} that was not null, if it is still a member
+   * @param lastLocalTerm the last term in which this process led the partition, or 0
    */
-  public record Partition(@Nullable Node leader, long term, List<Node> replicas) {}
+  public record Partition(
+      @Nullable Node leader,
+      long term,
+      List<Node> replicas,
+      @Nullable Node lastLeader,
+      long lastLocalTerm) {}
 }

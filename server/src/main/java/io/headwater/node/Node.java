@@ -99,6 +99,7 @@ public final class Node implements AutoCloseable {
             security,
             metrics,
             started,
+            started.createScanForwarder(),
             started::getTopology);
     stopSteps.push(clientServer::close);
     stopSteps.push(

@@ -7,6 +7,7 @@ import io.headwater.cluster.SiteOperations;
 import io.headwater.cluster.SiteStatus;
 import io.headwater.cluster.StoredMetadata;
 import io.headwater.codec.Packet;
+import io.headwater.command.PartitionScan;
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
 import io.headwater.keyspace.Failure;
@@ -155,6 +156,10 @@ public final class NodeCore implements KeyValueService {
     return controlPlane.getTopology();
   }
 
+  public PartitionScan.Forwarder createScanForwarder() {
+    return controlPlane.createScanForwarder();
+  }
+
   public SiteOperations getOperations() {
     return controlPlane.getOperations();
   }
@@ -300,6 +305,11 @@ public final class NodeCore implements KeyValueService {
     @Override
     public CompletableFuture<Integer> overrideRecovery() {
       return raftHost.overrideRecovery().thenApply(List::size);
+    }
+
+    @Override
+    public KeyValueService getKeyValueService() {
+      return NodeCore.this;
     }
 
     @Override

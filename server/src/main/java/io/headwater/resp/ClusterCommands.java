@@ -9,26 +9,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * {@code CLUSTER}. In Redis Cluster a node is either a primary or the replica of one primary; here
- * it leads some partitions and follows others. {@code SLOTS} and {@code SHARDS} can say so, while
- * {@code NODES} shows every node as a primary. See journal/client-protocol.md.
+ * {@code CLUSTER}. {@code NODES} shows every node as a primary; {@link ReplicaListing} decides
+ * which followers {@code SLOTS} and {@code SHARDS} add.
  */
 final class ClusterCommands {
-  /**
-   * Client libraries that give each node the one role in which they first meet it. With replicas
-   * listed, their cluster-wide SCAN and DBSIZE would silently leave out most nodes.
-   */
-  private static final Pattern SINGLE_ROLE_LIBRARIES = Pattern.compile("(redis|valkey)-py");
-
   private ClusterCommands() {}
 
   static void addCommands(ServerCommands table) {
     table.addQuery("cluster|slots", 2, ClusterCommands::writeSlots);
-    addView(table, "shards", ClusterCommands::writeShards);
+    table.addQuery("cluster|shards", 2, ClusterCommands::writeShards);
     addView(table, "nodes", ClusterCommands::writeNodes);
     addView(table, "info", ClusterCommands::writeInfo);
     addView(
@@ -52,10 +44,9 @@ final class ClusterCommands {
 
   private static void writeSlots(Session session, Arguments arguments, ReplyWriter reply) {
     ClusterLayout layout = new ClusterLayout(session.server.topology.get());
-    boolean ownersOnly = SINGLE_ROLE_LIBRARIES.matcher(session.libraryName).lookingAt();
     reply.writeArrayHeader(layout.ranges.size());
     for (SlotRange range : layout.ranges) {
-      List<Node> nodes = ownersOnly ? List.of(range.getOwner()) : range.nodes();
+      List<Node> nodes = ReplicaListing.listNodes(session, layout, range);
       reply.writeArrayHeader(2L + nodes.size());
       reply.writeInteger(range.firstSlot());
       reply.writeInteger(range.lastSlot());
@@ -70,11 +61,15 @@ final class ClusterCommands {
   }
 
   /** Writes one shard for each combination of owner and replicas. */
-  private static void writeShards(ClusterLayout layout, ReplyWriter reply) {
+  private static void writeShards(Session session, Arguments arguments, ReplyWriter reply) {
+    ClusterLayout layout = new ClusterLayout(session.server.topology.get());
     Map<List<Node>, List<SlotRange>> shards =
         layout.ranges.stream()
             .collect(
-                Collectors.groupingBy(SlotRange::nodes, LinkedHashMap::new, Collectors.toList()));
+                Collectors.groupingBy(
+                    range -> ReplicaListing.listNodes(session, layout, range),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
     reply.writeArrayHeader(shards.size());
     shards.forEach(
         (nodes, ranges) -> {
@@ -88,14 +83,18 @@ final class ClusterCommands {
           reply.writeBulk("nodes");
           reply.writeArrayHeader(nodes.size());
           for (Node node : nodes) {
-            reply.writeMapHeader(7);
+            boolean tls = session.server.security != null;
+            reply.writeMapHeader(tls ? 8 : 7);
             reply.writeEntry("id", layout.formatNodeId(node));
             reply.writeEntry("port", node.clientPort());
+            if (tls) {
+              reply.writeEntry("tls-port", node.clientPort());
+            }
             reply.writeEntry("ip", node.clientHost());
             reply.writeEntry("endpoint", node.clientHost());
             reply.writeEntry("role", node.equals(nodes.getFirst()) ? "master" : "replica");
             reply.writeEntry("replication-offset", 0);
-            reply.writeEntry("health", "online");
+            reply.writeEntry("health", layout.isReachable(node) ? "online" : "fail");
           }
         });
   }
@@ -103,6 +102,7 @@ final class ClusterCommands {
   private static void writeNodes(ClusterLayout layout, ReplyWriter reply) {
     StringBuilder text = new StringBuilder();
     long epoch = layout.computeEpoch();
+    String failureFlag = layout.isIsolated() ? ",fail?" : ",fail";
     for (Node node : layout.topology.nodes()) {
       boolean reachable = layout.isReachable(node);
       text.append(
@@ -112,7 +112,7 @@ final class ClusterCommands {
                   node.clientHost(),
                   node.clientPort(),
                   Routing.isLocal(layout.topology, node) ? "myself," : "",
-                  reachable ? "" : ",fail",
+                  reachable ? "" : failureFlag,
                   epoch,
                   reachable ? "connected" : "disconnected"));
       for (SlotRange range : layout.getRangesOf(node)) {

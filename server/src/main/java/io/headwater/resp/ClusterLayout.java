@@ -7,15 +7,14 @@ import io.headwater.keyspace.Topology.Node;
 import io.headwater.keyspace.Topology.Partition;
 import io.headwater.record.Slots;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
  * A topology as cluster clients see it: every slot has exactly one owner. That is the partition's
- * leader or, while none is known and reachable, a reachable replica, which holds commands until it
- * can serve or redirect them.
+ * leader or, while none is known, its last one, as a failed primary keeps its slots in Redis
+ * Cluster.
  */
 final class ClusterLayout {
   private static final Hasher64 NODE_ID_HASHER = Hashing.xxh3_64();
@@ -41,11 +40,10 @@ final class ClusterLayout {
     ranges = IntStream.range(0, topology.partitions().size()).mapToObj(this::createRange).toList();
   }
 
-  /** Returns the partitions that this node owns. */
-  BitSet getLocalPartitions() {
-    BitSet partitions = new BitSet();
-    getRangesOf(topology.localNode()).forEach(range -> partitions.set(range.partition));
-    return partitions;
+  /** Returns whether this node reaches no majority, and so cannot tell which nodes have failed. */
+  boolean isIsolated() {
+    return 2 * topology.nodes().stream().filter(this::isReachable).count()
+        <= topology.nodes().size();
   }
 
   List<SlotRange> getRangesOf(Node node) {
@@ -75,12 +73,10 @@ final class ClusterLayout {
         new ArrayList<>(partition.replicas().stream().filter(this::isReachable).toList());
     Node leader = partition.leader();
     boolean served = leader != null && isReachable(leader);
-    if (served && leader != null) {
-      nodes.removeIf(node -> node.nodeId() == leader.nodeId());
-      nodes.addFirst(leader);
-    } else if (nodes.isEmpty()) {
-      nodes.add(topology.localNode());
-    }
+    Node owner = leader != null ? leader : chooseOwner(partition);
+    nodes.removeIf(node -> node.nodeId() == owner.nodeId());
+    nodes.addFirst(owner);
+
     int partitionCount = topology.partitions().size();
     return new SlotRange(
         index,
@@ -88,5 +84,17 @@ final class ClusterLayout {
         Slots.getFirstSlot(index + 1, partitionCount) - 1,
         served,
         nodes);
+  }
+
+  /** An isolated node names another replica, which can redirect the client to the new leader. */
+  private Node chooseOwner(Partition leaderless) {
+    Node lastLeader = leaderless.lastLeader();
+    if (lastLeader != null && !(Routing.isLocal(topology, lastLeader) && isIsolated())) {
+      return lastLeader;
+    }
+    return leaderless.replicas().stream()
+        .filter(node -> !Routing.isLocal(topology, node))
+        .findFirst()
+        .orElse(topology.localNode());
   }
 }

@@ -12,8 +12,11 @@ import java.util.concurrent.ConcurrentHashMap;
  * the new leaders only from redirects, so the node answers until requests for keys stop arriving.
  */
 final class ConnectionDrainer {
-  private static final Duration QUIET_PERIOD = Duration.ofMillis(200);
-  private static final Duration REDIRECT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration QUIET_PERIOD = Duration.ofMillis(500);
+
+  /** Lettuce follows a redirect without recording it, and reads the topology at most every 5 s. */
+  private static final Duration REDIRECT_TIMEOUT = Duration.ofSeconds(7);
+
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 

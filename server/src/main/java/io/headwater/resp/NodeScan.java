@@ -4,12 +4,14 @@ import io.headwater.command.Command.Access;
 import io.headwater.command.Command.KeyPositions;
 import io.headwater.command.CommandException;
 import io.headwater.command.KeyScan;
+import io.headwater.command.PartitionScan;
 import io.headwater.command.ReplyWriter;
 import io.headwater.command.Task;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Topology;
 import io.headwater.record.Key;
 import io.headwater.record.Slots;
+import io.headwater.resp.ClusterLayout.SlotRange;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -19,8 +21,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs {@code SCAN} or {@code DBSIZE} over the partitions that {@link ClusterLayout} shows for this
- * node. One without a leader fails the command instead of being left out.
+ * Runs {@code SCAN} over the partitions of the {@link ScanScope}, or {@code DBSIZE} over those that
+ * this node leads. One without a leader fails the command instead of being left out.
  */
 final class NodeScan {
   /** A {@code SCAN} continues in the next partition while it has fewer keys than this. */
@@ -29,10 +31,10 @@ final class NodeScan {
   private final Connection connection;
   private final Request request;
   private final int partitionCount;
-  private final BitSet ownedPartitions;
-  private final List<Key> keys = new ArrayList<>();
+  private final Topology topology;
+  private final List<byte[]> keys = new ArrayList<>();
   private long keyCount;
-  private int countedPartitionCount;
+  private int uncountedPartitionCount;
 
   /** Reads a {@code result} from a partition instead of writing a reply. */
   private static final class PartitionTask<T> implements Task {
@@ -62,9 +64,8 @@ final class NodeScan {
   private NodeScan(Session session, Request request) {
     connection = session.connection;
     this.request = request;
-    Topology topology = session.server.topology.get();
+    topology = session.server.topology.get();
     partitionCount = topology.partitions().size();
-    ownedPartitions = new ClusterLayout(topology).getLocalPartitions();
   }
 
   static void addCommands(ServerCommands table) {
@@ -83,47 +84,98 @@ final class NodeScan {
         (session, arguments, request) -> {
           KeyScan scan = new KeyScan(arguments);
           session.connection.runAlone(
-              request, () -> new NodeScan(session, request).scanKeys(scan, scan.getPartition()));
+              request, () -> new NodeScan(session, request).startScan(scan));
         });
   }
 
   /** Reads all partitions at once, so that they share one round trip to the peers. */
   private void countKeys() {
+    List<SlotRange> ranges =
+        new ClusterLayout(topology)
+            .ranges.stream()
+                .filter(range -> !range.served() || Routing.isLocal(topology, range.getOwner()))
+                .toList();
+    uncountedPartitionCount = ranges.size();
     finishCountIfComplete();
-    ownedPartitions.stream()
-        .forEach(partition -> readPartition(partition, Keyspace::getKeyCount, this::addCount));
+    for (SlotRange range : ranges) {
+      readPartition(range.partition(), Keyspace::getKeyCount, count -> addCount(range, count));
+    }
   }
 
-  private void addCount(long partitionKeyCount) {
-    keyCount += partitionKeyCount;
-    countedPartitionCount++;
+  /** A partition that had no leader counts only at the node that has won its election. */
+  private void addCount(SlotRange range, long partitionKeyCount) {
+    if (range.served()
+        || Routing.chooseRoute(connection.server.topology.get(), range.firstSlot(), false, false)
+            == Routing.Route.LOCAL) {
+      keyCount += partitionKeyCount;
+    }
+    uncountedPartitionCount--;
     finishCountIfComplete();
   }
 
   private void finishCountIfComplete() {
-    if (countedPartitionCount == ownedPartitions.cardinality()) {
+    if (uncountedPartitionCount == 0) {
       request.reply.writeInteger(keyCount);
       connection.finishRequest(request);
     }
   }
 
-  private void scanKeys(KeyScan scan, int firstPartition) {
-    int partition = ownedPartitions.nextSetBit(firstPartition);
+  private void startScan(KeyScan scan) {
+    BitSet partitions = connection.server.scanScope.getPartitions(topology);
+    int partition = scan.getPartition();
+    // A partition that a long scan has begun is finished, even if it has left the scope.
+    if (partition < partitionCount && scan.createPartitionScan(partition).cursor() != 0) {
+      partitions.set(partition);
+    }
+    scanKeys(scan, partitions, partition);
+  }
+
+  private void scanKeys(KeyScan scan, BitSet partitions, int firstPartition) {
+    int partition = partitions.nextSetBit(firstPartition);
     if (partition < 0 || keys.size() >= MIN_PAGE_KEY_COUNT) {
       finishScan(Math.max(0, partition), 0);
       return;
     }
-    readPartition(
+    readPage(
         partition,
-        keyspace -> scan.readPage(keyspace, partition),
+        scan.createPartitionScan(partition),
         page -> {
           keys.addAll(page.keys());
           if (page.nextCursor() == 0) {
-            scanKeys(scan, partition + 1);
+            scanKeys(scan, partitions, partition + 1);
           } else {
             finishScan(partition, page.nextCursor());
           }
         });
+  }
+
+  private void readPage(
+      int partition, PartitionScan scan, Consumer<PartitionScan.Page> continuation) {
+    int slot = Slots.getFirstSlot(partition, partitionCount);
+    if (Routing.chooseRoute(topology, slot, false, true) != Routing.Route.REDIRECT) {
+      readPartition(partition, scan::readPage, continuation);
+      return;
+    }
+    var _ =
+        connection
+            .server
+            .scanForwarder
+            .forwardScan(partition, scan)
+            .whenCompleteAsync(
+                (page, failure) -> {
+                  if (failure == null) {
+                    continuation.accept(page);
+                  } else {
+                    failRequest(partition);
+                  }
+                },
+                connection.channel.eventLoop());
+  }
+
+  private void failRequest(int partition) {
+    request.reply.setError(
+        "TRYAGAIN Partition " + partition + " is unavailable or has moved to another node");
+    connection.finishRequest(request);
   }
 
   private void finishScan(int partition, long partitionCursor) {
@@ -146,9 +198,7 @@ final class NodeScan {
             return; // Another partition has failed.
           }
           if (partitionRequest.reply.isError()) {
-            request.reply.setError(
-                "TRYAGAIN Partition " + partition + " is unavailable or has moved to another node");
-            connection.finishRequest(request);
+            failRequest(partition);
           } else {
             continuation.accept(Objects.requireNonNull(task.result));
           }

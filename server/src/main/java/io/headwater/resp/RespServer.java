@@ -1,5 +1,6 @@
 package io.headwater.resp;
 
+import io.headwater.command.PartitionScan;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Topology;
 import io.headwater.resp.ClientMetrics.Counter;
@@ -48,6 +49,7 @@ public final class RespServer implements AutoCloseable {
   private final int maxConnectionCount;
   private final Channel listener;
   private final Future<?> samplingTask;
+  private final Future<?> scanScopeTask;
 
   /**
    * Listens on {@code address} and serves clients on {@code eventLoops}.
@@ -66,9 +68,12 @@ public final class RespServer implements AutoCloseable {
       @Nullable NodeSecurity security,
       ClientMetrics metrics,
       KeyValueService service,
+      PartitionScan.Forwarder scanForwarder,
       Supplier<Topology> topology) {
     return new RespServer(
-        address, eventLoops, new ServerState(service, topology, limits, security, metrics));
+        address,
+        eventLoops,
+        new ServerState(service, scanForwarder, topology, limits, security, metrics));
   }
 
   private RespServer(InetSocketAddress address, EventLoopGroup eventLoops, ServerState state) {
@@ -116,6 +121,12 @@ public final class RespServer implements AutoCloseable {
               .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()),
           new IOException(bound.cause()));
     }
+    scanScopeTask =
+        eventLoops.scheduleWithFixedDelay(
+            state.scanScope::releasePartitions,
+            ScanScope.POLL_INTERVAL_MILLIS,
+            ScanScope.POLL_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
     long intervalMillis = ClientMetrics.SAMPLE_INTERVAL.toMillis();
     samplingTask =
         eventLoops.scheduleAtFixedRate(
@@ -131,7 +142,7 @@ public final class RespServer implements AutoCloseable {
     return state.metrics;
   }
 
-  /** Closes the port, and each connection once its client has moved on. Blocks for up to 4 s. */
+  /** Closes the port, and each connection once its client has moved on. Blocks for up to 9 s. */
   public void drainConnections() {
     listener.close().awaitUninterruptibly();
     try {
@@ -145,6 +156,7 @@ public final class RespServer implements AutoCloseable {
   @Override
   public void close() {
     samplingTask.cancel(false);
+    scanScopeTask.cancel(false);
     listener.close().awaitUninterruptibly();
     drainer.closeConnections();
   }

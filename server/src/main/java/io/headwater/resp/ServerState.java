@@ -1,6 +1,7 @@
 package io.headwater.resp;
 
 import io.headwater.command.CommandTable;
+import io.headwater.command.PartitionScan;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Topology;
 import io.headwater.security.NodeSecurity;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class ServerState {
   final KeyValueService service;
   final Supplier<Topology> topology;
+  final PartitionScan.Forwarder scanForwarder;
+  final ScanScope scanScope;
   final ClientLimits limits;
   final @Nullable NodeSecurity security;
   final ClientMetrics metrics;
@@ -24,12 +27,15 @@ final class ServerState {
 
   ServerState(
       KeyValueService service,
+      PartitionScan.Forwarder scanForwarder,
       Supplier<Topology> topology,
       ClientLimits limits,
       @Nullable NodeSecurity security,
       ClientMetrics metrics) {
     this.service = service;
     this.topology = topology;
+    this.scanForwarder = scanForwarder;
+    this.scanScope = new ScanScope(topology, scanForwarder, System::nanoTime);
     this.limits = limits;
     this.security = security;
     this.metrics = metrics;

@@ -113,7 +113,7 @@ class RoutingTest {
   }
 
   @Test
-  void scansAndCountsOnlyThePartitionsThatTheNodeLeads() throws IOException {
+  void countsThePartitionsThatTheNodeLeadsAndAlsoScansThoseThatItLed() throws IOException {
     List<String> keys = IntStream.range(0, 500).mapToObj(index -> "key" + index).toList();
     client.callCommands(keys.stream().map(key -> "SET " + key + " 1").toArray(String[]::new));
     server.setLeaders(false, partition -> (partition + 1) % 3);
@@ -133,13 +133,13 @@ class RoutingTest {
       scanned.addAll(page.getElement(1).getTexts());
       cursor = page.getElement(0).text();
     } while (!cursor.equals("0"));
-    assertThat(scanned).containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(scanned).containsExactlyInAnyOrderElementsOf(keys);
     assertThat(client.callCommands("DBSIZE")).containsExactly(":" + expected.size());
   }
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
-  void everyViewGivesEachSlotOneReachableOwner(int protocol) throws IOException {
+  void everyViewGivesEachSlotItsLastLeaderAsItsOnlyNode(int protocol) throws IOException {
     // Partitions 0 and 4 have no leader, and the leader of partition 2 is unreachable.
     server.setLeaders(false, partition -> partition % 4 - 1, 1);
     client.callCommand("HELLO " + protocol);
@@ -148,7 +148,7 @@ class RoutingTest {
         List.of(
             "0-2730 " + local,
             "2731-5461 " + local,
-            "5462-8191 " + local,
+            "5462-8191 127.0.0.1:1",
             "8192-10922 127.0.0.1:2",
             "10923-13653 " + local,
             "13654-16383 " + local);
@@ -158,7 +158,7 @@ class RoutingTest {
             range ->
                 assertThat(range.toString())
                     .matches(
-                        "\\*\\[:\\d+, :\\d+(, \\*\\[\\$127.0.0.1, :\\d+, \\$[0-9a-f]{40}, [*%]\\[]]){2}]"))
+                        "\\*\\[:\\d+, :\\d+(, \\*\\[\\$127.0.0.1, :\\d+, \\$[0-9a-f]{40}, [*%]\\[]])]"))
         .map(
             range ->
                 "%s-%s 127.0.0.1:%s"
@@ -198,11 +198,34 @@ class RoutingTest {
   }
 
   @Test
-  void listsNoReplicasToLibrariesThatGiveEachNodeOneRole() throws IOException {
-    client.callCommand("CLIENT SETINFO LIB-NAME redis-py");
+  void isolatedNodeClaimsNoSlot() throws IOException {
+    server.setLeaders(false, _ -> TestServer.NO_LEADER, 1, 2);
+
+    assertThat(client.callCommand("CLUSTER NODES").text().lines().toList().getFirst())
+        .contains("myself")
+        .endsWith(" connected");
+    assertThat(client.callCommands("SCAN 0").getFirst()).startsWith("-TRYAGAIN");
+  }
+
+  @Test
+  void givesIoredisADistinctNodeListForEachPartition() throws IOException {
+    client.callCommand("CLIENT SETNAME ioredis-cluster(refresher)");
+
+    assertThat(client.callCommand("CLUSTER SLOTS").elements())
+        .map(range -> range.elements().stream().skip(2).toList().toString())
+        .hasSize(TestServer.PARTITION_COUNT)
+        .doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"redis-py, 1", "GlideJS, 1", "node-redis, 1", "jedis, 3"})
+  void listsFollowersOnlyToLibrariesThatAcceptTwoRoles(String library, int nodeCount)
+      throws IOException {
+    client.callCommand("CLIENT SETINFO LIB-NAME " + library);
+
     assertThat(client.callCommand("CLUSTER SLOTS").elements())
         .map(range -> range.elements().size())
-        .containsOnly(3);
+        .containsOnly(2 + nodeCount);
   }
 
   @Test
@@ -244,6 +267,7 @@ class RoutingTest {
                     null,
                     new ClientMetrics(),
                     server.service,
+                    TestServer.NO_FORWARDER,
                     () -> server.topology))
         .isInstanceOf(UncheckedIOException.class)
         .hasMessageContaining(address.getHostString() + ":" + address.getPort());

@@ -1,5 +1,6 @@
 package io.headwater.resp;
 
+import io.headwater.command.PartitionScan;
 import io.headwater.keyspace.Topology;
 import io.headwater.keyspace.Topology.Node;
 import io.headwater.keyspace.Topology.Partition;
@@ -11,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -19,6 +21,7 @@ import java.util.stream.IntStream;
 final class TestServer implements AutoCloseable {
   static final int PARTITION_COUNT = 6;
   static final int NO_LEADER = -1;
+  static final PartitionScan.Forwarder NO_FORWARDER = (_, _) -> new CompletableFuture<>();
 
   final MemoryService service = new MemoryService();
   final ClientMetrics metrics = new ClientMetrics();
@@ -34,7 +37,9 @@ final class TestServer implements AutoCloseable {
 
   TestServer(ClientLimits limits) {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server = RespServer.start(address, eventLoops, limits, null, metrics, service, () -> topology);
+    server =
+        RespServer.start(
+            address, eventLoops, limits, null, metrics, service, NO_FORWARDER, () -> topology);
     setLeaders(false, _ -> 0);
   }
 
@@ -49,8 +54,10 @@ final class TestServer implements AutoCloseable {
     List<Partition> partitions =
         IntStream.range(0, PARTITION_COUNT)
             .map(leaderOfPartition)
-            .mapToObj(
-                leader -> new Partition(leader == NO_LEADER ? null : nodes.get(leader), 1, nodes))
+            .mapToObj(leader -> leader == NO_LEADER ? null : nodes.get(leader))
+            .map(
+                leader ->
+                    new Partition(leader, 1, nodes, leader == null ? nodes.getFirst() : leader, 1))
             .toList();
     topology = new Topology("site-a", sink, nodes.getFirst(), nodes, partitions);
   }

@@ -18,8 +18,6 @@ import io.lettuce.core.cluster.models.partitions.RedisClusterNode;
 import io.lettuce.core.cluster.models.partitions.RedisClusterNode.NodeFlag;
 import io.lettuce.core.models.command.CommandDetailParser;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +38,6 @@ import redis.clients.jedis.exceptions.JedisDataException;
 class ClientCompatibilityTest {
   private static final String SINK = "site-b";
   private static final List<String> KEYS = createKeys("key", 200);
-  private static final Path NODE_PROJECT = Path.of("src/test/node");
 
   @RegisterExtension final TestDeployment deployment = new TestDeployment();
 
@@ -66,14 +63,8 @@ class ClientCompatibilityTest {
     assertThat(source.mget(KEYS.toArray(String[]::new)))
         .map(entry -> entry.getValue())
         .isEqualTo(KEYS);
-    // Leaders may still be moving, which a scan of all nodes does not tolerate.
-    awaitCondition()
-        .untilAsserted(
-            () -> {
-              assertThat(ScanIterator.scan(source).stream())
-                  .containsExactlyInAnyOrderElementsOf(KEYS);
-              assertThat(source.dbsize()).isEqualTo(KEYS.size());
-            });
+    assertThat(ScanIterator.scan(source).stream()).hasSameElementsAs(KEYS);
+    awaitCondition().untilAsserted(() -> assertThat(source.dbsize()).isEqualTo(KEYS.size()));
     assertThat(CommandDetailParser.parse(source.commandInfo("mset")).getFirst().getKeyStepCount())
         .isEqualTo(2);
 
@@ -165,14 +156,11 @@ class ClientCompatibilityTest {
 
   @Test
   void ioredisWorksOnBothSites() throws Exception {
-    var node = ExternalProgram.findProgram("node", deployment.getScratchDirectory());
-    ExternalProgram.requireInstalled(
-        Files.isDirectory(NODE_PROJECT.resolve("node_modules/ioredis")),
-        "ioredis is missing; run: npm ci --prefix cli/src/test/node");
+    var node = ExternalProgram.findNodeJs(deployment.getScratchDirectory());
     startSites();
     assertThat(
             node.runProgram(
-                NODE_PROJECT.resolve("ioredis-check.js").toString(),
+                ExternalProgram.NODE_PROJECT.resolve("ioredis-check.js").toString(),
                 sourceNodes.getFirst().getClientAddress(),
                 sinkNode.getClientAddress()))
         .isEqualTo("checked 200 keys\n");

@@ -17,6 +17,16 @@ import org.junit.jupiter.api.Assumptions;
 
 /** A program that is not part of the build, such as {@code valkey-cli} or {@code node}. */
 record ExternalProgram(Path executable, Path scratchDirectory) {
+  static final Path NODE_PROJECT = Path.of("src/test/node");
+
+  /** Finds {@code node}, and requires the packages of {@link #NODE_PROJECT}. */
+  static ExternalProgram findNodeJs(Path scratchDirectory) {
+    requireInstalled(
+        Files.isDirectory(NODE_PROJECT.resolve("node_modules")),
+        "the Node.js clients are missing; run: npm ci --prefix cli/src/test/node");
+    return findProgram("node", scratchDirectory);
+  }
+
   /** Looks {@code name} up in $VALKEY_BIN and on $PATH; see {@link #requireInstalled}. */
   static ExternalProgram findProgram(String name, Path scratchDirectory) {
     Optional<Path> executable =

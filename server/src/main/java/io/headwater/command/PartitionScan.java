@@ -1,0 +1,66 @@
+package io.headwater.command;
+
+import io.headwater.keyspace.Keyspace;
+import io.headwater.record.Key;
+import io.headwater.record.Records;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a {@code SCAN} that runs in one partition.
+ *
+ * @param cursor see {@link Keyspace#scanKeys}
+ * @param pattern null matches every key
+ * @param typeCode null matches every type
+ */
+public record PartitionScan(
+    long cursor, int count, byte @Nullable [] pattern, @Nullable Integer typeCode) {
+  /** The largest {@code count} that takes effect. */
+  private static final int MAX_COUNT = 10_000;
+
+  /** The number of keys between checks of the page's size in bytes. */
+  private static final int STEP_KEY_COUNT = 256;
+
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+
+  /** The result; {@code nextCursor} is 0 at the end of the partition. */
+  public record Page(List<byte[]> keys, long nextCursor) {}
+
+  /** Runs a scan on the node that leads its partition. Thread-safe. */
+  @FunctionalInterface
+  public interface Forwarder {
+    CompletableFuture<Page> forwardScan(int partition, PartitionScan scan);
+  }
+
+  public Page readPage(Keyspace keyspace) {
+    GlobPattern glob = pattern == null ? null : new GlobPattern(pattern);
+    long nextCursor = cursor;
+    List<byte[]> keys = new ArrayList<>();
+    List<Key> visited = new ArrayList<>();
+    int remainingCount = Math.min(count, MAX_COUNT);
+    long pageBytes = 0;
+    do {
+      visited.clear();
+      nextCursor =
+          keyspace.scanKeys(nextCursor, Math.min(remainingCount, STEP_KEY_COUNT), visited::add);
+      remainingCount -= Math.max(1, visited.size());
+      for (Key key : visited) {
+        if ((glob == null || glob.matchesText(key.getBytes())) && matchesType(keyspace, key)) {
+          keys.add(key.getBytes());
+          pageBytes += key.getBytes().length;
+        }
+      }
+    } while (nextCursor != 0 && remainingCount > 0 && pageBytes < MAX_PAGE_BYTES);
+    return new Page(keys, nextCursor);
+  }
+
+  private boolean matchesType(Keyspace keyspace, Key key) {
+    if (typeCode == null) {
+      return true;
+    }
+    byte[] record = keyspace.getRecord(key);
+    return record != null && Records.getType(record) == typeCode;
+  }
+}
