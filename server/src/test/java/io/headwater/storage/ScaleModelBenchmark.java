@@ -1,0 +1,281 @@
+package io.headwater.storage;
+
+import io.headwater.binary.ByteWriter;
+import io.headwater.codec.Deltas;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
+import io.headwater.record.LeafRange;
+import io.headwater.record.Records;
+import io.headwater.record.Version;
+import io.headwater.workload.GameWorkload;
+import io.headwater.workload.GameWorkload.Write;
+import io.headwater.workload.GameWorkload.WriteType;
+import io.headwater.workload.ValueFormat;
+import io.headwater.workload.WorkloadConfig;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Measures the store as a 1/512 model of a node with 250 million keys, 375,000 sessions and 37,500
+ * applied writes/s. Keys, sessions, memory, the flush interval and the sizes of levels and files
+ * are divided alike, so the LSM tree has its real depth. Writes are applied as a follower applies
+ * them. Linux only. The argument is an empty directory; options are system properties (see the
+ * fields and {@link ScaleModelStore}). Results are in journal/write-back.md.
+ */
+final class ScaleModelBenchmark {
+  private static final int SCALE = ScaleModelStore.SCALE;
+  private static final int PLAYER_COUNT = 62_500_000 / SCALE;
+  private static final int WRITES_PER_SECOND = 37_500 / SCALE;
+
+  /** A loaded profile or inventory has the patch of up to this many earlier writes. */
+  private static final int MAX_INITIAL_AGE = 60;
+
+  private static final int READ_COUNT = 30_000;
+
+  private final int roundCount = Integer.getInteger("rounds", 4);
+  private final int writesPerRound = Integer.getInteger("writes", 2_000_000);
+  private final int batchSize = Integer.getInteger("batch", 2);
+  private final int writesPerFlush =
+      WRITES_PER_SECOND * Integer.getInteger("flushSeconds", ScaleModelStore.FLUSH_SECONDS);
+  private final GameWorkload workload =
+      new GameWorkload(
+          new WorkloadConfig(
+              Long.getLong("seed", 1),
+              PLAYER_COUNT,
+              WorkloadConfig.Writers.valueOf(System.getProperty("writers", "SESSIONS")),
+              ValueFormat.valueOf(System.getProperty("format", "JSON")),
+              375_000 / SCALE,
+              WorkloadConfig.DEFAULT_WRITES_PER_SESSION));
+  private final int[] profileVersions = new int[PLAYER_COUNT];
+  private final ScaleModelStore model;
+  private final PartitionStore store;
+  private long sequence;
+
+  /** A write with either its delta or its whole record; a delete has neither. */
+  private record Change(Key key, byte[] delta, byte[] record) {}
+
+  private ScaleModelBenchmark(ScaleModelStore model) {
+    this.model = model;
+    store = model.getPartition();
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    try (var model = new ScaleModelStore(Path.of(arguments[0]))) {
+      var benchmark = new ScaleModelBenchmark(model);
+      benchmark.loadRecords();
+      for (int round = 0; round < benchmark.roundCount; round++) {
+        benchmark.measureWrites();
+      }
+      benchmark.measureUncachedReads();
+      benchmark.measureScans();
+    }
+  }
+
+  private void loadRecords() throws Exception {
+    for (int player = 0; player < PLAYER_COUNT; player++) {
+      List<Change> changes = new ArrayList<>();
+      for (WriteType type : List.of(WriteType.SET_PROFILE, WriteType.HSET_INVENTORY)) {
+        Change initial = createChange(new Write(type, player, 0));
+        byte[] base = buildRecord(new Write(type, player, player % (MAX_INITIAL_AGE + 1)));
+        changes.add(new Change(initial.key, null, base));
+        changes.add(new Change(initial.key, Deltas.encodeDelta(base, initial.record), null));
+      }
+      changes.add(createChange(new Write(WriteType.SET_MATCH, 2L * player, 0)));
+      changes.add(createChange(new Write(WriteType.SET_MATCH, 2L * player + 1, 0)));
+      applyBatch(changes);
+      trimQueueAndTombstones(sequence);
+      if (player % 500 == 0) {
+        model.flushAndCompact();
+      }
+    }
+    model.flushAndCompact();
+    System.out.printf("load: written bytes %s, %s%n", model.getWrittenBytes(), describeSpace());
+  }
+
+  private void measureWrites() throws Exception {
+    Map<Family, Long> startBytes = model.getWrittenBytes();
+    long backgroundNanos = -readBackgroundCpuNanos();
+    long foregroundNanos = 0;
+    int writeCount = 0;
+    for (; writeCount < writesPerRound; writeCount += writesPerFlush) {
+      List<Change> changes =
+          Stream.generate(workload::nextWrite)
+              .limit(writesPerFlush)
+              .map(this::createChange)
+              .toList();
+      foregroundNanos -= readThreadCpuNanos();
+      for (int start = 0; start < changes.size(); start += batchSize) {
+        applyBatch(changes.subList(start, Math.min(changes.size(), start + batchSize)));
+      }
+      // Sinks confirm a write after about a third of a second.
+      trimQueueAndTombstones(sequence - WRITES_PER_SECOND / 3);
+      foregroundNanos += readThreadCpuNanos();
+      model.flushAndCompact();
+    }
+    backgroundNanos += readBackgroundCpuNanos();
+    Map<Family, Long> bytesPerWrite = model.getWrittenBytes();
+    for (Family family : Family.values()) {
+      bytesPerWrite.put(family, (bytesPerWrite.get(family) - startBytes.get(family)) / writeCount);
+    }
+    System.out.printf(
+        "per write: CPU %.1f + %.1f us (foreground + background), bytes %s, %s%n",
+        foregroundNanos / 1e3 / writeCount,
+        backgroundNanos / 1e3 / writeCount,
+        bytesPerWrite,
+        describeSpace());
+  }
+
+  private void measureUncachedReads() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    Histogram latencies = new Histogram(3);
+    long systemCallCount = -countReadCalls();
+    for (int read = 0; read < READ_COUNT; read++) {
+      int player = random.nextInt(PLAYER_COUNT);
+      Write lastWrite = new Write(WriteType.SET_PROFILE, player, profileVersions[player]);
+      Key key = new Key(workload.buildKey(lastWrite));
+      long startNanos = System.nanoTime();
+      byte[] record = store.getRecord(key);
+      latencies.recordValue(System.nanoTime() - startNanos);
+      if (!Arrays.equals(record, buildRecord(lastWrite))) {
+        throw new AssertionError("wrong record for key=" + key);
+      }
+    }
+    System.out.printf(
+        "uniform reads: p50 %.1f us, p99 %.1f us, %.2f read calls each%n",
+        latencies.getValueAtPercentile(50) / 1e3,
+        latencies.getValueAtPercentile(99) / 1e3,
+        (double) (systemCallCount + countReadCalls()) / READ_COUNT);
+  }
+
+  private void measureScans() {
+    long startNanos = readThreadCpuNanos();
+    store.scanMetadata(LeafRange.ALL, (_, _) -> true);
+    long metadataEndNanos = readThreadCpuNanos();
+    long keyCount = 0;
+    try (EnginePartitionSnapshot snapshot = ((EnginePartitionStore) store).openSnapshot();
+        StateCursor cursor = snapshot.openStateCursor(LeafRange.ALL)) {
+      while (cursor.readEntry() != null) {
+        keyCount++;
+      }
+    }
+    System.out.printf(
+        "scans: metadata %.2f us/key, verification %.1f us/key%n",
+        (metadataEndNanos - startNanos) / 1e3 / keyCount,
+        (readThreadCpuNanos() - metadataEndNanos) / 1e3 / keyCount);
+  }
+
+  private Change createChange(Write write) {
+    Key key = new Key(workload.buildKey(write));
+    byte[] record = buildRecord(write);
+    if (write.type() == WriteType.SET_PROFILE) {
+      profileVersions[(int) write.id()] = write.version();
+    }
+    if (record == null || write.version() == 0) {
+      return new Change(key, null, record);
+    }
+    byte[] previous = buildRecord(new Write(write.type(), write.id(), write.version() - 1));
+    return new Change(key, Deltas.encodeDelta(previous, record), null);
+  }
+
+  private void applyBatch(List<Change> changes) {
+    StoreBatch batch = store.beginBatch();
+    Map<Key, KeyState> changedStates = new HashMap<>();
+    ByteWriter queueRow = new ByteWriter(192 * changes.size());
+    for (Change change : changes) {
+      Key key = change.key;
+      KeyState base = changedStates.get(key);
+      if (base == null && change.delta != null) {
+        base = store.getState(key);
+      }
+      KeyMetadata previous =
+          base != null ? base.metadata() : change.record == null ? store.getMetadata(key) : null;
+      byte[] record =
+          change.delta == null ? change.record : Deltas.applyDelta(base.record(), change.delta);
+      Version version = new Version(1, ++sequence);
+      KeyState next = KeyState.createState(key, version, version, record);
+      changedStates.put(key, next);
+      batch.changeKey(key, previous, next, change.delta);
+      next.metadata().hash().writeTo(queueRow.writeSizedBytes(key.getBytes()));
+      queueRow.writeNullableBytes(change.delta == null ? record : change.delta);
+    }
+    batch.putRow(Table.QUEUE, encodePosition(sequence), queueRow.toByteArray());
+    commitBatch(batch);
+  }
+
+  private void trimQueueAndTombstones(long confirmedSequence) {
+    StoreBatch batch = store.beginBatch();
+    batch.deleteRowsBefore(Table.QUEUE, encodePosition(confirmedSequence));
+    store.scanTombstones(
+        (key, metadata) -> {
+          boolean confirmed = metadata.version().sequence() < confirmedSequence;
+          if (confirmed) {
+            batch.changeKey(key, metadata, null, null);
+          }
+          return confirmed;
+        });
+    commitBatch(batch);
+  }
+
+  private void commitBatch(StoreBatch batch) {
+    batch.commit(Arrays.copyOf(encodePosition(sequence), 128));
+  }
+
+  private byte[] buildRecord(Write write) {
+    byte[] value = workload.buildValue(write);
+    return value == null
+        ? null
+        : Records.createRecord(0, Records.NO_EXPIRY, value, 0, value.length);
+  }
+
+  private String describeSpace() throws Exception {
+    return "stored MB %s of %d raw"
+        .formatted(
+            model.getStoredMegabytes(),
+            store.summarizeLeaves(LeafRange.ALL).recordBytes() / 1_000_000);
+  }
+
+  private static byte[] encodePosition(long sequence) {
+    return new Version(1, sequence).encodeSortable();
+  }
+
+  private static long readThreadCpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+
+  private static long countReadCalls() throws IOException {
+    return Files.readAllLines(Path.of("/proc/thread-self/io")).stream()
+        .filter(line -> line.startsWith("syscr: "))
+        .mapToLong(line -> Long.parseLong(line.substring("syscr: ".length())))
+        .sum();
+  }
+
+  /** Adds the CPU time of RocksDB's threads and of the store's own. */
+  private static long readBackgroundCpuNanos() throws IOException {
+    long cpuNanos = 0;
+    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+      for (Path thread : threads.toList()) {
+        try {
+          String name = Files.readString(thread.resolve("comm"));
+          if (name.startsWith("rocksdb:") || name.startsWith("storage-")) {
+            String statistics = Files.readString(thread.resolve("schedstat"));
+            cpuNanos += Long.parseLong(statistics.substring(0, statistics.indexOf(' ')));
+          }
+        } catch (IOException exception) {
+          // A compiler thread has exited since the listing.
+        }
+      }
+    }
+    return cpuNanos;
+  }
+}
