@@ -1,113 +1,163 @@
 package io.headwater.codec;
 
+import io.headwater.binary.ByteWriter;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A patch is the delta, in the format of {@link Deltas}, from a key's stored base record to its
- * current record. Each write composes the patch with its own delta, without the base. A field that
- * changes many times therefore takes space once, and a read applies one delta. A patch has no
- * {@code ADD} edits, so it can be composed without the record that it produced.
+ * A patch is a delta, in the format of {@link Deltas}, without {@code ADD} edits. Consecutive
+ * patches can therefore be composed without any of their records. In the result, a field that
+ * changed many times takes space once.
  */
 public final class Patches {
-  /** A shorter copy takes more bytes to describe than to insert. */
-  private static final int MIN_COPY_BYTES = 4;
-
   private Patches() {}
 
   /**
-   * Returns the delta from the base of {@code patch} to {@code target}, or null if {@code delta}
-   * does not produce a record of that length.
-   *
-   * @param patch an earlier result, or empty if the previous record is the base
-   * @param previousLength the length of the record that {@code patch} produces
-   * @param delta from that record to {@code target}
+   * Returns {@code delta} as a patch, or null if it does not turn a record of {@code baseLength}
+   * bytes into one of the length of {@code target}.
    */
-  public static byte @Nullable [] composePatch(
-      byte[] patch, int previousLength, byte[] delta, byte[] target) {
-    Copies earlier = new Copies();
-    int baseLength = earlier.readEdits(patch, new byte[0]);
-    int lastCopyLength = previousLength - earlier.targetLength;
-    earlier.addCopy(baseLength, lastCopyLength);
-    baseLength += lastCopyLength;
-
-    Copies later = new Copies();
-    int previousOffset = later.readEdits(delta, target);
-    later.addCopy(previousOffset, previousLength - previousOffset);
-    if (later.targetLength != target.length) {
-      return null;
-    }
-
-    DeltaBuilder builder = new DeltaBuilder(baseLength, target);
-    for (int index = 0; index < later.count; index++) {
-      int start = later.sourceOffsets[index];
-      int end = start + later.lengths[index];
-      for (int other = earlier.findCopy(start);
-          other < earlier.count && earlier.targetOffsets[other] < end;
-          other++) {
-        int otherStart = earlier.targetOffsets[other];
-        int overlapStart = Math.max(start, otherStart);
-        int overlapLength = Math.min(end, otherStart + earlier.lengths[other]) - overlapStart;
-        if (overlapLength >= MIN_COPY_BYTES) {
-          builder.addMatch(
-              earlier.sourceOffsets[other] + overlapStart - otherStart,
-              later.targetOffsets[index] + overlapStart - start,
-              overlapLength);
-        }
+  public static byte @Nullable [] createPatch(int baseLength, byte[] delta, byte[] target) {
+    EditWriter writer = new EditWriter();
+    int baseOffset = 0;
+    int targetOffset = 0;
+    for (EditReader edit = new EditReader(delta); edit.readNextEdit(); ) {
+      int literalOffset = targetOffset + edit.getCopyLength();
+      long skip = edit.getOperand();
+      targetOffset = literalOffset + edit.getLiteralLength();
+      if (targetOffset > target.length) {
+        return null;
       }
+      if (edit.getType() == EditWriter.ADD) {
+        targetOffset = Decimals.findEnd(target, literalOffset);
+        long sum = Decimals.parseDigits(target, literalOffset, targetOffset);
+        skip = Decimals.countDigits(Math.clamp(sum - edit.getOperand(), 0, Decimals.MAX_VALUE));
+      }
+      writer.writeLiteral(
+          edit.getCopyLength(), skip, target, literalOffset, targetOffset - literalOffset);
+      baseOffset += edit.getCopyLength() + (int) skip;
     }
-    return builder.finishDelta();
+    return baseLength - baseOffset == target.length - targetOffset ? writer.toByteArray() : null;
   }
 
-  /** The non-empty ranges that a delta copies from its source, in target order. */
-  private static final class Copies {
-    private int[] sourceOffsets = new int[16];
-    private int[] targetOffsets = new int[16];
-    private int[] lengths = new int[16];
-    private int count;
-    private int targetLength;
+  /** Returns one patch with the effect of the non-empty list {@code patches}, oldest first. */
+  public static byte[] composePatches(List<byte[]> patches) {
+    if (patches.size() == 1) {
+      return patches.getFirst();
+    }
+    ByteWriter literals = new ByteWriter(2 * patches.getFirst().length);
+    return composeSegments(patches, literals).encodePatch(literals.getBuffer());
+  }
 
-    /** Adds the copies of {@code delta} but the implicit last one; returns its source offset. */
-    int readEdits(byte[] delta, byte[] target) {
-      if (delta.length == 0) {
-        return 0;
+  /** Composes halves, so that each edit is copied a logarithmic number of times. */
+  private static Segments composeSegments(List<byte[]> patches, ByteWriter literals) {
+    if (patches.size() == 1) {
+      return Segments.decodePatch(patches.getFirst(), literals);
+    }
+    int middle = patches.size() / 2;
+    return composeSegments(patches.subList(0, middle), literals)
+        .composeWith(composeSegments(patches.subList(middle, patches.size()), literals));
+  }
+
+  /**
+   * A patch's target as consecutive, non-empty segments. A source offset that is not negative is in
+   * the base; any other is {@link #LITERAL_ORIGIN} plus an offset in a buffer of literals. The last
+   * segment copies the rest of the base, whose length is unknown.
+   */
+  private static final class Segments {
+    private static final int LITERAL_ORIGIN = Integer.MIN_VALUE;
+
+    private int[] sourceOffsets;
+    private int[] targetOffsets;
+    private int count;
+
+    Segments(int capacity) {
+      sourceOffsets = new int[capacity];
+      targetOffsets = new int[capacity];
+    }
+
+    /** Appends {@code patch} to {@code literals}, which the result refers to. */
+    static Segments decodePatch(byte[] patch, ByteWriter literals) {
+      Segments segments = new Segments(patch.length / 2 + 1);
+      int patchOffset = LITERAL_ORIGIN + literals.getLength();
+      literals.writeBytes(patch);
+      int baseOffset = 0;
+      int targetOffset = 0;
+      for (EditReader edit = new EditReader(patch); edit.readNextEdit(); ) {
+        if (edit.getCopyLength() > 0) {
+          segments.addSegment(baseOffset, targetOffset);
+          targetOffset += edit.getCopyLength();
+        }
+        if (edit.getLiteralLength() > 0) {
+          segments.addSegment(patchOffset + edit.getLiteralOffset(), targetOffset);
+          targetOffset += edit.getLiteralLength();
+        }
+        baseOffset += edit.getCopyLength() + (int) edit.getOperand();
       }
-      int sourceOffset = 0;
-      for (EditReader edit = new EditReader(delta); edit.readNextEdit(); ) {
-        addCopy(sourceOffset, edit.getCopyLength());
-        sourceOffset += edit.getCopyLength();
-        if (edit.getType() == EditWriter.ADD) {
-          int end = Decimals.findEnd(target, targetLength);
-          long previous = Decimals.parseDigits(target, targetLength, end) - edit.getOperand();
-          sourceOffset += Decimals.countDigits(Math.clamp(previous, 0, Decimals.MAX_VALUE));
-          targetLength = end;
-        } else {
-          sourceOffset += (int) edit.getOperand();
-          targetLength += edit.getLiteralLength();
+      segments.addSegment(baseOffset, targetOffset);
+      return segments;
+    }
+
+    /** Replaces each copy of {@code later} with the segments of this patch that it covers. */
+    Segments composeWith(Segments later) {
+      Segments result = new Segments(count + later.count);
+      for (int index = 0; index < later.count; index++) {
+        int start = later.sourceOffsets[index];
+        if (start < 0) {
+          result.addSegment(start, later.targetOffsets[index]);
+          continue;
+        }
+        int end = index == later.count - 1 ? Integer.MAX_VALUE : start + later.getLength(index);
+        for (int other = findSegment(start); other < count && targetOffsets[other] < end; other++) {
+          int overlapStart = Math.max(start, targetOffsets[other]);
+          result.addSegment(
+              sourceOffsets[other] + overlapStart - targetOffsets[other],
+              later.targetOffsets[index] + overlapStart - start);
         }
       }
-      return sourceOffset;
+      return result;
     }
 
-    void addCopy(int sourceOffset, int length) {
-      if (length <= 0) {
-        return;
+    byte[] encodePatch(byte[] literals) {
+      EditWriter writer = new EditWriter();
+      ByteWriter literal = new ByteWriter();
+      int baseOffset = 0;
+      int copyLength = 0;
+      for (int index = 0; index < count; index++) {
+        int sourceOffset = sourceOffsets[index];
+        int length = index == count - 1 ? 0 : getLength(index);
+        if (sourceOffset < 0) {
+          literal.writeBytes(literals, sourceOffset - LITERAL_ORIGIN, length);
+          continue;
+        }
+        if (literal.getLength() > 0 || sourceOffset != baseOffset) {
+          writer.writeLiteral(
+              copyLength, sourceOffset - baseOffset, literal.getBuffer(), 0, literal.getLength());
+          literal.clear();
+          copyLength = 0;
+        }
+        copyLength += length;
+        baseOffset = sourceOffset + length;
       }
-      if (count == lengths.length) {
-        sourceOffsets = Arrays.copyOf(sourceOffsets, 4 * count);
-        targetOffsets = Arrays.copyOf(targetOffsets, 4 * count);
-        lengths = Arrays.copyOf(lengths, 4 * count);
+      return writer.toByteArray();
+    }
+
+    private void addSegment(int sourceOffset, int targetOffset) {
+      if (count == sourceOffsets.length) {
+        sourceOffsets = Arrays.copyOf(sourceOffsets, 2 * count);
+        targetOffsets = Arrays.copyOf(targetOffsets, 2 * count);
       }
       sourceOffsets[count] = sourceOffset;
-      targetOffsets[count] = targetLength;
-      lengths[count++] = length;
-      targetLength += length;
+      targetOffsets[count++] = targetOffset;
     }
 
-    /** Returns the index of the last copy that starts at or before {@code targetOffset}, or 0. */
-    int findCopy(int targetOffset) {
+    private int getLength(int index) {
+      return targetOffsets[index + 1] - targetOffsets[index];
+    }
+
+    private int findSegment(int targetOffset) {
       int index = Arrays.binarySearch(targetOffsets, 0, count, targetOffset);
-      return index >= 0 ? index : Math.max(0, -index - 2);
+      return index >= 0 ? index : -index - 2;
     }
   }
 }

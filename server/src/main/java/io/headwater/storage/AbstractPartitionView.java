@@ -32,11 +32,10 @@ abstract class AbstractPartitionView implements PartitionView {
     return table == Table.QUEUE ? Family.QUEUE : Family.INDEXES;
   }
 
-  abstract QueueBounds.Range getQueueRange();
+  abstract QueueRange getQueueRange();
 
   /** Returns {@link IndexHead#findFirstRow} of the index in {@code section}. */
-  abstract IndexHead.@Nullable Row findFirstRow(
-      Section section, byte[] endKey, byte[] searchEndKey);
+  abstract @Nullable Row findFirstRow(Section section, byte[] endKey, byte[] searchEndKey);
 
   @Override
   public List<@Nullable KeyState> getStates(List<Key> keys) {
@@ -94,7 +93,7 @@ abstract class AbstractPartitionView implements PartitionView {
     byte[] startKey = rowKeys.encodeSectionKey(section, firstKey);
     byte[] endKey = rowKeys.getSectionEnd(section);
     if (table == Table.QUEUE) {
-      QueueBounds.Range range = getQueueRange();
+      QueueRange range = getQueueRange();
       startKey = Arrays.compareUnsigned(startKey, range.start()) < 0 ? range.start() : startKey;
       endKey = range.end();
     }
@@ -117,7 +116,7 @@ abstract class AbstractPartitionView implements PartitionView {
 
   private void scanIndex(
       Section section, byte[] endKey, byte[] searchEndKey, BiPredicate<byte[], byte[]> visitor) {
-    IndexHead.Row firstRow = findFirstRow(section, endKey, searchEndKey);
+    Row firstRow = findFirstRow(section, endKey, searchEndKey);
     if (firstRow != null && visitor.test(firstRow.key(), firstRow.value())) {
       scanRows(Family.INDEXES, RowKeys.getSuccessor(firstRow.key()), endKey, visitor);
     }

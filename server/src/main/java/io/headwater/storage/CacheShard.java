@@ -4,11 +4,14 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
 import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -19,26 +22,17 @@ import org.jspecify.annotations.Nullable;
  * eviction. A record that still fits its entry is overwritten in place, so steady writes to a
  * working set evict nothing. Entries lie in [0, head) and [tail, limit); the rest is free.
  *
- * <p>The lock's holder may wait milliseconds for a core. So only an invalidation waits for it
- * without a timeout; a lookup then misses, and an insertion is dropped.
- *
  * <pre>
  * 8 bytes  index key: the key's hash combined with the owner
- * 4 each   entry size, flags, key length, row length, record length
- * rest     key, metadata row, record, slack
+ * 4 each   entry size, flags, key length, metadata length, record length
+ * rest     key, metadata, record, slack
  * </pre>
  */
 final class CacheShard {
-  /** An encoded {@link MetadataRow} and the record that it describes. */
-  record Entry(byte[] row, byte[] record) {
-    /** States that a key has no record. Only {@link #isMissing} finds it. */
-    static final Entry MISSING = new Entry(new byte[0], new byte[0]);
-  }
-
   private static final int SIZE_OFFSET = 8;
   private static final int FLAGS_OFFSET = 12;
   private static final int KEY_LENGTH_OFFSET = 16;
-  private static final int ROW_LENGTH_OFFSET = 20;
+  private static final int METADATA_LENGTH_OFFSET = 20;
   private static final int RECORD_LENGTH_OFFSET = 24;
   private static final int HEADER_BYTES = 28;
 
@@ -55,37 +49,42 @@ final class CacheShard {
   /** Bounds the time of one insertion when every entry is in use. */
   private static final int MAX_SECOND_CHANCES = 16;
 
-  /** Tens of microseconds; a running holder needs about one. */
-  private static final int MAX_LOCK_ATTEMPTS = 30_000;
-
   private static final int ABSENT = -1;
-  private static final int HUGE_PAGE_BYTES = 2 << 20;
+  private static final byte[] NO_BYTES = {};
 
   private final ReentrantLock lock = new ReentrantLock();
   private final MemorySegment ring;
-  private final Executor prefaultExecutor;
   private final int capacity;
   private final Long2IntOpenHashMap offsets = new Long2IntOpenHashMap();
   private int head;
   private int tail;
   private int limit;
-  private long prefaultOffset;
 
-  CacheShard(MemorySegment ring, Executor prefaultExecutor) {
-    this.prefaultExecutor = prefaultExecutor;
+  CacheShard(MemorySegment ring) {
     this.ring = ring;
     capacity = Math.toIntExact(ring.byteSize());
     offsets.defaultReturnValue(ABSENT);
-    prefaultPages();
   }
 
-  @Nullable Entry getEntry(int owner, Key key) {
+  @Nullable KeyState getState(int owner, Key key) {
     return readEntry(
-        owner, key, VALID_FLAG, offset -> new Entry(copyRow(offset), copyRecord(offset)));
+        owner, key, VALID_FLAG, offset -> new KeyState(readMetadata(offset), copyRecord(offset)));
   }
 
-  byte @Nullable [] getRow(int owner, Key key) {
-    return readEntry(owner, key, VALID_FLAG, this::copyRow);
+  @Nullable KeyMetadata getMetadata(int owner, Key key) {
+    return readEntry(owner, key, VALID_FLAG, this::readMetadata);
+  }
+
+  /** Like {@link #getRecord}, but misses instead of waiting for the lock. */
+  byte @Nullable [] tryGetRecord(int owner, Key key) {
+    if (!lock.tryLock()) {
+      return null;
+    }
+    try {
+      return getRecord(owner, key);
+    } finally {
+      lock.unlock();
+    }
   }
 
   byte @Nullable [] getRecord(int owner, Key key) {
@@ -94,7 +93,7 @@ final class CacheShard {
 
   /** Returns whether {@code key} is known to have no record. */
   boolean isMissing(int owner, Key key) {
-    return readEntry(owner, key, MISSING_FLAG, _ -> Entry.MISSING) != null;
+    return readEntry(owner, key, MISSING_FLAG, _ -> NO_BYTES) != null;
   }
 
   /** Hides the entry of {@code key} but keeps its space; returns whether there was one. */
@@ -112,34 +111,29 @@ final class CacheShard {
   }
 
   /**
-   * Stores {@code entry} if this shard's lock is available and {@code condition} holds under it.
+   * Stores {@code state} if {@code condition} holds under this shard's lock.
+   *
+   * @param state null states that {@code key} has no record; only {@link #isMissing} finds that
    */
-  void putEntry(int owner, Key key, Entry entry, BooleanSupplier condition) {
-    if (tryLockBriefly()) {
-      try {
-        if (condition.getAsBoolean()) {
-          writeEntry(owner, key, entry);
-        }
-      } finally {
-        lock.unlock();
-      }
+  void putState(int owner, Key key, @Nullable KeyState state, BooleanSupplier condition) {
+    byte[] record = state == null ? null : state.record();
+    ByteWriter metadata = new ByteWriter();
+    if (state != null) {
+      state.metadata().writeTo(metadata);
     }
-  }
-
-  private boolean tryLockBriefly() {
-    for (int attempt = 0; attempt < MAX_LOCK_ATTEMPTS; attempt++) {
-      if (lock.tryLock()) {
-        return true;
+    lock.lock();
+    try {
+      if (condition.getAsBoolean()) {
+        writeEntry(owner, key, metadata.toByteArray(), record == null ? NO_BYTES : record);
       }
+    } finally {
+      lock.unlock();
     }
-    return false;
   }
 
   /** Applies {@code reader} to the offset of the key's entry; returns null without one. */
   private <T> @Nullable T readEntry(int owner, Key key, int typeFlag, IntFunction<T> reader) {
-    if (!tryLockBriefly()) {
-      return null;
-    }
+    lock.lock();
     try {
       int offset = findEntry(owner, key, typeFlag);
       return offset == ABSENT ? null : reader.apply(offset);
@@ -148,17 +142,17 @@ final class CacheShard {
     }
   }
 
-  private void writeEntry(int owner, Key key, Entry entry) {
+  private void writeEntry(int owner, Key key, byte[] metadata, byte[] record) {
     byte[] keyBytes = key.getBytes();
-    int usedBytes = HEADER_BYTES + keyBytes.length + entry.row.length + entry.record.length;
+    int usedBytes = HEADER_BYTES + keyBytes.length + metadata.length + record.length;
 
     long indexKey = computeIndexKey(owner, key);
     int offset = offsets.get(indexKey);
-    int typeFlag = entry.row.length == 0 ? MISSING_FLAG : VALID_FLAG;
+    int typeFlag = record.length == 0 ? MISSING_FLAG : VALID_FLAG;
     int flags = INDEXED_FLAG | typeFlag | (offset == ABSENT ? 0 : REFERENCED_FLAG);
     if (offset == ABSENT || getField(offset, SIZE_OFFSET) < usedBytes) {
-      // An entry that has outgrown its space probably grows again, as its patch does.
-      int slackBytes = offset == ABSENT ? 0 : usedBytes / 8;
+      // A changed number may gain a digit. An entry that has outgrown its space may grow further.
+      int slackBytes = usedBytes / (offset == ABSENT ? 64 : 8);
       if (offset != ABSENT) {
         ring.set(JAVA_INT, offset + FLAGS_OFFSET, 0);
         offsets.remove(indexKey);
@@ -174,9 +168,9 @@ final class CacheShard {
     }
     ring.set(JAVA_INT, offset + FLAGS_OFFSET, flags);
     ring.set(JAVA_INT, offset + KEY_LENGTH_OFFSET, keyBytes.length);
-    ring.set(JAVA_INT, offset + ROW_LENGTH_OFFSET, entry.row.length);
-    ring.set(JAVA_INT, offset + RECORD_LENGTH_OFFSET, entry.record.length);
-    writeBytes(entry.record, writeBytes(entry.row, writeBytes(keyBytes, offset + HEADER_BYTES)));
+    ring.set(JAVA_INT, offset + METADATA_LENGTH_OFFSET, metadata.length);
+    ring.set(JAVA_INT, offset + RECORD_LENGTH_OFFSET, record.length);
+    writeBytes(record, writeBytes(metadata, writeBytes(keyBytes, offset + HEADER_BYTES)));
   }
 
   /** Equal keys of different owners differ in this value, so the owner need not be stored. */
@@ -220,32 +214,20 @@ final class CacheShard {
       tail += tailSize;
     }
     head += size;
-    prefaultPages();
     return head - size;
   }
 
-  /**
-   * The first write to a huge page can take milliseconds, so another thread makes it in advance.
-   */
-  private void prefaultPages() {
-    while (capacity >= 2 * HUGE_PAGE_BYTES
-        && prefaultOffset < Math.min(capacity, head + 2L * HUGE_PAGE_BYTES)) {
-      long offset = prefaultOffset;
-      prefaultOffset += HUGE_PAGE_BYTES;
-      // Adding zero atomically changes nothing. It throws only if the cache has been closed.
-      prefaultExecutor.execute(() -> JAVA_INT.varHandle().getAndAdd(ring, offset, 0));
-    }
-  }
-
-  private byte[] copyRow(int offset) {
-    int rowOffset = offset + HEADER_BYTES + getField(offset, KEY_LENGTH_OFFSET);
-    return copyBytes(rowOffset, getField(offset, ROW_LENGTH_OFFSET));
+  private KeyMetadata readMetadata(int offset) {
+    int metadataOffset = offset + HEADER_BYTES + getField(offset, KEY_LENGTH_OFFSET);
+    return KeyMetadata.readFrom(
+        new ByteReader(copyBytes(metadataOffset, getField(offset, METADATA_LENGTH_OFFSET))));
   }
 
   private byte[] copyRecord(int offset) {
-    int rowOffset = offset + HEADER_BYTES + getField(offset, KEY_LENGTH_OFFSET);
+    int metadataOffset = offset + HEADER_BYTES + getField(offset, KEY_LENGTH_OFFSET);
     return copyBytes(
-        rowOffset + getField(offset, ROW_LENGTH_OFFSET), getField(offset, RECORD_LENGTH_OFFSET));
+        metadataOffset + getField(offset, METADATA_LENGTH_OFFSET),
+        getField(offset, RECORD_LENGTH_OFFSET));
   }
 
   private int getField(int offset, int fieldOffset) {

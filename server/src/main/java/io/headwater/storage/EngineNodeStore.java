@@ -7,25 +7,18 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class EngineNodeStore implements NodeStore {
   private final EngineProvider engines;
   private final RecordCache cache;
-  private final int patchDivisor;
-  private final ReplayLimiter replayLimiter;
+  private final CheckpointScheduler scheduler;
   private final Map<Integer, EnginePartitionStore> partitions = new ConcurrentHashMap<>();
 
   /** Takes ownership of {@code engines}. */
   public EngineNodeStore(EngineProvider engines) {
-    this(engines, engines.getRecordCacheBytes(), KeyRows.DEFAULT_PATCH_DIVISOR);
+    this(engines, engines.getRecordCacheBytes(), engines.getWriteBufferBytes());
   }
 
-  EngineNodeStore(EngineProvider engines, long cacheBytes, int patchDivisor) {
+  EngineNodeStore(EngineProvider engines, long cacheBytes, long writeBufferBytes) {
     this.engines = engines;
-    this.patchDivisor = patchDivisor;
-    cache = new RecordCache(cacheBytes, engines::runInBackground);
-    replayLimiter =
-        new ReplayLimiter(
-            () ->
-                partitions
-                    .keySet()
-                    .forEach(groupId -> engines.openEngine(groupId).flush(() -> {})));
+    cache = new RecordCache(cacheBytes);
+    scheduler = new CheckpointScheduler(writeBufferBytes);
   }
 
   /**
@@ -39,7 +32,7 @@ public final class EngineNodeStore implements NodeStore {
         _ -> {
           EnginePartitionStore store =
               new EnginePartitionStore(
-                  engines.openEngine(groupId), groupId, cache, patchDivisor, replayLimiter);
+                  engines.openEngine(groupId), new RowKeys(groupId), cache, scheduler);
           store.loadState();
           return store;
         });
@@ -52,6 +45,8 @@ public final class EngineNodeStore implements NodeStore {
 
   @Override
   public void close() {
+    engines.runFinalWrites(
+        partitions.values().stream().<Runnable>map(store -> store::writeCheckpoint).toList());
     engines.close();
     cache.close();
   }

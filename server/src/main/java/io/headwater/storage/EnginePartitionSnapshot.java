@@ -1,6 +1,5 @@
 package io.headwater.storage;
 
-import io.headwater.binary.ByteReader;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -8,20 +7,23 @@ import io.headwater.record.LeafRange;
 import io.headwater.storage.RowKeys.Section;
 import org.jspecify.annotations.Nullable;
 
-/** A partition as of an engine snapshot. */
+/** A partition as of one batch. */
 final class EnginePartitionSnapshot extends AbstractPartitionView implements PartitionSnapshot {
-  private final Engine.Snapshot snapshot;
+  private final WriteBuffer.Snapshot snapshot;
   private final KeyRows keyRows;
 
-  EnginePartitionSnapshot(Engine.Snapshot snapshot, RowKeys rowKeys, KeyRows keyRows) {
-    super(snapshot, rowKeys);
+  EnginePartitionSnapshot(WriteBuffer.Snapshot snapshot, RowKeys rowKeys, KeyRows keyRows) {
+    super(snapshot.view, rowKeys);
     this.snapshot = snapshot;
     this.keyRows = keyRows;
   }
 
   @Override
   public @Nullable KeyState getState(Key key) {
-    return keyRows.readState(snapshot, key);
+    KeyChangeLog.Entry entry = snapshot.view.findBufferedEntry(key);
+    KeyMetadata metadata = entry == null ? null : entry.readMetadata();
+    KeyState cachedState = metadata == null ? null : keyRows.findCachedState(key, metadata);
+    return cachedState != null ? cachedState : keyRows.readState(snapshot.view, key);
   }
 
   @Override
@@ -32,13 +34,13 @@ final class EnginePartitionSnapshot extends AbstractPartitionView implements Par
 
   @Override
   public @Nullable KeyMetadata getMetadata(Key key) {
-    return keyRows.readMetadata(snapshot, key);
+    return snapshot.view.getMetadata(key);
   }
 
   /** The cursor reads the engine only, never the record cache. */
   StateCursor openStateCursor(LeafRange range) {
     return new StateCursor(
-        snapshot, rowKeys.getLeafStart(range.start()), rowKeys.getLeafStart(range.end()));
+        snapshot.view, rowKeys.getLeafStart(range.start()), rowKeys.getLeafStart(range.end()));
   }
 
   /** Starts after {@code lastKey}, or at the partition's first key if that is null. */
@@ -47,37 +49,23 @@ final class EnginePartitionSnapshot extends AbstractPartitionView implements Par
         lastKey == null
             ? rowKeys.getPartitionStart()
             : RowKeys.getSuccessor(rowKeys.encodeKey(lastKey));
-    return new StateCursor(snapshot, startKey, rowKeys.getPartitionEnd());
+    return new StateCursor(snapshot.view, startKey, rowKeys.getPartitionEnd());
   }
 
   @Override
   public byte @Nullable [] readHeader() {
-    ByteReader reader = readStateRow(new QueueBounds(rowKeys));
-    return reader == null ? null : reader.readNullable(ByteReader::readSizedBytes);
+    return snapshot.header;
   }
 
   @Override
-  QueueBounds.Range getQueueRange() {
-    QueueBounds bounds = new QueueBounds(rowKeys);
-    readStateRow(bounds);
-    return bounds.getRange();
-  }
-
-  /** Reads the first field of the state row into {@code bounds}, and returns the other fields. */
-  private @Nullable ByteReader readStateRow(QueueBounds bounds) {
-    byte[] stateKey = rowKeys.getSectionStart(Section.STATE);
-    byte[] stateRow = snapshot.getValue(Family.STATE, stateKey);
-    if (stateRow == null) {
-      return null;
-    }
-    ByteReader reader = RowChecksums.verifyChecksum(stateKey, stateRow);
-    bounds.readFrom(reader);
-    return reader;
+  QueueRange getQueueRange() {
+    return snapshot.queueRange;
   }
 
   @Override
-  IndexHead.@Nullable Row findFirstRow(Section section, byte[] endKey, byte[] searchEndKey) {
-    return new IndexHead(snapshot, rowKeys.getSectionStart(section)).findFirstRow(endKey, endKey);
+  @Nullable Row findFirstRow(Section section, byte[] endKey, byte[] searchEndKey) {
+    return new IndexHead(snapshot.view, rowKeys.getSectionStart(section))
+        .findFirstRow(endKey, endKey);
   }
 
   @Override

@@ -8,20 +8,18 @@ import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import io.headwater.storage.RowKeys.Section;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A partition in an {@link Engine}. A commit changes the engine and the in-memory state under this
- * object's lock, so a snapshot opened under the lock agrees with the hash tree. Point reads take no
- * lock. Every batch overwrites the state row:
+ * A partition in a {@link WriteBuffer} and an {@link Engine}. A commit changes the buffer and the
+ * hash tree under this object's lock, so a snapshot opened under the lock agrees with the tree.
+ * Point reads do not take that lock. Every checkpoint overwrites the state row:
  *
  * <pre>
- * see QueueBounds       the queue's range
+ * see QueueRange        the queue's range
  * nullable sized bytes  header; absent during an import
  * varint                tombstone bytes
  * see HashTreeLog       the number of log rows and the latest leaves
@@ -41,57 +39,57 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   private final byte[] stateKey;
   private final HashTree tree = new HashTree();
   private final HashTreeLog treeLog;
-  private final QueueBounds queueBounds;
+  private final WriteBuffer buffer;
   private final KeyRows keyRows;
   private final KeyIndexes indexes;
-  private final ReplayLimiter replayLimiter;
-  private byte @Nullable [] header;
+  private final Checkpointer checkpointer;
   private @Nullable PartitionImporter importer;
-  private volatile QueueBounds.Range queueRange;
   private volatile long keyCount;
   private volatile long tombstoneBytes;
 
   EnginePartitionStore(
-      Engine engine,
-      int partition,
-      RecordCache cache,
-      int patchDivisor,
-      ReplayLimiter replayLimiter) {
-    super(engine, new RowKeys(partition));
+      Engine engine, RowKeys rowKeys, RecordCache cache, CheckpointScheduler scheduler) {
+    WriteBuffer buffer = new WriteBuffer(engine, rowKeys);
+    super(buffer, rowKeys);
+    this.buffer = buffer;
     this.engine = engine;
-    this.replayLimiter = replayLimiter;
     stateKey = rowKeys.getSectionStart(Section.STATE);
     treeLog = new HashTreeLog(tree, rowKeys);
-    queueBounds = new QueueBounds(rowKeys);
-    queueRange = queueBounds.getRange();
-    keyRows = new KeyRows(engine, rowKeys, cache, patchDivisor);
-    indexes = new KeyIndexes(engine, rowKeys);
+    keyRows = new KeyRows(buffer, rowKeys, cache);
+    indexes = new KeyIndexes(buffer, rowKeys);
+    checkpointer =
+        new Checkpointer(
+            engine,
+            buffer,
+            scheduler,
+            this,
+            this::encodeState,
+            () -> new CheckpointWriter(engine, rowKeys, keyRows));
+    scheduler.addPartition(checkpointer);
   }
 
   /** Loads the stored state. Discards an unfinished import, and a state that is damaged. */
-  synchronized void loadState() {
+  void loadState() {
     try {
       byte[] value = engine.getValue(Family.STATE, stateKey);
       if (value == null) {
         return;
       }
-      ByteReader reader = RowChecksums.verifyChecksum(stateKey, value);
-      queueBounds.readFrom(reader);
-      header = reader.readNullable(ByteReader::readSizedBytes);
-      tombstoneBytes = reader.readVarint();
-      queueRange = queueBounds.getRange();
-      treeLog.loadTree(engine, reader);
-      keyCount = tree.summarizeLeaves(LeafRange.ALL).keyCount();
+      decodeState(RowChecksums.verifyChecksum(stateKey, value));
     } catch (DamagedDataException exception) {
       LOGGER.error(
           "Discarding the damaged state of partition={}: {}",
           rowKeys.getPartition(),
           exception.getMessage());
-      header = null;
     }
-    if (header == null) {
+    if (getHeader() == null) {
       clear();
     }
+  }
+
+  /** See {@link Checkpointer#writeCheckpoint}. */
+  void writeCheckpoint() {
+    checkpointer.writeCheckpoint();
   }
 
   @Override
@@ -116,7 +114,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
   @Override
   public byte @Nullable [] getHeader() {
-    return header;
+    return buffer.getHeader();
   }
 
   @Override
@@ -146,7 +144,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
   @Override
   public EnginePartitionSnapshot openSnapshot() {
-    return new EnginePartitionSnapshot(engine.openSnapshot(), rowKeys, keyRows);
+    return new EnginePartitionSnapshot(buffer.openSnapshot(), rowKeys, keyRows);
   }
 
   /** Thread-safe. */
@@ -160,29 +158,25 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
   @Override
   public void flush(Runnable callback) {
-    List<Mutation> mutations = new ArrayList<>();
-    synchronized (this) {
-      queueBounds.deleteTrimmedRows(mutations);
-      if (!mutations.isEmpty()) {
-        engine.writeBatch(mutations);
-      }
-    }
-    engine.flush(callback);
+    checkpointer.flush(callback);
   }
 
   @Override
   public Exporter openExporter() {
-    return new PartitionExporter(openSnapshot(), header, tree);
+    return new PartitionExporter(openSnapshot(), getHeader(), tree);
   }
 
   @Override
-  public synchronized void clear() {
-    keyRows.clearEngine();
-    header = null;
+  public void clear() {
+    checkpointer.replaceContents(this::deleteContents);
+  }
+
+  private void deleteContents() {
+    engine.clear();
+    buffer.publishBatch(null, QueueRange.createEmptyRange(rowKeys));
+    keyRows.abandonCachedEntries();
     importer = null;
     treeLog.clear();
-    queueBounds.clear();
-    queueRange = queueBounds.getRange();
     indexes.clear();
     keyCount = 0;
     tombstoneBytes = 0;
@@ -190,7 +184,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
   @Override
   public void importChunk(byte[] chunk) {
-    if (header != null) {
+    if (getHeader() != null) {
       throw new IllegalStateException(
           "partition=%d must be cleared before an import".formatted(rowKeys.getPartition()));
     }
@@ -217,7 +211,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
             TreeSummary exportedLeaf = exportedTree.summarizeLeaf(leaf);
             if (!exportedLeaf.equals(tree.summarizeLeaf(leaf))) {
               tree.raiseMaxVersion(leaf, exportedLeaf.maxVersion());
-              treeLog.appendLeaf(leaf);
+              treeLog.markLeafChanged(leaf);
             }
           }
         });
@@ -226,14 +220,32 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   }
 
   @Override
-  QueueBounds.Range getQueueRange() {
-    return queueRange;
+  QueueRange getQueueRange() {
+    return buffer.getQueueRange();
   }
 
   @Override
-  synchronized IndexHead.@Nullable Row findFirstRow(
-      Section section, byte[] endKey, byte[] searchEndKey) {
+  synchronized @Nullable Row findFirstRow(Section section, byte[] endKey, byte[] searchEndKey) {
     return indexes.getHead(section).findFirstRow(endKey, searchEndKey);
+  }
+
+  private synchronized void decodeState(ByteReader stateRow) {
+    QueueRange queueRange = QueueRange.readFrom(stateRow);
+    byte[] header = stateRow.readNullable(ByteReader::readSizedBytes);
+    tombstoneBytes = stateRow.readVarint();
+    treeLog.loadTree(engine, stateRow);
+    keyCount = tree.summarizeLeaves(LeafRange.ALL).keyCount();
+    buffer.publishBatch(header, queueRange);
+  }
+
+  private List<Mutation> encodeState() {
+    List<Mutation> mutations = new ArrayList<>();
+    ByteWriter stateRow = new ByteWriter(512);
+    getQueueRange().writeTo(stateRow);
+    treeLog.writeChanges(
+        mutations, stateRow.writeNullableBytes(getHeader()).writeVarint(tombstoneBytes));
+    mutations.add(RowChecksums.createPut(Family.STATE, stateKey, stateRow));
+    return mutations;
   }
 
   /**
@@ -241,8 +253,8 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
    */
   final class Batch implements StoreBatch {
     private final List<Runnable> steps = new ArrayList<>();
-    private final List<Mutation> mutations = new ArrayList<>();
-    private final Map<Key, KeyRows.Update> updates = new LinkedHashMap<>();
+    private final List<KeyRows.Update> updates = new ArrayList<>();
+    private QueueRange queueRange = getQueueRange();
     private long keyCountChange;
     private long tombstoneBytesChange;
 
@@ -250,15 +262,15 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     public void changeKey(
         Key key, @Nullable KeyMetadata previous, @Nullable KeyState next, byte @Nullable [] delta) {
       KeyMetadata metadata = next == null ? null : next.metadata();
-      updates.put(
-          key, keyRows.prepareUpdate(key, previous, next, delta, updates.get(key), mutations));
+      updates.add(new KeyRows.Update(key, previous, next));
       countKey(key, previous, -1);
       countKey(key, metadata, 1);
       steps.add(
           () -> {
-            indexes.changeKey(key, previous, metadata, mutations);
+            buffer.changeKey(key, previous, next, delta);
+            indexes.changeKey(key, previous, metadata);
             tree.changeKey(key.getLeaf(), previous, metadata);
-            treeLog.appendLeaf(key.getLeaf());
+            treeLog.markLeafChanged(key.getLeaf());
           });
     }
 
@@ -266,42 +278,36 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     public void putRow(Table table, byte[] key, byte[] value) {
       byte[] rowKey = rowKeys.encodeSectionKey(Section.getSection(table), key);
       ByteWriter content = new ByteWriter(value.length + Integer.BYTES).writeBytes(value);
-      Mutation put = RowChecksums.createPut(getFamily(table), rowKey, content);
+      byte[] row = RowChecksums.appendChecksum(rowKey, content);
       steps.add(
           () -> {
-            if (table == Table.QUEUE) {
-              queueBounds.includeRow(rowKey, value.length, mutations);
-            }
-            mutations.add(put);
+            queueRange = table == Table.QUEUE ? queueRange.includeRow(rowKey) : queueRange;
+            buffer.changeRows(getFamily(table), rows -> rows.putRow(rowKey, row));
           });
     }
 
     @Override
     public void deleteRow(Table table, byte[] key) {
-      byte[] rowKey = rowKeys.encodeSectionKey(Section.getSection(table), key);
-      steps.add(() -> mutations.add(new Mutation.Delete(getFamily(table), rowKey)));
+      deleteRows(table, key, RowKeys.getSuccessor(key));
     }
 
     @Override
     public void deleteRowsBefore(Table table, byte[] endKey) {
-      Section section = Section.getSection(table);
-      byte[] endRowKey = rowKeys.encodeSectionKey(section, endKey);
+      deleteRows(table, new byte[0], endKey);
       if (table == Table.QUEUE) {
-        steps.add(() -> queueBounds.trimRowsBefore(endRowKey, mutations));
-      } else if (endKey.length > 0) {
-        deleteRows(table, new byte[0], endKey);
+        byte[] endRowKey = rowKeys.encodeSectionKey(Section.QUEUE, endKey);
+        steps.add(() -> queueRange = queueRange.trimRowsBefore(endRowKey));
       }
     }
 
     @Override
     public void deleteRows(Table table, byte[] firstKey, byte[] endKey) {
-      Section section = Section.getSection(table);
-      Mutation deletion =
-          new Mutation.DeleteRange(
-              getFamily(table),
-              rowKeys.encodeSectionKey(section, firstKey),
-              rowKeys.encodeSectionKey(section, endKey));
-      steps.add(() -> mutations.add(deletion));
+      byte[] startRowKey = rowKeys.encodeSectionKey(Section.getSection(table), firstKey);
+      byte[] endRowKey = rowKeys.encodeSectionKey(Section.getSection(table), endKey);
+      steps.add(
+          () ->
+              buffer.changeRows(
+                  getFamily(table), rows -> rows.deleteRange(startRowKey, endRowKey)));
     }
 
     @Override
@@ -311,22 +317,14 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
     private void commitChanges(byte @Nullable [] nextHeader) {
       synchronized (EnginePartitionStore.this) {
+        queueRange = getQueueRange();
         steps.forEach(Runnable::run);
-        long nextKeyCount = keyCount + keyCountChange;
-        long nextTombstoneBytes = tombstoneBytes + tombstoneBytesChange;
-        ByteWriter stateRow = new ByteWriter(512);
-        queueBounds.writeTo(stateRow);
-        stateRow.writeNullable(nextHeader, (bytes, writer) -> writer.writeSizedBytes(bytes));
-        stateRow.writeVarint(nextTombstoneBytes);
-        treeLog.writeChanges(mutations, stateRow);
-        mutations.add(RowChecksums.createPut(Family.STATE, stateKey, stateRow));
-        keyRows.commitUpdates(updates.values(), mutations);
-        header = nextHeader;
-        queueRange = queueBounds.getRange();
-        keyCount = nextKeyCount;
-        tombstoneBytes = nextTombstoneBytes;
+        keyRows.commitUpdates(updates, () -> buffer.publishBatch(nextHeader, queueRange));
+        keyCount += keyCountChange;
+        tombstoneBytes += tombstoneBytesChange;
+        checkpointer.onBatchPublished();
       }
-      replayLimiter.addChanges(updates.size());
+      checkpointer.enforceBounds(updates.size());
     }
 
     private void countKey(Key key, @Nullable KeyMetadata metadata, int sign) {

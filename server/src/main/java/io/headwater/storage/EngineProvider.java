@@ -1,5 +1,7 @@
 package io.headwater.storage;
 
+import java.util.List;
+
 /**
  * The {@link Engine}s of one node, one per partition. Each is durable independently. Thread-safe.
  */
@@ -13,9 +15,14 @@ public interface EngineProvider extends AutoCloseable {
   /** Returns the part of the memory budget that the engines leave to the store's record cache. */
   long getRecordCacheBytes();
 
-  /** Runs {@code task}, on another thread if there is any. Nobody waits for its result. */
-  default void runInBackground(Runnable task) {
-    task.run();
+  /** Returns the heap for the store's write buffers: under a tenth of a node's heap. */
+  default long getWriteBufferBytes() {
+    return getRecordCacheBytes() / 8;
+  }
+
+  /** Runs {@code writes} before {@link #close}, and abandons those that a failure prevents. */
+  default void runFinalWrites(List<Runnable> writes) {
+    writes.forEach(Runnable::run);
   }
 
   /** Flushes and closes all engines. */

@@ -9,6 +9,7 @@ import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
 import io.headwater.storage.PartitionStore.TreeSummary;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,11 +92,13 @@ final class HashTree {
     }
   }
 
-  /** Replaces leaves with those that remain in {@code reader}; returns their number. */
-  int readLeaves(ByteReader reader) {
-    int leafCount = 0;
-    for (; reader.getRemaining() > 0; leafCount++) {
-      int offset = reader.readVarintAsInt() * FIELD_COUNT;
+  /** Replaces leaves with those that remain in {@code reader}; returns their indexes. */
+  BitSet readLeaves(ByteReader reader) {
+    BitSet leaves = new BitSet();
+    while (reader.getRemaining() > 0) {
+      int leaf = reader.readVarintAsInt();
+      int offset = leaf * FIELD_COUNT;
+      leaves.set(leaf);
       fields[offset + HASH_HIGH] = reader.readLong();
       fields[offset + HASH_LOW] = reader.readLong();
       fields[offset + KEY_COUNT] = reader.readVarint();
@@ -103,7 +106,7 @@ final class HashTree {
       fields[offset + MAX_EPOCH] = reader.readLong();
       fields[offset + MAX_SEQUENCE] = reader.readVarint();
     }
-    return leafCount;
+    return leaves;
   }
 
   private Version getMaxVersion(int offset) {

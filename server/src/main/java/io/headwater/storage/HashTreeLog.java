@@ -4,25 +4,28 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.Key;
 import io.headwater.storage.RowKeys.Section;
+import java.util.BitSet;
 import java.util.List;
 
 /**
- * Persists a {@link HashTree} with every batch, without a row per changed leaf (see
- * journal/hash-tree.md). The stored tree is a checkpoint row, then numbered log rows, then a short
- * tail in the partition's state row, which every batch writes anyway. Each is a sequence of whole
- * leaves, and later ones replace earlier ones. A checkpoint restarts the numbering, so log rows are
- * overwritten rather than deleted. Not thread-safe.
+ * Persists a {@link HashTree} with each write to the engine, without a row per changed leaf (see
+ * journal/hash-tree.md). The stored tree is a row of all leaves, then numbered log rows, then a
+ * short tail in the partition's state row. Each is a sequence of whole leaves, and later ones
+ * replace earlier ones. A new row of all leaves restarts the numbering, so log rows are overwritten
+ * rather than deleted. Not thread-safe.
  */
 final class HashTreeLog {
   private static final int MAX_TAIL_LEAVES = 8;
 
-  /** Makes checkpoints add a quarter to the bytes logged. */
+  /** Makes the rows of all leaves add a quarter to the bytes logged. */
   private static final int MAX_LOGGED_LEAVES = 4 * Key.LEAF_COUNT;
 
   private final HashTree tree;
   private final RowKeys rowKeys;
-  private final ByteWriter tail = new ByteWriter();
-  private int tailLeafCount;
+
+  /** The leaves that have changed since the last log row. */
+  private final BitSet changedLeaves = new BitSet();
+
   private int loggedLeafCount;
   private int rowCount;
 
@@ -31,17 +34,15 @@ final class HashTreeLog {
     this.rowKeys = rowKeys;
   }
 
-  /** Records the current value of {@code leaf}. */
-  void appendLeaf(int leaf) {
-    tree.writeLeaf(leaf, tail);
-    tailLeafCount++;
+  void markLeafChanged(int leaf) {
+    changedLeaves.set(leaf);
   }
 
   /** Adds any rows that are due to {@code mutations}, and ends {@code stateRow} with the tail. */
   void writeChanges(List<Mutation> mutations, ByteWriter stateRow) {
-    if (tailLeafCount > MAX_TAIL_LEAVES) {
-      loggedLeafCount += tailLeafCount;
-      ByteWriter row = new ByteWriter(tail.getLength() + Integer.BYTES);
+    if (changedLeaves.cardinality() > MAX_TAIL_LEAVES) {
+      loggedLeafCount += changedLeaves.cardinality();
+      ByteWriter row = new ByteWriter();
       byte[] rowKey;
       if (loggedLeafCount > MAX_LOGGED_LEAVES) {
         tree.writeLeaves(row);
@@ -49,14 +50,13 @@ final class HashTreeLog {
         loggedLeafCount = 0;
         rowCount = 0;
       } else {
-        row.writeBytes(tail.getBuffer(), 0, tail.getLength());
+        writeChangedLeaves(row);
         rowKey = rowKeys.encodeTreeLogKey(rowCount++);
       }
       mutations.add(RowChecksums.createPut(Family.STATE, rowKey, row));
-      tail.clear();
-      tailLeafCount = 0;
+      changedLeaves.clear();
     }
-    stateRow.writeVarint(rowCount).writeBytes(tail.getBuffer(), 0, tail.getLength());
+    writeChangedLeaves(stateRow.writeVarint(rowCount));
   }
 
   /** Loads an empty tree from {@code view} and from the rest of {@code stateRow}. */
@@ -74,23 +74,26 @@ final class HashTreeLog {
             rowKeys.encodeTreeLogKey(expectedRowCount))) {
       for (; cursor.advanceRow(); rowCount++) {
         loggedLeafCount +=
-            tree.readLeaves(RowChecksums.verifyChecksum(cursor.getKey(), cursor.getValue()));
+            tree.readLeaves(RowChecksums.verifyChecksum(cursor.getKey(), cursor.getValue()))
+                .cardinality();
       }
     }
     if (rowCount != expectedRowCount) {
       throw new DamagedDataException(
           "hash tree log has %d rows; expected %d".formatted(rowCount, expectedRowCount));
     }
-    tail.writeBytes(stateRow.getBuffer(), stateRow.getOffset(), stateRow.getRemaining());
-    tailLeafCount = tree.readLeaves(stateRow);
+    changedLeaves.or(tree.readLeaves(stateRow));
   }
 
   /** Empties the tree. The caller deletes the rows. */
   void clear() {
     tree.clear();
-    tail.clear();
-    tailLeafCount = 0;
+    changedLeaves.clear();
     loggedLeafCount = 0;
     rowCount = 0;
+  }
+
+  private void writeChangedLeaves(ByteWriter writer) {
+    changedLeaves.stream().forEach(leaf -> tree.writeLeaf(leaf, writer));
   }
 }

@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
  * call, and a scan starts after the deleted rows. Guarded by the partition's lock.
  */
 final class IndexHead {
-  /** A row of the INDEXES family. */
-  record Row(byte[] key, byte[] value) {}
-
   private final EngineView engine;
 
   /** No row of the index is below this key. */

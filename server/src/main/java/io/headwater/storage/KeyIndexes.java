@@ -5,7 +5,6 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Records;
 import io.headwater.storage.RowKeys.Section;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,41 +12,39 @@ import org.jspecify.annotations.Nullable;
  * values are empty. Guarded by the partition's lock.
  */
 final class KeyIndexes {
+  private final WriteBuffer buffer;
   private final RowKeys rowKeys;
   private final IndexHead tombstoneHead;
   private final IndexHead expiryHead;
 
-  KeyIndexes(EngineView engine, RowKeys rowKeys) {
+  KeyIndexes(WriteBuffer buffer, RowKeys rowKeys) {
+    this.buffer = buffer;
     this.rowKeys = rowKeys;
-    tombstoneHead = new IndexHead(engine, rowKeys.getSectionStart(Section.TOMBSTONES));
-    expiryHead = new IndexHead(engine, rowKeys.getSectionStart(Section.EXPIRY));
+    tombstoneHead = new IndexHead(buffer, rowKeys.getSectionStart(Section.TOMBSTONES));
+    expiryHead = new IndexHead(buffer, rowKeys.getSectionStart(Section.EXPIRY));
   }
 
   IndexHead getHead(Section section) {
     return section == Section.EXPIRY ? expiryHead : tombstoneHead;
   }
 
-  void changeKey(
-      Key key,
-      @Nullable KeyMetadata previous,
-      @Nullable KeyMetadata next,
-      List<Mutation> mutations) {
+  void changeKey(Key key, @Nullable KeyMetadata previous, @Nullable KeyMetadata next) {
     if (previous != null && previous.isTombstone()) {
-      deleteRow(tombstoneHead, rowKeys.encodeTombstoneKey(previous.version(), key), mutations);
+      deleteRow(tombstoneHead, rowKeys.encodeTombstoneKey(previous.version(), key));
     }
     if (next != null && next.isTombstone()) {
       ByteWriter content = new ByteWriter();
       next.writeTo(content);
-      putRow(tombstoneHead, rowKeys.encodeTombstoneKey(next.version(), key), content, mutations);
+      putRow(tombstoneHead, rowKeys.encodeTombstoneKey(next.version(), key), content);
     }
     long previousExpiry = previous == null ? Records.NO_EXPIRY : previous.expiryMillis();
     long nextExpiry = next == null ? Records.NO_EXPIRY : next.expiryMillis();
     if (previousExpiry != nextExpiry && previousExpiry != Records.NO_EXPIRY) {
-      deleteRow(expiryHead, rowKeys.encodeExpiryKey(previousExpiry, key.getBytes()), mutations);
+      deleteRow(expiryHead, rowKeys.encodeExpiryKey(previousExpiry, key.getBytes()));
     }
     if (previousExpiry != nextExpiry && nextExpiry != Records.NO_EXPIRY) {
       byte[] rowKey = rowKeys.encodeExpiryKey(nextExpiry, key.getBytes());
-      putRow(expiryHead, rowKey, new ByteWriter(Integer.BYTES), mutations);
+      putRow(expiryHead, rowKey, new ByteWriter(Integer.BYTES));
     }
   }
 
@@ -57,15 +54,14 @@ final class KeyIndexes {
     expiryHead.clear(rowKeys.getSectionEnd(Section.EXPIRY));
   }
 
-  private static void putRow(
-      IndexHead head, byte[] rowKey, ByteWriter content, List<Mutation> mutations) {
+  private void putRow(IndexHead head, byte[] rowKey, ByteWriter content) {
     byte[] value = RowChecksums.appendChecksum(rowKey, content);
-    mutations.add(new Mutation.Put(Family.INDEXES, rowKey, value));
+    buffer.changeRows(Family.INDEXES, rows -> rows.putRow(rowKey, value));
     head.onRowPut(rowKey, value);
   }
 
-  private static void deleteRow(IndexHead head, byte[] rowKey, List<Mutation> mutations) {
-    mutations.add(new Mutation.Delete(Family.INDEXES, rowKey));
+  private void deleteRow(IndexHead head, byte[] rowKey) {
+    buffer.changeRows(Family.INDEXES, rows -> rows.deleteSingleRow(rowKey));
     head.onRowDeleted(rowKey);
   }
 }

@@ -1,234 +1,127 @@
 package io.headwater.storage;
 
-import io.headwater.binary.ByteReader;
-import io.headwater.codec.Patches;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Records;
-import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and writes the METADATA and RECORDS rows of a partition's keys, through the record cache. A
- * write with a small delta changes only the patch in the metadata row; the base record is rewritten
- * once the patch passes a fraction of it (see journal/storage-layout.md).
+ * Reads the states of a partition's keys from their METADATA and RECORDS rows, through the record
+ * cache.
  *
- * <p>The cache never contradicts the engine. A commit invalidates its keys, writes the engine, and
- * then stores the new entries. A reader stores what it read only if no commit overlapped the read.
- * Reads are thread-safe; the other methods run on the partition's thread.
+ * <p>The cache never contradicts the published batches. A commit appends to the write buffer,
+ * invalidates its keys, publishes the batch, and then stores the new entries. A reader stores what
+ * it read only if the buffer has no later change of the key. Reads are thread-safe; the other
+ * methods run on the partition's thread.
  */
 final class KeyRows {
-  /**
-   * The state of a key after a batch.
-   *
-   * @param row the encoded metadata row; null if the key is removed
-   * @param record null for a tombstone too
-   */
-  record Update(Key key, byte @Nullable [] row, byte @Nullable [] record) {}
+  /** See {@link StoreBatch#changeKey}. */
+  record Update(Key key, @Nullable KeyMetadata previous, @Nullable KeyState next) {}
 
-  /** The base record is rewritten when the patch exceeds the record's length divided by this. */
-  static final int DEFAULT_PATCH_DIVISOR = 4;
-
-  /** Bounds the metadata row, which every write and every leaf scan handles in full. */
-  private static final int MAX_PATCH_BYTES = 16 << 10;
-
-  private final Engine engine;
+  private final WriteBuffer buffer;
   private final RowKeys rowKeys;
   private final RecordCache cache;
-  private final int patchDivisor;
   private volatile int cacheOwner;
 
-  /** Incremented before and after each commit, so it is odd during one. */
-  private volatile long commitStamp;
-
-  KeyRows(Engine engine, RowKeys rowKeys, RecordCache cache, int patchDivisor) {
-    this.engine = engine;
+  KeyRows(WriteBuffer buffer, RowKeys rowKeys, RecordCache cache) {
+    this.buffer = buffer;
     this.rowKeys = rowKeys;
     this.cache = cache;
-    this.patchDivisor = patchDivisor;
     cacheOwner = cache.createOwner();
   }
 
   @Nullable KeyState getState(Key key) {
-    CacheShard.Entry entry = getShard(key).getEntry(cacheOwner, key);
-    return entry == null
-        ? loadState(key)
-        : new KeyState(decodeCachedMetadata(entry.row()), entry.record());
+    KeyState state = getShard(key).getState(cacheOwner, key);
+    return state != null ? state : loadState(key, false);
   }
 
   byte @Nullable [] findCachedRecord(Key key) {
-    return getShard(key).getRecord(cacheOwner, key);
+    return getShard(key).tryGetRecord(cacheOwner, key);
   }
 
   byte @Nullable [] getRecord(Key key) {
-    byte[] record = findCachedRecord(key);
+    byte[] record = getShard(key).getRecord(cacheOwner, key);
     if (record != null || getShard(key).isMissing(cacheOwner, key)) {
       return record;
     }
-    long stamp = commitStamp;
-    KeyState state = loadState(key);
-    if (state == null || state.record() == null) {
-      cacheUnlessChanged(key, CacheShard.Entry.MISSING, stamp);
-      return null;
-    }
-    return state.record();
+    KeyState state = loadState(key, true);
+    return state == null ? null : state.record();
   }
 
   @Nullable KeyMetadata getMetadata(Key key) {
-    byte[] row = getShard(key).getRow(cacheOwner, key);
-    return row == null ? readMetadata(engine, key) : decodeCachedMetadata(row);
+    KeyMetadata metadata = getShard(key).getMetadata(cacheOwner, key);
+    return metadata != null ? metadata : buffer.getCurrentView().getMetadata(key);
   }
 
-  @Nullable KeyMetadata readMetadata(EngineView view, Key key) {
-    byte[] rowKey = rowKeys.encodeKey(key);
-    byte[] row = view.getValue(Family.METADATA, rowKey);
-    return row == null ? null : MetadataRow.decodeMetadata(rowKey, row);
+  /** Returns the cached state of {@code key} if it has {@code metadata}. */
+  @Nullable KeyState findCachedState(Key key, KeyMetadata metadata) {
+    KeyState state = getShard(key).getState(cacheOwner, key);
+    return state != null && state.metadata().equals(metadata) ? state : null;
   }
 
-  /** Takes the record from the cache if the key has not changed since {@code snapshot}. */
-  @Nullable KeyState readState(Engine.Snapshot snapshot, Key key) {
+  /** Takes the record from the cache if that holds the version in {@code view}. */
+  @Nullable KeyState readState(EngineView view, Key key) {
     byte[] rowKey = rowKeys.encodeKey(key);
-    byte[] row = snapshot.getValue(Family.METADATA, rowKey);
-    if (row == null) {
+    byte[] value = view.getValue(Family.METADATA, rowKey);
+    if (value == null) {
       return null;
     }
-    MetadataRow decodedRow = MetadataRow.decodeRow(rowKey, row);
-    CacheShard.Entry entry = getShard(key).getEntry(cacheOwner, key);
-    return entry != null && decodeCachedMetadata(entry.row()).equals(decodedRow.metadata())
-        ? new KeyState(decodedRow.metadata(), entry.record())
-        : assembleState(snapshot, key, rowKey, decodedRow);
+    MetadataRow row = MetadataRow.decodeRow(rowKey, value);
+    KeyState state = findCachedState(key, row.metadata());
+    return state != null ? state : assembleState(view, key, rowKey, row);
   }
 
-  /**
-   * Adds the mutations of {@link StoreBatch#changeKey} to {@code mutations}.
-   *
-   * @param earlier the last update of {@code key} in the same batch, if any
-   */
-  Update prepareUpdate(
-      Key key,
-      @Nullable KeyMetadata previous,
-      @Nullable KeyState next,
-      byte @Nullable [] delta,
-      @Nullable Update earlier,
-      List<Mutation> mutations) {
-    byte[] rowKey = rowKeys.encodeKey(key);
-    byte[] record = next == null ? null : next.record();
-    if (previous != null
-        && isLarge(previous.recordBytes())
-        && cache.getLargeRecords().removeValue(previous.hash())
-        && next != null) {
-      cacheIfLarge(next);
-    }
-    byte[] payload = record == null ? MetadataRow.NO_PAYLOAD : record;
-    if (record != null && record.length > MetadataRow.MAX_INLINE_BYTES) {
-      byte[] patch =
-          previous != null && delta != null
-              ? composePatch(key, rowKey, previous, delta, record, earlier)
-              : null;
-      payload = patch == null ? MetadataRow.NO_PAYLOAD : patch;
-      if (patch == null) {
-        mutations.add(new Mutation.Put(Family.RECORDS, rowKey, record));
+  /** Runs {@code publication}, which shows {@code updates}. Keys that were cached stay cached. */
+  void commitUpdates(List<Update> updates, Runnable publication) {
+    Map<Key, @Nullable KeyState> cachedKeys = new LinkedHashMap<>();
+    for (Update update : updates) {
+      if (getShard(update.key).invalidateEntry(cacheOwner, update.key)) {
+        cachedKeys.put(update.key, update.next);
       }
-    } else if (MetadataRow.hasRecordRow(previous)) {
-      mutations.add(new Mutation.Delete(Family.RECORDS, rowKey));
-    }
-    if (next == null) {
-      mutations.add(new Mutation.Delete(Family.METADATA, rowKey));
-      return new Update(key, null, null);
-    }
-    byte[] row = new MetadataRow(next.metadata(), payload).encodeRow(rowKey);
-    mutations.add(new Mutation.Put(Family.METADATA, rowKey, row));
-    return new Update(key, row, record);
-  }
-
-  /** Writes {@code mutations}, which contain {@code updates}. Keys that were cached stay cached. */
-  void commitUpdates(Collection<Update> updates, List<Mutation> mutations) {
-    long stamp = commitStamp;
-    commitStamp = stamp + 1;
-    boolean[] cached = new boolean[updates.size()];
-    int index = 0;
-    for (Update update : updates) {
-      cached[index++] = getShard(update.key).invalidateEntry(cacheOwner, update.key);
-    }
-    engine.writeBatch(mutations);
-    index = 0;
-    for (Update update : updates) {
-      if (cached[index++]
-          && update.row != null
-          && update.record != null
-          && !isLarge(update.record.length)) {
-        CacheShard.Entry entry = new CacheShard.Entry(update.row, update.record);
-        getShard(update.key).putEntry(cacheOwner, update.key, entry, () -> true);
+      if (update.previous != null
+          && isLarge(update.previous.recordBytes())
+          && cache.getLargeRecords().removeValue(update.previous.hash())
+          && update.next != null) {
+        cacheIfLarge(update.next);
       }
     }
-    commitStamp = stamp + 2;
+    publication.run();
+    cachedKeys.forEach(
+        (key, state) -> {
+          if (state != null && fitsShard(state)) {
+            getShard(key).putState(cacheOwner, key, state, () -> true);
+          }
+        });
   }
 
-  void clearEngine() {
-    long stamp = commitStamp;
-    commitStamp = stamp + 1;
+  /** Call this after any key may have changed without {@link #commitUpdates}. */
+  void abandonCachedEntries() {
     cacheOwner = cache.createOwner();
-    engine.clear();
-    commitStamp = stamp + 2;
   }
 
-  private @Nullable KeyState loadState(Key key) {
-    long stamp = commitStamp;
-
-    byte[] rowKey = rowKeys.encodeKey(key);
-    byte[] row = engine.getValue(Family.METADATA, rowKey);
-    if (row == null) {
-      return null;
-    }
+  private @Nullable KeyState loadState(Key key, boolean absenceCached) {
+    int owner = cacheOwner;
+    BooleanSupplier unchanged = buffer.watchKey(key);
     KeyState state;
     try {
-      state = assembleState(engine, key, rowKey, MetadataRow.decodeRow(rowKey, row));
+      state = readState(buffer.getCurrentView(), key);
     } catch (DamagedDataException exception) {
-      // A commit between the two reads looks like damage. In a snapshot only real damage does.
-      try (Engine.Snapshot snapshot = engine.openSnapshot()) {
-        return readState(snapshot, key);
+      // A checkpoint during the read looks like damage. In a snapshot only real damage does.
+      try (WriteBuffer.Snapshot snapshot = buffer.openSnapshot()) {
+        state = readState(snapshot.view, key);
       }
     }
-    byte[] record = state.record();
-    if (record != null && !isLarge(record.length)) {
-      cacheUnlessChanged(key, new CacheShard.Entry(row, record), stamp);
+    if (state != null && fitsShard(state)) {
+      getShard(key).putState(owner, key, state, unchanged);
+    } else if (absenceCached && (state == null || state.record() == null)) {
+      getShard(key).putState(owner, key, null, unchanged);
     }
     return state;
-  }
-
-  /** Caches the result of a read that began at {@code stamp}, unless a commit overlapped it. */
-  private void cacheUnlessChanged(Key key, CacheShard.Entry entry, long stamp) {
-    if (stamp % 2 == 0) {
-      getShard(key).putEntry(cacheOwner, key, entry, () -> commitStamp == stamp);
-    }
-  }
-
-  /** Returns the key's next patch, or null if its base record must be rewritten. */
-  private byte @Nullable [] composePatch(
-      Key key,
-      byte[] rowKey,
-      KeyMetadata previous,
-      byte[] delta,
-      byte[] record,
-      @Nullable Update earlier) {
-    int maxPatchBytes = Math.min(record.length / patchDivisor, MAX_PATCH_BYTES);
-    if (!MetadataRow.hasRecordRow(previous) || delta.length > maxPatchBytes) {
-      return null;
-    }
-    byte[] row = earlier != null ? earlier.row : getShard(key).getRow(cacheOwner, key);
-    if (row == null && earlier == null) {
-      row = engine.getValue(Family.METADATA, rowKey);
-    }
-    MetadataRow previousRow = row == null ? null : MetadataRow.decodeRow(rowKey, row);
-    if (previousRow == null || !previousRow.metadata().equals(previous)) {
-      throw new DamagedDataException(
-          "key=%s does not hold its previous version=%s".formatted(key, previous.version()));
-    }
-    byte[] patch =
-        Patches.composePatch(previousRow.payload(), previous.recordBytes(), delta, record);
-    return patch != null && patch.length <= maxPatchBytes ? patch : null;
   }
 
   private CacheShard getShard(Key key) {
@@ -260,7 +153,7 @@ final class KeyRows {
     return recordBytes >= Records.MIN_LARGE_BYTES;
   }
 
-  private static KeyMetadata decodeCachedMetadata(byte[] row) {
-    return KeyMetadata.readFrom(new ByteReader(row));
+  private static boolean fitsShard(KeyState state) {
+    return state.record() != null && !isLarge(state.metadata().recordBytes());
   }
 }

@@ -31,6 +31,16 @@ record MetadataRow(KeyMetadata metadata, byte[] payload) {
 
   private static final int MAX_FIXED_BYTES = 90;
 
+  /** Bounds the row, which every checkpoint of its key and every leaf scan handles in full. */
+  private static final int MAX_PATCH_BYTES = 16 << 10;
+
+  /**
+   * Returns the patch size above which the base of a record of {@code recordBytes} is rewritten.
+   */
+  static int getMaxPatchBytes(int recordBytes) {
+    return Math.min(recordBytes / 4, MAX_PATCH_BYTES);
+  }
+
   /** Returns whether the key of {@code metadata} has a row in the RECORDS family. */
   static boolean hasRecordRow(@Nullable KeyMetadata metadata) {
     return metadata != null && metadata.recordBytes() > MAX_INLINE_BYTES;

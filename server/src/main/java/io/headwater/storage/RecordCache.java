@@ -7,12 +7,11 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's cache of current records with their metadata rows. It lives outside the Java heap: there
+ * A node's cache of current records with their metadata. It lives outside the Java heap: there
  * every write would replace an array that has survived several collections. Large records are the
  * exception, because copying one out would cost more than the command that reads it. Thread-safe.
  */
@@ -35,7 +34,7 @@ final class RecordCache implements AutoCloseable {
 
   /** A {@code capacityBytes} of 0 caches nothing. */
   @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.
-  RecordCache(long capacityBytes, Executor prefaultExecutor) {
+  RecordCache(long capacityBytes) {
     int shardCount =
         capacityBytes < (1 << 20)
             ? 1
@@ -47,8 +46,7 @@ final class RecordCache implements AutoCloseable {
     largeRecords = new LruCache<>(capacityBytes / LARGE_RECORD_DIVISOR, record -> record.length);
     shards = new CacheShard[shardCount];
     for (int index = 0; index < shardCount; index++) {
-      shards[index] =
-          new CacheShard(memory.asSlice(index * shardBytes, shardBytes), prefaultExecutor);
+      shards[index] = new CacheShard(memory.asSlice(index * shardBytes, shardBytes));
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -55,10 +56,13 @@ public final class RocksEngineProvider implements EngineProvider {
   private final Map<Integer, RocksEngine> engines = new ConcurrentHashMap<>();
   private final ScheduledExecutorService flushExecutor =
       createExecutor("storage-flush-", RocksOptions.FLUSH_THREAD_COUNT);
+  private final ExecutorService checkpointExecutor =
+      createExecutor("storage-checkpoint-", CheckpointScheduler.MAX_RUNNING_CHECKPOINTS);
   private final ScheduledExecutorService monitorExecutor = createExecutor("storage-monitor-", 2);
   private final AtomicLong unflushedBytes = new AtomicLong();
   private final AtomicLong dirtyBytes = new AtomicLong();
   private final LongAdder stallNanos = new LongAdder();
+  private volatile boolean closing;
   private volatile boolean closed;
   private volatile StoreStatus status = new StoreStatus(null, false, 0, 0, 0);
 
@@ -137,8 +141,9 @@ public final class RocksEngineProvider implements EngineProvider {
   }
 
   @Override
-  public void runInBackground(Runnable task) {
-    var _ = CompletableFuture.runAsync(task);
+  public void runFinalWrites(List<Runnable> writes) {
+    closing = true;
+    runInParallel(writes, RocksEngineProvider::runWrites);
   }
 
   @Override
@@ -146,6 +151,7 @@ public final class RocksEngineProvider implements EngineProvider {
     if (!closed) {
       runInParallel(List.copyOf(engines.values()), RocksEngine::close);
       closed = true;
+      checkpointExecutor.close();
       flushExecutor.shutdownNow();
       monitorExecutor.close();
       parallelReader.close();
@@ -201,12 +207,25 @@ public final class RocksEngineProvider implements EngineProvider {
   void retryWrite(BooleanSupplier attempt) {
     long delayNanos = MIN_RETRY_INTERVAL.toNanos();
     while (!attempt.getAsBoolean()) {
-      if (Thread.currentThread().isInterrupted() || closed) {
+      if (closed
+          || (closing
+              && engines.values().stream().anyMatch(engine -> engine.getFailure() != null))) {
+        throw new RocksDatabase.ClosedException(config.directory);
+      }
+      if (Thread.currentThread().isInterrupted()) {
         throw new IllegalStateException("the store was stopped while a write waited");
       }
       LockSupport.parkNanos(delayNanos);
       stallNanos.add(delayNanos);
       delayNanos = Math.min(2 * delayNanos, MAX_RETRY_INTERVAL.toNanos());
+    }
+  }
+
+  void runInBackground(Runnable task) {
+    try {
+      checkpointExecutor.execute(() -> runWrites(task));
+    } catch (RejectedExecutionException exception) {
+      // The provider is closed.
     }
   }
 
@@ -267,6 +286,17 @@ public final class RocksEngineProvider implements EngineProvider {
     var _ =
         monitorExecutor.scheduleWithFixedDelay(
             () -> runTask(task), intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+  }
+
+  private static void runWrites(Runnable writes) {
+    runTask(
+        () -> {
+          try {
+            writes.run();
+          } catch (DamagedDataException exception) {
+            // The replica learns this from Engine.getDamage.
+          }
+        });
   }
 
   /** A scheduled executor would keep the exception of {@code task} to itself. */

@@ -19,7 +19,7 @@ final class StateCursor implements AutoCloseable {
   private final EngineView.Cursor metadataCursor;
   private final EngineView.Cursor recordCursor;
 
-  StateCursor(Engine.Snapshot snapshot, byte[] startKey, byte[] endKey) {
+  StateCursor(EngineView snapshot, byte[] startKey, byte[] endKey) {
     metadataCursor = snapshot.openCursor(Family.METADATA, startKey, endKey);
     recordCursor = snapshot.openCursor(Family.RECORDS, startKey, endKey);
   }

@@ -5,10 +5,11 @@
  * key-value {@link io.headwater.storage.Engine}. Only the {@code Rocks} classes know RocksDB and
  * start threads; the rest runs unchanged in the simulator.
  *
- * <p>Invariants: a batch changes records, metadata, indexes, the hash tree and the header in one
- * atomic engine write, so they agree after any crash. The engine has no log; the Raft log replays
- * what a crash loses. A record that comes from the engine is checked against its hash, and every
- * other row against its checksum, before anyone sees it.
+ * <p>Invariants: batches collect in a partition's {@code WriteBuffer}. A checkpoint writes their
+ * records, metadata, indexes, hash tree and header in one atomic engine write, so these agree after
+ * any crash. The engine has no log; the Raft log replays what a crash loses. A record that comes
+ * from the engine is checked against its hash, and every other row against its checksum, before
+ * anyone sees it.
  *
  * <p>Threads: each partition has one writer, its scheduler. Any thread may read.
  */

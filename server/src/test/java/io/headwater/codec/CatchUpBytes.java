@@ -130,16 +130,16 @@ final class CatchUpBytes {
 
   private byte[] composeDeltas(Write write) {
     byte[] previous = traffic.buildRecord(write, 0);
-    byte[] patch = new byte[0];
+    List<byte[]> patches = new ArrayList<>();
     for (int version = 1; version <= write.version(); version++) {
       byte[] record = traffic.buildRecord(write, version);
       byte[] delta = Deltas.encodeDelta(previous, record);
       if (write.version() == 1) {
         return delta;
       }
-      patch = Patches.composePatch(patch, previous.length, delta, record);
+      patches.add(Patches.createPatch(previous.length, delta, record));
       previous = record;
     }
-    return patch;
+    return Patches.composePatches(patches);
   }
 }

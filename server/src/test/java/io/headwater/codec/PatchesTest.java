@@ -3,6 +3,8 @@ package io.headwater.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.binary.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +16,7 @@ class PatchesTest {
       int alphabetSize = new int[] {2, 13, 256}[seed % 3];
       byte[] base = createBytes(random, 1 + random.nextInt(1500), alphabetSize);
       byte[] previous = base;
-      byte[] patch = new byte[0];
+      List<byte[]> patches = new ArrayList<>();
       for (int step = 0; step < 30; step++) {
         byte[] target = previous;
         for (int editCount = random.nextInt(4); editCount > 0; editCount--) {
@@ -24,7 +26,11 @@ class PatchesTest {
             random.nextInt(10) == 0
                 ? BlockSignatures.encodeDelta(BlockSignatures.computeSignatures(previous), target)
                 : Deltas.encodeDelta(previous, target);
-        patch = Patches.composePatch(patch, previous.length, delta, target);
+        patches.add(Patches.createPatch(previous.length, delta, target));
+        byte[] patch = Patches.composePatches(patches);
+        if (random.nextInt(4) == 0) {
+          patches = new ArrayList<>(List.of(patch));
+        }
         assertThat(Deltas.applyDelta(base, patch))
             .as("seed=%d step=%d", seed, step)
             .isEqualTo(target);
@@ -36,23 +42,22 @@ class PatchesTest {
   @Test
   void repeatedChangesOfOneFieldDoNotGrowThePatch() {
     byte[] previous = createBytes(new SplittableRandom(-1), 3000, 256);
-    byte[] patch = new byte[0];
+    List<byte[]> patches = new ArrayList<>();
     for (int step = 0; step < 1000; step++) {
       byte[] target = previous.clone();
       System.arraycopy(createBytes(new SplittableRandom(step), 8, 256), 0, target, 1000, 8);
-      patch =
-          Patches.composePatch(
-              patch, previous.length, Deltas.encodeDelta(previous, target), target);
+      patches.add(
+          Patches.createPatch(previous.length, Deltas.encodeDelta(previous, target), target));
       previous = target;
     }
-    assertThat(patch).hasSizeLessThan(20);
+    assertThat(Patches.composePatches(patches)).hasSizeLessThan(20);
   }
 
   @Test
   void refusesDeltaForAnotherLength() {
     byte[] record = createBytes(new SplittableRandom(1), 300, 256);
     byte[] delta = Deltas.encodeDelta(record, record);
-    assertThat(Patches.composePatch(new byte[0], record.length + 1, delta, record)).isNull();
+    assertThat(Patches.createPatch(record.length + 1, delta, record)).isNull();
   }
 
   /** Replaces a range with new bytes or with a copy of another range, which may be earlier. */

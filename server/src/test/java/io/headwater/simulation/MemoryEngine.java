@@ -4,6 +4,7 @@ import io.headwater.record.Key;
 import io.headwater.storage.Engine;
 import io.headwater.storage.Family;
 import io.headwater.storage.Mutation;
+import io.headwater.storage.PersistentMap;
 import io.headwater.storage.RowKeys;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -76,7 +77,7 @@ public final class MemoryEngine implements Engine {
    * Creates an engine that holds {@code image}.
    *
    * @param seed selects the batches after which the engine flushes by itself
-   * @param flushExecutor runs requested flushes and their callbacks
+   * @param flushExecutor runs checkpoints, requested flushes and their callbacks
    */
   public MemoryEngine(Image image, long seed, Executor flushExecutor) {
     this.random = new SplittableRandom(seed);
@@ -173,6 +174,11 @@ public final class MemoryEngine implements Engine {
   public synchronized void clear() {
     current = Image.EMPTY;
     durable = current;
+  }
+
+  @Override
+  public void runInBackground(Runnable task) {
+    flushExecutor.execute(task);
   }
 
   @Override

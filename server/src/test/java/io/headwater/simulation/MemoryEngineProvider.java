@@ -19,6 +19,7 @@ public final class MemoryEngineProvider implements EngineProvider {
   private final Image initialImage;
   private final SplittableRandom random;
   private final Executor flushExecutor;
+  private long writeBufferBytes;
 
   /** Creates a provider of empty engines. */
   public MemoryEngineProvider(long seed, Executor flushExecutor) {
@@ -67,6 +68,16 @@ public final class MemoryEngineProvider implements EngineProvider {
   @Override
   public long getRecordCacheBytes() {
     return 0;
+  }
+
+  @Override
+  public long getWriteBufferBytes() {
+    return writeBufferBytes;
+  }
+
+  /** With the default of 0, each batch reaches its engine when it is committed. */
+  public void setWriteBufferBytes(long byteCount) {
+    writeBufferBytes = byteCount;
   }
 
   @Override

@@ -14,7 +14,6 @@ import io.headwater.record.Records;
 import io.headwater.simulation.MemoryEngine;
 import io.headwater.simulation.MemoryEngineProvider;
 import io.headwater.storage.RowKeys.Section;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,21 +38,6 @@ class EngineNodeStoreTest {
     }
     byte[] checkpointKey = new RowKeys(0).getSectionStart(Section.TREE_CHECKPOINT);
     assertThat(engine.getValue(Family.STATE, checkpointKey)).isNotNull();
-  }
-
-  @Test
-  void flushesOnceTheChangesSinceTheLastFlushReachTheLimit() {
-    var limiter = new ReplayLimiter(() -> engine.flush(() -> {}));
-    writeRecords(store, 1, 300);
-    limiter.addChanges((int) ReplayLimiter.CHANGES_PER_FLUSH - 1);
-    assertThat(engine.getDurableImage()).isSameAs(MemoryEngine.Image.EMPTY);
-    limiter.addChanges(2);
-    MemoryEngine.Image flushed = engine.getDurableImage();
-    assertThat(flushed).isNotSameAs(MemoryEngine.Image.EMPTY);
-
-    writeRecord(store, createKey(1), 2, createRecord(1, 300));
-    limiter.addChanges(1);
-    assertThat(engine.getDurableImage()).isSameAs(flushed);
   }
 
   @Test
@@ -97,7 +81,7 @@ class EngineNodeStoreTest {
 
   @Test
   void readersShareTheCurrentVersionOfALargeRecordUntilItIsEvicted() {
-    try (var nodeStore = new EngineNodeStore(engines, 8 << 20, KeyRows.DEFAULT_PATCH_DIVISOR)) {
+    try (var nodeStore = new EngineNodeStore(engines, 8 << 20, 0)) {
       PartitionStore cached = nodeStore.openPartition(1);
       Key key = createKey(0);
       byte[] first = createRecord(1, Records.MIN_LARGE_BYTES);
@@ -165,25 +149,10 @@ class EngineNodeStoreTest {
   @Test
   void idlePollsDoNotCallTheEngine() {
     List<String> calls = new ArrayList<>();
-    Engine recordingEngine =
-        (Engine)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {Engine.class},
-                (_, method, arguments) -> {
-                  calls.add(method.getName());
-                  return method.invoke(engine, arguments);
-                });
-    var recordingEngines =
-        (EngineProvider)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {EngineProvider.class},
-                (_, method, arguments) ->
-                    method.getName().equals("openEngine")
-                        ? recordingEngine
-                        : method.invoke(engines, arguments));
-    PartitionStore polled = new EngineNodeStore(recordingEngines).openPartition(1);
+    Engine recordingEngine = TestStores.observeEngine(engine, (name, _) -> calls.add(name));
+    PartitionStore polled =
+        new EnginePartitionStore(
+            recordingEngine, new RowKeys(1), new RecordCache(0), new CheckpointScheduler(0));
     writeRecord(polled, createKey(1), 1, null);
     writeRecord(polled, createKey(2), 2, Records.createRecord(0, 60_000, new byte[0], 0, 0));
     StoreBatch batch = polled.beginBatch();

@@ -26,6 +26,9 @@ final class FullDiskTest {
   private static final int KEY_COUNT = 100;
   private static final int PAYLOAD_BYTES = 3000;
 
+  /** More than the write buffer may hold. */
+  private static final int OVERSIZED_PAYLOAD_BYTES = 4 << 20;
+
   @TempDir Path directory;
 
   @Test
@@ -57,9 +60,13 @@ final class FullDiskTest {
           .atMost(Duration.ofMinutes(1))
           .until(() -> nodeStore.getStatus().writeFailure() != null);
       byte[] lastRecord = createRecord(KEY_COUNT, PAYLOAD_BYTES);
+      byte[] oversizedRecord = createRecord(0, OVERSIZED_PAYLOAD_BYTES);
       CompletableFuture<Void> written =
           CompletableFuture.runAsync(
-              () -> writeRecord(store, createKey(KEY_COUNT), KEY_COUNT + 1, lastRecord));
+              () -> {
+                writeRecord(store, createKey(KEY_COUNT), KEY_COUNT + 1, oversizedRecord);
+                writeRecord(store, createKey(KEY_COUNT), KEY_COUNT + 2, lastRecord);
+              });
       await().during(Duration.ofSeconds(1)).until(() -> !flushed.isDone() && !written.isDone());
       try (PartitionSnapshot snapshot = store.openSnapshot()) {
         verifyRecords(snapshot, KEY_COUNT);

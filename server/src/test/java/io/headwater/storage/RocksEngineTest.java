@@ -57,7 +57,9 @@ class RocksEngineTest {
   }
 
   @Test
-  void closeFlushesAndInvalidatesOpenCursors() {
+  void closeFlushesAndInvalidatesOpenCursors() throws Exception {
+    writeRecords(store, 1, 300);
+    waitForFlush(store);
     writeRecords(store, 10, 300);
     PartitionStore.Exporter exporter = store.openExporter();
     closeStore();
@@ -200,10 +202,10 @@ class RocksEngineTest {
   @Test
   void concurrentReadersSeeNeitherDamageNorStaleRecords() throws Exception {
     int keyCount = 8;
-    // The cache is so small that readers keep refilling it while the writer commits.
+    // The cache is so small that readers keep refilling it during commits and checkpoints.
     closeStore();
     try (NodeStore smallCacheStore =
-            new EngineNodeStore(TestStores.openEngines(directory), 12 << 10, 4);
+            new EngineNodeStore(TestStores.openEngines(directory), 12 << 10, 64 << 10);
         ExecutorService readers = Executors.newFixedThreadPool(2)) {
       PartitionStore shared = smallCacheStore.openPartition(1);
       AtomicLongArray committedSequences = new AtomicLongArray(keyCount);

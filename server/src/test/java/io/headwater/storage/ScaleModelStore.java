@@ -22,25 +22,28 @@ final class ScaleModelStore implements RocksOptions.Adjuster, AutoCloseable {
   static final int SCALE = 512;
 
   /** The time between two flushes at 37,500 writes/s. */
-  static final int FLUSH_SECONDS = (int) (ReplayLimiter.CHANGES_PER_FLUSH / 37_500);
+  static final int FLUSH_SECONDS = (int) (CheckpointScheduler.CHANGES_PER_FLUSH / 37_500);
+
+  private static final int REPLICA_COUNT = 32;
 
   /** The ratio between one database of the real node and this one. */
-  private static final int DATABASE_SCALE = SCALE;
+  private static final int DATABASE_SCALE = SCALE / REPLICA_COUNT;
 
   private static final long STORAGE_MEMORY_BYTES = (38L << 30) / SCALE;
+
+  /** As on the real node, a flush comes before the write buffer is full. */
+  private static final long WRITE_BUFFER_BYTES = 64 << 20;
+
   private static final List<Family> KEY_FAMILIES = List.of(Family.METADATA, Family.RECORDS);
 
-  private final RocksEngine engine;
+  private final RocksEngineProvider engines;
   private final NodeStore nodeStore;
 
   ScaleModelStore(Path directory) {
-    var budget = new MemoryBudget(STORAGE_MEMORY_BYTES);
-    engine = new RocksEngine(directory, budget, Throwable::printStackTrace, this);
-    nodeStore =
-        new EngineNodeStore(
-            engine,
-            budget.getRecordCacheBytes(),
-            Integer.getInteger("patchDivisor", KeyRows.DEFAULT_PATCH_DIVISOR));
+    engines =
+        new RocksEngineProvider(
+            new RocksEngineProvider.Config(directory, STORAGE_MEMORY_BYTES, 1, false), this);
+    nodeStore = new EngineNodeStore(engines, engines.getRecordCacheBytes(), WRITE_BUFFER_BYTES);
   }
 
   PartitionStore getPartition() {
@@ -49,12 +52,9 @@ final class ScaleModelStore implements RocksOptions.Adjuster, AutoCloseable {
 
   /** Waits for the compactions too, as on a node whose compactions keep up. */
   void flushAndCompact() throws Exception {
-    try (var options = new org.rocksdb.FlushOptions().setWaitForFlush(true)) {
-      engine
-          .getDatabase()
-          .flush(options, List.of(Family.values()).stream().map(engine::getHandle).toList());
-    }
-    while (engine.getDatabase().getLongProperty("rocksdb.num-running-compactions") > 0) {
+    TestStores.waitForFlush(getPartition());
+    while (getDatabase().getNativeDatabase().getLongProperty("rocksdb.num-running-compactions")
+        > 0) {
       Thread.sleep(1);
     }
   }
@@ -64,7 +64,9 @@ final class ScaleModelStore implements RocksOptions.Adjuster, AutoCloseable {
     Map<Family, Long> bytes = new EnumMap<>(Family.class);
     for (Family family : Family.values()) {
       Map<String, String> statistics =
-          engine.getDatabase().getMapProperty(engine.getHandle(family), "rocksdb.cfstats");
+          getDatabase()
+              .getNativeDatabase()
+              .getMapProperty(getDatabase().getHandle(family), "rocksdb.cfstats");
       for (String name : List.of("compaction.Sum.WriteGB", "compaction.Sum.WblobGB")) {
         bytes.merge(
             family, (long) (Double.parseDouble(statistics.get(name)) * (1 << 30)), Long::sum);
@@ -77,7 +79,10 @@ final class ScaleModelStore implements RocksOptions.Adjuster, AutoCloseable {
     Map<Family, Long> megabytes = new EnumMap<>(Family.class);
     for (Family family : KEY_FAMILIES) {
       for (String name : List.of("rocksdb.live-sst-files-size", "rocksdb.live-blob-file-size")) {
-        long bytes = engine.getDatabase().getLongProperty(engine.getHandle(family), name);
+        long bytes =
+            getDatabase()
+                .getNativeDatabase()
+                .getLongProperty(getDatabase().getHandle(family), name);
         megabytes.merge(family, bytes / 1_000_000, Long::sum);
       }
     }
@@ -147,5 +152,9 @@ final class ScaleModelStore implements RocksOptions.Adjuster, AutoCloseable {
   @Override
   public void close() {
     nodeStore.close();
+  }
+
+  private RocksDatabase getDatabase() {
+    return TestStores.getDatabase(engines, 0);
   }
 }

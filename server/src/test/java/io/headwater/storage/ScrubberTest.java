@@ -26,8 +26,7 @@ class ScrubberTest {
 
   private final MemoryEngineProvider engines = new MemoryEngineProvider(1, Runnable::run);
   private final MemoryEngine engine = engines.openEngine(0);
-  private final NodeStore nodeStore =
-      new EngineNodeStore(engines, 16 << 20, KeyRows.DEFAULT_PATCH_DIVISOR);
+  private final NodeStore nodeStore = new EngineNodeStore(engines, 16 << 20, 0);
   private final PartitionStore store = nodeStore.openPartition(0);
   private final Queue<LongSupplier> tasks = new ArrayDeque<>();
   private final List<String> outcomes = new ArrayList<>();

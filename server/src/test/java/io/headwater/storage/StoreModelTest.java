@@ -118,7 +118,9 @@ class StoreModelTest {
   private void openStores() {
     // No cache, one that evicts constantly, and one that holds everything.
     long cacheBytes = List.of(0, 32 << 10, 4 << 20).get(random.nextInt(3));
-    nodeStore = new EngineNodeStore(engines, cacheBytes, KeyRows.DEFAULT_PATCH_DIVISOR);
+    // No write buffer, one that fills after a few batches, and one that only a flush empties.
+    long bufferBytes = List.of(0, 256 << 10, 64 << 20).get(random.nextInt(3));
+    nodeStore = new EngineNodeStore(engines, cacheBytes, bufferBytes);
     Arrays.setAll(stores, index -> nodeStore.openPartition(PARTITIONS[index]));
   }
 

@@ -8,6 +8,7 @@ import io.headwater.record.KeyState;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.rocksdb.RocksDBException;
@@ -57,6 +59,19 @@ final class TestStores {
     for (int index = 0; index < keyCount; index++) {
       writeRecord(store, createKey(index), index + 1, createRecord(index, payloadBytes));
     }
+  }
+
+  /** Returns an engine that tells {@code observer} the name and arguments of each finished call. */
+  static Engine observeEngine(Engine engine, BiConsumer<String, Object[]> observer) {
+    return (Engine)
+        Proxy.newProxyInstance(
+            Engine.class.getClassLoader(),
+            new Class<?>[] {Engine.class},
+            (_, method, arguments) -> {
+              Object result = method.invoke(engine, arguments);
+              observer.accept(method.getName(), arguments);
+              return result;
+            });
   }
 
   static void waitForFlush(PartitionStore store) throws Exception {

@@ -29,6 +29,9 @@ final class SiteNode {
   /** The log and the store of a node. */
   record DataDirectory(SimulatedDisk disk, MemoryEngineProvider.Image image) {}
 
+  /** A checkpoint after each batch, after a few, and only at a flush. */
+  private static final List<Integer> WRITE_BUFFER_SIZES = List.of(0, 16 << 10, 64 << 10, 16 << 20);
+
   private static final RaftConfig TINY_RAFT_CONFIG =
       RaftConfig.DEFAULT.withLog(new LogConfig(2 << 10, 16 << 10, 4 << 10, Duration.ofMillis(2)));
   private static final RaftConfig SMALL_RAFT_CONFIG =
@@ -81,6 +84,7 @@ final class SiteNode {
         });
     engine =
         new MemoryEngineProvider(image, deployment.random.nextLong(), process.createExecutor());
+    engine.setWriteBufferBytes(RunParameters.pickElement(deployment.random, WRITE_BUFFER_SIZES));
     process.addCrashListener(() -> image = engine.getDurableImage());
     clientScheduler = process.createScheduler();
     NodeResources resources =

@@ -1,0 +1,15 @@
+package io.headwater.storage;
+
+import io.headwater.record.Key;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of some consecutive batches. Immutable, because it ignores the entries of {@code
+ * keyLog} from {@code endAddress}.
+ */
+record BufferedChanges(
+    KeyChangeLog keyLog, long endAddress, RowChanges indexRows, RowChanges queueRows) {
+  @Nullable KeyChange findChange(Key key) {
+    return keyLog.findChange(key, endAddress);
+  }
+}

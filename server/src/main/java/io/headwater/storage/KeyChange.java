@@ -1,0 +1,62 @@
+package io.headwater.storage;
+
+import io.headwater.codec.Patches;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The combined effect of one key's changes in a {@link KeyChangeLog}.
+ *
+ * @param metadata null if the key is removed
+ * @param baseRecord the last whole record among the changes; null if there is none
+ * @param patches lead from {@code baseRecord}, or else from the stored record, to the current one
+ * @param hasStoredRow whether the key had a METADATA row before the changes
+ * @param hasStoredRecordRow whether it had a RECORDS row
+ */
+record KeyChange(
+    Key key,
+    @Nullable KeyMetadata metadata,
+    byte @Nullable [] baseRecord,
+    List<byte[]> patches,
+    boolean hasStoredRow,
+    boolean hasStoredRecordRow) {
+  /** Returns whether the merge methods use their stored value. */
+  boolean needsStoredRows() {
+    return baseRecord == null && !patches.isEmpty();
+  }
+
+  /** Returns the key's value in the METADATA or RECORDS family, or null if it has none. */
+  byte @Nullable [] mergeValue(Family family, byte[] rowKey, byte @Nullable [] storedValue) {
+    if (metadata == null) {
+      return null;
+    }
+    if (family == Family.METADATA) {
+      return new MetadataRow(metadata, mergePayload(rowKey, storedValue)).encodeRow(rowKey);
+    }
+    return needsStoredRows() ? storedValue : MetadataRow.hasRecordRow(metadata) ? baseRecord : null;
+  }
+
+  /** Returns the next {@link MetadataRow#payload}, or throws {@link DamagedDataException}. */
+  byte[] mergePayload(byte[] rowKey, byte @Nullable [] storedValue) {
+    if (patches.isEmpty()) {
+      return baseRecord == null || MetadataRow.hasRecordRow(metadata)
+          ? MetadataRow.NO_PAYLOAD
+          : baseRecord;
+    }
+    List<byte[]> allPatches = new ArrayList<>(patches.size() + 1);
+    if (needsStoredRows()) {
+      MetadataRow stored = storedValue == null ? null : MetadataRow.decodeRow(rowKey, storedValue);
+      if (stored == null || !MetadataRow.hasRecordRow(stored.metadata())) {
+        throw new DamagedDataException("key=%s has a patch but no stored record".formatted(key));
+      }
+      if (stored.payload().length > 0) {
+        allPatches.add(stored.payload());
+      }
+    }
+    allPatches.addAll(patches);
+    return Patches.composePatches(allPatches);
+  }
+}

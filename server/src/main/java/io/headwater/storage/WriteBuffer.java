@@ -1,0 +1,217 @@
+package io.headwater.storage;
+
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a partition's batches on the heap until a checkpoint writes them to the engine, and shows
+ * the engine as if it had them already (journal/write-back.md). New batches join the <i>active</i>
+ * changes. A checkpoint <i>freezes</i> those, and drops them once the engine holds them.
+ *
+ * <p>Reads are thread-safe and see published batches only. All other methods need the partition's
+ * lock. This object's own lock orders snapshots with the start and the end of a checkpoint.
+ */
+final class WriteBuffer implements EngineView {
+  /** The {@code view} after one batch, which had {@code header} and {@code queueRange}. */
+  static final class Snapshot implements AutoCloseable {
+    final BufferedView view;
+    final byte @Nullable [] header;
+    final QueueRange queueRange;
+    private final SharedSnapshot stored;
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    private Snapshot(State state, BufferedView view, SharedSnapshot stored) {
+      header = state.header;
+      queueRange = state.queueRange;
+      this.view = view;
+      this.stored = stored;
+    }
+
+    @Override
+    public void close() {
+      if (!closed.getAndSet(true)) {
+        stored.releaseReference();
+      }
+    }
+  }
+
+  private record SharedSnapshot(Engine.Snapshot snapshot, AtomicInteger referenceCount) {
+    SharedSnapshot(Engine engine) {
+      this(engine.openSnapshot(), new AtomicInteger(1));
+    }
+
+    SharedSnapshot addReference() {
+      referenceCount.incrementAndGet();
+      return this;
+    }
+
+    void releaseReference() {
+      if (referenceCount.decrementAndGet() == 0) {
+        snapshot.close();
+      }
+    }
+  }
+
+  /** Patches must apply once, so {@code stored} is the engine from before it gets the changes. */
+  private record Frozen(BufferedChanges changes, SharedSnapshot stored, long heapBytes) {}
+
+  private record State(
+      BufferedChanges active,
+      @Nullable Frozen frozen,
+      byte @Nullable [] header,
+      QueueRange queueRange) {}
+
+  private final Engine engine;
+  private final RowKeys rowKeys;
+  private KeyChangeLog keyLog = new KeyChangeLog();
+  private RowChanges indexRows = new RowChanges(Family.INDEXES);
+  private RowChanges queueRows = new RowChanges(Family.QUEUE);
+  private volatile State state;
+
+  WriteBuffer(Engine engine, RowKeys rowKeys) {
+    this.engine = engine;
+    this.rowKeys = rowKeys;
+    state = new State(captureChanges(), null, null, QueueRange.createEmptyRange(rowKeys));
+  }
+
+  void changeKey(
+      Key key, @Nullable KeyMetadata previous, @Nullable KeyState next, byte @Nullable [] delta) {
+    keyLog.appendChange(key, previous, next, delta);
+  }
+
+  /** {@code family} is INDEXES or QUEUE. */
+  void changeRows(Family family, UnaryOperator<RowChanges> change) {
+    if (family == Family.QUEUE) {
+      queueRows = change.apply(queueRows);
+    } else {
+      indexRows = change.apply(indexRows);
+    }
+  }
+
+  /** Shows the changes so far to readers, all at once. */
+  void publishBatch(byte @Nullable [] header, QueueRange queueRange) {
+    Frozen frozen = state.frozen;
+    state = new State(captureChanges(), frozen, header, queueRange);
+  }
+
+  /** Returns the active changes and starts new ones. There must be no frozen changes. */
+  synchronized BufferedChanges freezeChanges() {
+    Frozen frozen = new Frozen(state.active, new SharedSnapshot(engine), getHeapBytes());
+    restartChanges(frozen);
+    return frozen.changes;
+  }
+
+  /** Call this once the engine holds the frozen changes. */
+  synchronized void dropFrozenChanges() {
+    State previous = state;
+    state = new State(previous.active, null, previous.header, previous.queueRange);
+    if (previous.frozen != null) {
+      previous.frozen.stored.releaseReference();
+    }
+  }
+
+  /** Discards all changes. No checkpoint may be running. */
+  synchronized void discardChanges() {
+    Frozen frozen = state.frozen;
+    restartChanges(frozen);
+    dropFrozenChanges();
+  }
+
+  /** Returns the size of the active and the frozen changes. */
+  long getHeapBytes() {
+    Frozen frozen = state.frozen;
+    long rowBytes = indexRows.getHeapBytes() + queueRows.getHeapBytes();
+    return keyLog.getHeapBytes() + rowBytes + (frozen == null ? 0 : frozen.heapBytes);
+  }
+
+  /** Returns about how much heap the checkpoint of the active changes needs beside them. */
+  long getCheckpointBytes() {
+    return keyLog.getCheckpointBytes();
+  }
+
+  byte @Nullable [] getHeader() {
+    return state.header;
+  }
+
+  QueueRange getQueueRange() {
+    return state.queueRange;
+  }
+
+  /** Returns a condition that is false once a change of {@code key} follows those published now. */
+  BooleanSupplier watchKey(Key key) {
+    BufferedChanges start = state.active;
+    return () ->
+        state.active.keyLog().equals(start.keyLog())
+            && !start.keyLog().mayHaveChangedSince(key, start.endAddress());
+  }
+
+  /**
+   * Returns a view for point reads that needs no engine snapshot. If a checkpoint overlaps its use,
+   * a record that it gives may fail its hash; the caller must then read again in a snapshot.
+   */
+  BufferedView getCurrentView() {
+    return createView(state, engine);
+  }
+
+  @Override
+  public byte @Nullable [] getValue(Family family, byte[] key) {
+    try (Snapshot snapshot = openSnapshot()) {
+      return snapshot.view.getValue(family, key);
+    }
+  }
+
+  @Override
+  public Cursor openCursor(Family family, byte[] startKey, byte[] endKey) {
+    Snapshot snapshot = openSnapshot();
+    Cursor cursor = snapshot.view.openCursor(family, startKey, endKey);
+    return new RowCursor() {
+      @Override
+      @Nullable Row readNextRow() {
+        return readRow(cursor);
+      }
+
+      @Override
+      public void close() {
+        cursor.close();
+        snapshot.close();
+      }
+    };
+  }
+
+  @Override
+  public void runReads(int count, IntConsumer read) {
+    engine.runReads(count, read);
+  }
+
+  synchronized Snapshot openSnapshot() {
+    State current = state;
+    SharedSnapshot stored =
+        current.frozen == null ? new SharedSnapshot(engine) : current.frozen.stored.addReference();
+    return new Snapshot(current, createView(current, stored.snapshot), stored);
+  }
+
+  private BufferedView createView(State source, EngineView stored) {
+    EngineView belowActive =
+        source.frozen == null ? stored : new BufferedView(source.frozen.changes, stored, rowKeys);
+    return new BufferedView(source.active, belowActive, rowKeys);
+  }
+
+  private void restartChanges(@Nullable Frozen frozen) {
+    keyLog = new KeyChangeLog();
+    indexRows = new RowChanges(Family.INDEXES);
+    queueRows = new RowChanges(Family.QUEUE);
+    State previous = state;
+    state = new State(captureChanges(), frozen, previous.header, previous.queueRange);
+  }
+
+  private BufferedChanges captureChanges() {
+    return new BufferedChanges(keyLog, keyLog.getEndAddress(), indexRows, queueRows);
+  }
+}

@@ -1,0 +1,188 @@
+package io.headwater.storage;
+
+import static io.headwater.storage.TestStores.createKey;
+import static io.headwater.storage.TestStores.createRecord;
+import static io.headwater.storage.TestStores.writeRecord;
+import static io.headwater.storage.TestStores.writeRecords;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.headwater.record.Key;
+import io.headwater.record.LeafRange;
+import io.headwater.simulation.MemoryEngine;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Tests what reaches the engine, and when. {@link StoreModelTest} covers what readers see. */
+class WriteBufferTest {
+  private static final int BUFFER_BYTES = 1 << 20;
+  private static final int PAYLOAD_BYTES = 3000;
+  private static final Key KEY = createKey(0);
+
+  private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
+  private final MemoryEngine engine =
+      new MemoryEngine(MemoryEngine.Image.EMPTY, 1, backgroundTasks::add);
+  private final List<Mutation> writtenMutations = new ArrayList<>();
+  private final CheckpointScheduler scheduler = new CheckpointScheduler(BUFFER_BYTES);
+  private final EnginePartitionStore store = openPartition(0);
+  private Runnable afterEngineWrite = () -> {};
+
+  @AfterEach
+  void verifySnapshotsAreClosed() {
+    assertThat(engine.getOpenSnapshotCount()).isZero();
+  }
+
+  @Test
+  void checkpointWritesOneRowForAllDeltasOfAKey() {
+    writeVersions(0, 1);
+    store.writeCheckpoint();
+    writtenMutations.clear();
+
+    writeVersions(1, 20);
+    assertThat(writtenMutations).isEmpty();
+    store.writeCheckpoint();
+    assertThat(writtenMutations)
+        .map(Mutation::family)
+        .containsExactly(Family.METADATA, Family.STATE);
+    assertThat(store.getRecord(KEY)).isEqualTo(createVersion(19));
+  }
+
+  @Test
+  void purgedKeysAndTrimmedQueueRowsAreNeverWritten() {
+    writeVersions(0, 1);
+    writeRecord(store, KEY, 2, null);
+    StoreBatch append = store.beginBatch();
+    append.putRow(Table.QUEUE, new byte[] {1}, new byte[100]);
+    append.commit(TestStores.HEADER);
+    StoreBatch removal = store.beginBatch();
+    removal.changeKey(KEY, store.getMetadata(KEY), null, null);
+    removal.deleteRowsBefore(Table.QUEUE, new byte[] {2});
+    removal.commit(TestStores.HEADER);
+
+    store.writeCheckpoint();
+    assertThat(writtenMutations)
+        .filteredOn(mutation -> mutation.family() != Family.STATE)
+        .singleElement()
+        .isInstanceOf(Mutation.DeleteRange.class);
+  }
+
+  @Test
+  void patchesApplyOnceWhileBothTheBufferAndTheEngineHoldThem() {
+    writeVersions(0, 1);
+    store.writeCheckpoint();
+    writeVersions(1, 3);
+    List<PartitionSnapshot> snapshots = new ArrayList<>();
+    afterEngineWrite =
+        () -> {
+          assertThat(store.getRecord(KEY)).isEqualTo(createVersion(2));
+          writeVersions(3, 5);
+          snapshots.add(store.openSnapshot());
+        };
+    store.writeCheckpoint();
+    afterEngineWrite = () -> {};
+    writeVersions(5, 6);
+    store.writeCheckpoint();
+
+    try (PartitionSnapshot snapshot = snapshots.getFirst()) {
+      assertThat(snapshot.getRecord(KEY)).isEqualTo(createVersion(4));
+    }
+    assertThat(store.getRecord(KEY)).isEqualTo(createVersion(5));
+  }
+
+  @Test
+  void commitWritesTheCheckpointIfNoBackgroundThreadDoes() {
+    for (int index = 0; index < 2000; index++) {
+      writeRecord(store, createKey(index), index + 1, createRecord(index, PAYLOAD_BYTES));
+      long writtenCount =
+          writtenMutations.stream().filter(mutation -> mutation.family() == Family.RECORDS).count();
+      assertThat((index + 1 - writtenCount) * PAYLOAD_BYTES).isLessThan(2 * BUFFER_BYTES);
+    }
+    assertThat(backgroundTasks).hasSize(1);
+  }
+
+  @Test
+  void flushesThePartitionsInTurnWithinTheReplayLimit() {
+    writeRecords(store, 1, PAYLOAD_BYTES);
+    writeRecords(openPartition(1), 1, PAYLOAD_BYTES);
+    for (int partition = 0; partition < 2; partition++) {
+      scheduler.addChanges((int) CheckpointScheduler.CHANGES_PER_FLUSH / 2 - 3);
+      assertThat(isDurable(partition)).isFalse();
+      scheduler.addChanges(3);
+      assertThat(isDurable(partition)).isTrue();
+    }
+  }
+
+  @Test
+  void checkpointDoesNotHideADamagedRow() {
+    writeVersions(0, 2);
+    store.writeCheckpoint();
+    writeVersions(2, 3);
+    assertThat(engine.damageRow(Family.METADATA, store.rowKeys.encodeKey(KEY))).isTrue();
+    store.writeCheckpoint();
+    assertThatThrownBy(() -> store.getRecord(KEY)).isInstanceOf(DamagedDataException.class);
+  }
+
+  @Test
+  void separatesKeysWithEqualHashes() {
+    List<Key> keys = List.of(createCollidingKey(1), createCollidingKey(2), createCollidingKey(3));
+    assertThat(keys).map(Key::getHash).containsOnly(keys.getFirst().getHash());
+    for (int version = 0; version < 9; version++) {
+      writeRecord(store, keys.get(2 - version % 3), version + 1, createVersion(version));
+    }
+    for (int round = 0; round < 2; round++) {
+      assertThat(keys.stream().map(store::getRecord))
+          .containsExactly(createVersion(8), createVersion(7), createVersion(6));
+      List<Key> scannedKeys = new ArrayList<>();
+      store.scanMetadata(LeafRange.ALL, (key, _) -> scannedKeys.add(key));
+      assertThat(scannedKeys).isEqualTo(keys);
+      store.writeCheckpoint();
+    }
+  }
+
+  /** XXH3 multiplies bytes 8 to 15 by zero if bytes 0 to 7 equal those of its default secret. */
+  private static Key createCollidingKey(int number) {
+    byte[] bytes = Arrays.copyOf(HexFormat.of().parseHex("b8fe6c3923a44bbe"), 32);
+    bytes[8] = (byte) number;
+    System.arraycopy(new byte[] {'{', 'a', '}'}, 0, bytes, 20, 3);
+    return new Key(bytes);
+  }
+
+  /** Each version appends a byte, so a patch that is applied twice gives a wrong record. */
+  private static byte[] createVersion(int version) {
+    return createRecord(0, PAYLOAD_BYTES + version);
+  }
+
+  private void writeVersions(int startVersion, int endVersion) {
+    for (int version = startVersion; version < endVersion; version++) {
+      writeRecord(store, KEY, version + 1, createVersion(version));
+    }
+  }
+
+  private boolean isDurable(int partition) {
+    while (!backgroundTasks.isEmpty()) {
+      backgroundTasks.remove().run();
+    }
+    var restarted = new MemoryEngine(engine.getDurableImage(), 1, Runnable::run);
+    return restarted.getValue(Family.METADATA, new RowKeys(partition).encodeKey(KEY)) != null;
+  }
+
+  private EnginePartitionStore openPartition(int partition) {
+    Engine observedEngine =
+        TestStores.observeEngine(
+            engine,
+            (methodName, arguments) -> {
+              if (methodName.equals("writeBatch")) {
+                ((List<?>) arguments[0]).forEach(item -> writtenMutations.add((Mutation) item));
+                afterEngineWrite.run();
+              }
+            });
+    return new EnginePartitionStore(
+        observedEngine, new RowKeys(partition), new RecordCache(0), scheduler);
+  }
+}
