@@ -97,7 +97,7 @@ final class NodeThreads implements AutoCloseable {
             Level.DISK_SYNC,
             "log-sync",
             Level.BATCH,
-            "partition|link-decode|ZWorker",
+            "partition|link-decode|storage-check|ZWorker",
             Level.BACKGROUND,
             "link-encode|background",
             Level.NATIVE_BACKGROUND,

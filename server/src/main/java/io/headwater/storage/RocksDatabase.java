@@ -57,6 +57,7 @@ final class RocksDatabase implements EngineView, AutoCloseable {
   private final StampedLock closeLock = new StampedLock();
 
   private final Set<NativeResource> openResources = ConcurrentHashMap.newKeySet();
+  private final RocksSpaceReclaimer spaceReclaimer = new RocksSpaceReclaimer();
   private boolean closed;
   private volatile @Nullable String damage;
 
@@ -185,6 +186,17 @@ final class RocksDatabase implements EngineView, AutoCloseable {
     }
   }
 
+  /** See {@link RocksSpaceReclaimer}. */
+  void reclaimSpace() {
+    for (Family family : List.of(Family.RECORDS, Family.METADATA)) {
+      callDatabase(
+          () -> {
+            spaceReclaimer.compactIfSparse(database, family, getHandle(family));
+            return true;
+          });
+    }
+  }
+
   /** Deletes the files below level 0 that hold only keys below {@code endKey}. */
   void deleteFilesBefore(Family family, byte[] endKey) {
     callDatabase(
@@ -211,6 +223,7 @@ final class RocksDatabase implements EngineView, AutoCloseable {
   /** Discards unflushed writes. Later calls, on cursors and snapshots too, throw an exception. */
   @Override
   public void close() {
+    spaceReclaimer.cancelCompactions();
     closeDatabase(true);
   }
 
@@ -234,6 +247,7 @@ final class RocksDatabase implements EngineView, AutoCloseable {
     readOptions.close();
     uncachedReadOptions.close();
     writeOptions.close();
+    spaceReclaimer.close();
     options.close();
   }
 

@@ -191,6 +191,20 @@ final class RocksEngine implements Engine {
     }
   }
 
+  /** See {@link RocksSpaceReclaimer}. */
+  void reclaimSpace() {
+    RocksDatabase current = database;
+    if (current != null && failure == null && getDamage() == null) {
+      try {
+        current.reclaimSpace();
+      } catch (UncheckedIOException
+          | DamagedDataException
+          | RocksDatabase.ClosedException exception) {
+        // The compaction was canceled, or checkBackgroundWork finds its failure.
+      }
+    }
+  }
+
   void deleteObsoleteDatabases() {
     for (RocksDatabase obsolete : List.copyOf(obsoleteDatabases)) {
       if (obsolete.closeIfUnused()) {

@@ -43,6 +43,7 @@ public final class RocksEngineProvider implements EngineProvider {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksEngineProvider.class);
 
   private static final Duration MONITOR_INTERVAL = Duration.ofMillis(500);
+  private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(3);
   private static final Duration MIN_RETRY_INTERVAL = Duration.ofMillis(1);
   private static final Duration MAX_RETRY_INTERVAL = Duration.ofMillis(32);
 
@@ -58,7 +59,7 @@ public final class RocksEngineProvider implements EngineProvider {
       createExecutor("storage-flush-", RocksOptions.FLUSH_THREAD_COUNT);
   private final ExecutorService checkpointExecutor =
       createExecutor("storage-checkpoint-", CheckpointScheduler.MAX_RUNNING_CHECKPOINTS);
-  private final ScheduledExecutorService monitorExecutor = createExecutor("storage-monitor-", 2);
+  private final ScheduledExecutorService monitorExecutor = createExecutor("storage-monitor-", 3);
   private final AtomicLong unflushedBytes = new AtomicLong();
   private final AtomicLong dirtyBytes = new AtomicLong();
   private final LongAdder stallNanos = new LongAdder();
@@ -82,8 +83,10 @@ public final class RocksEngineProvider implements EngineProvider {
           RocksFiles.loadLibrary(config.directory);
         });
     options = new RocksOptions(budget, config.replicaCount, adjuster);
-    scheduleRepeatedly(this::updateStatus);
-    scheduleRepeatedly(this::deleteObsoleteDatabases);
+    scheduleRepeatedly(MONITOR_INTERVAL, this::updateStatus);
+    scheduleRepeatedly(MONITOR_INTERVAL, this::deleteObsoleteDatabases);
+    scheduleRepeatedly(MONITOR_INTERVAL, () -> options.getWriteRate().adjustRate(MONITOR_INTERVAL));
+    scheduleRepeatedly(RECLAIM_INTERVAL, () -> engines.values().forEach(RocksEngine::reclaimSpace));
     try {
       runInParallel(
           RocksFiles.listNumbers(config.directory),
@@ -281,8 +284,8 @@ public final class RocksEngineProvider implements EngineProvider {
     }
   }
 
-  private void scheduleRepeatedly(Runnable task) {
-    long intervalMillis = MONITOR_INTERVAL.toMillis();
+  private void scheduleRepeatedly(Duration interval, Runnable task) {
+    long intervalMillis = interval.toMillis();
     var _ =
         monitorExecutor.scheduleWithFixedDelay(
             () -> runTask(task), intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);

@@ -13,6 +13,8 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
@@ -20,15 +22,13 @@ import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.Priority;
-import org.rocksdb.RateLimiter;
-import org.rocksdb.RateLimiterMode;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
 
 /**
  * RocksDB's settings, and the native objects that a node's databases share. The measurements that
- * chose them are in journal/storage-layout.md and journal/storage-unit.md.
+ * chose them are in journal/storage-layout.md, journal/write-back.md and journal/storage-unit.md.
  */
 final class RocksOptions implements AutoCloseable {
   /** Lets a benchmark or a test depart from the settings. */
@@ -81,10 +81,6 @@ final class RocksOptions implements AutoCloseable {
   /** From this limit on, all files stay open, which saves each read a cache lookup. */
   private static final int UNLIMITED_OPEN_FILES = 2000;
 
-  /** RocksDB adjusts the rate to the demand, between a twentieth of this and all of it. */
-  private static final long MAX_BACKGROUND_BYTES_PER_SECOND = 512L << 20;
-
-  private static final long RATE_LIMITER_PERIOD_MICROS = 10_000;
   private static final long DELETED_BYTES_PER_SECOND = 128L << 20;
   private static final long DELETION_CHUNK_BYTES = 4 << 20;
 
@@ -99,13 +95,8 @@ final class RocksOptions implements AutoCloseable {
   /** With fewer filter and index partitions, a lookup misses the CPU's caches less often. */
   private static final long METADATA_BLOCK_BYTES = 32 << 10;
 
-  /**
-   * The size ratio of the record levels. With RocksDB's default of 10, each merge of level 0
-   * rewrites most of the last level (journal/catch-up-cpu.md).
-   */
-  private static final double RECORD_LEVEL_MULTIPLIER = 4;
-
-  private static final int RECORD_STOP_FILE_COUNT = 56;
+  /** Writes stop at this many times the sorted runs that start a merge. */
+  private static final int STOP_RUN_FACTOR = 3;
 
   private static final int BLOOM_BITS_PER_KEY = 10;
 
@@ -113,6 +104,7 @@ final class RocksOptions implements AutoCloseable {
   private final MemoryBudget budget;
   private final int replicaCount;
   private final Cache cache;
+  private final RocksWriteRate writeRate = new RocksWriteRate();
   private final DBOptions databaseOptions;
   private final List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
 
@@ -135,14 +127,7 @@ final class RocksOptions implements AutoCloseable {
             .setMaxOpenFiles(maxOpenFiles)
             .setTableCacheNumshardbits(1)
             .setMaxFileOpeningThreads(1)
-            .setRateLimiter(
-                addResource(
-                    new RateLimiter(
-                        MAX_BACKGROUND_BYTES_PER_SECOND,
-                        RATE_LIMITER_PERIOD_MICROS,
-                        RateLimiter.DEFAULT_FAIRNESS,
-                        RateLimiterMode.WRITES_ONLY,
-                        true)))
+            .setRateLimiter(addResource(writeRate.getLimiter()))
             // Without it a whole file is written back at once, ahead of the Raft log's syncs.
             .setBytesPerSync(1 << 20)
             .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 3, 4))
@@ -155,6 +140,8 @@ final class RocksOptions implements AutoCloseable {
             .setMaxLogFileSize(1 << 20)
             .setKeepLogFileNum(2);
     Env.getDefault().incBackgroundThreadsIfNeeded(FLUSH_THREAD_COUNT, Priority.HIGH);
+    // Full compactions use this thread, so they delay no smaller merge and take space one by one.
+    Env.getDefault().incBackgroundThreadsIfNeeded(1, Priority.BOTTOM);
     adjuster.adjustDatabase(databaseOptions);
     for (Family family : Family.values()) {
       ColumnFamilyOptions options = createFamilyOptions(family, adjuster);
@@ -178,6 +165,10 @@ final class RocksOptions implements AutoCloseable {
     } catch (RocksDBException exception) {
       throw new IllegalStateException("RocksDB refused to create its file manager", exception);
     }
+  }
+
+  RocksWriteRate getWriteRate() {
+    return writeRate;
   }
 
   /** Returns one descriptor per {@link Family}, in its order. */
@@ -227,20 +218,15 @@ final class RocksOptions implements AutoCloseable {
     if (family == Family.METADATA || family == Family.RECORDS) {
       table.setFilterPolicy(addResource(new BloomFilter(BLOOM_BITS_PER_KEY)));
       table.setPartitionFilters(true);
-
-      // A flush leaves small files in these families; merging more at once rewrites less.
-      // Replicas get the same writes, and with equal triggers would all compact at the same time.
-      options.setLevel0FileNumCompactionTrigger(ThreadLocalRandom.current().nextInt(6, 11));
       // A record row is read only if its metadata says that it exists.
       options.setOptimizeFiltersForHits(family == Family.RECORDS);
     }
+    if (family == Family.METADATA) {
+      useUniversalCompaction(options, 12, 20, 100);
+    }
     if (family == Family.RECORDS) {
-      // Only a cache miss probes these files, so twice as many may wait for one merge.
-      options
-          .setLevel0FileNumCompactionTrigger(2 * options.level0FileNumCompactionTrigger())
-          .setLevel0StopWritesTrigger(RECORD_STOP_FILE_COUNT)
-          .setMaxBytesForLevelBase(4 * options.maxBytesForLevelBase())
-          .setMaxBytesForLevelMultiplier(RECORD_LEVEL_MULTIPLIER);
+      // Only a cache miss of an existing key probes these runs, so more may wait for one merge.
+      useUniversalCompaction(options, 20, 50, 40);
       // The last level has most of the bytes.
       options.setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
       options.setBottommostCompressionOptions(
@@ -252,6 +238,27 @@ final class RocksOptions implements AutoCloseable {
         .setLevel0SlowdownWritesTrigger(options.level0StopWritesTrigger())
         .setSoftPendingCompactionBytesLimit(options.hardPendingCompactionBytesLimit())
         .setTableFormatConfig(table);
+  }
+
+  /**
+   * Merges several sorted runs of similar size at once, which rewrites far less than leveling.
+   *
+   * @param runCount the number of sorted runs that starts a merge
+   * @param sizeRatioPercent by how much a run may exceed the sum of the newer ones in a merge
+   * @param spacePercent the size of all newer runs, relative to the oldest, at which all are merged
+   */
+  private void useUniversalCompaction(
+      ColumnFamilyOptions options, int runCount, int sizeRatioPercent, int spacePercent) {
+    options
+        .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        // Replicas get the same writes, and with equal triggers would all compact at the same time.
+        .setLevel0FileNumCompactionTrigger(runCount + ThreadLocalRandom.current().nextInt(-1, 2))
+        .setLevel0StopWritesTrigger(STOP_RUN_FACTOR * runCount)
+        .setCompactionOptionsUniversal(
+            addResource(new CompactionOptionsUniversal())
+                .setMinMergeWidth(runCount / 3)
+                .setSizeRatio(sizeRatioPercent)
+                .setMaxSizeAmplificationPercent(spacePercent));
   }
 
   private <T extends AbstractNativeReference> T addResource(T resource) {

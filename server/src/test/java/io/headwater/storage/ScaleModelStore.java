@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
@@ -16,7 +15,7 @@ import org.rocksdb.RocksDBException;
 
 /**
  * The database of {@link ScaleModelBenchmark}: the product's options with scaled sizes. System
- * properties such as {@code RECORDS.blobs=false} override single options.
+ * properties such as {@code RECORDS.blobs=true} override single options.
  */
 final class ScaleModelStore implements RocksOptions.Adjuster, AutoCloseable {
   static final int SCALE = 512;
@@ -104,8 +103,7 @@ final class ScaleModelStore implements RocksOptions.Adjuster, AutoCloseable {
     options
         .setTargetFileSizeBase(options.targetFileSizeBase() / DATABASE_SCALE)
         .setBlobFileSize(options.blobFileSize() / DATABASE_SCALE)
-        .setMaxBytesForLevelBase(((family == Family.RECORDS ? 1024L : 256L) << 20) / DATABASE_SCALE)
-        .setLevel0FileNumCompactionTrigger(family == Family.RECORDS ? 16 : 8)
+        .setMaxBytesForLevelBase(((family == Family.RECORDS ? 256L : 64L) << 20) / DATABASE_SCALE)
         .setMaxCompactionBytes(1L << 30);
     Map<String, Consumer<String>> setters =
         Map.of(
@@ -122,13 +120,8 @@ final class ScaleModelStore implements RocksOptions.Adjuster, AutoCloseable {
             value -> options.setMaxBytesForLevelMultiplier(Double.parseDouble(value)),
             "compression",
             value -> options.setCompressionType(CompressionType.valueOf(value)),
-            "universalSpacePercent",
-            value ->
-                options
-                    .setCompactionStyle(CompactionStyle.UNIVERSAL)
-                    .setCompactionOptionsUniversal(
-                        new CompactionOptionsUniversal()
-                            .setMaxSizeAmplificationPercent(Integer.parseInt(value))),
+            "compaction",
+            value -> options.setCompactionStyle(CompactionStyle.valueOf(value)),
             "blobs",
             value ->
                 options
