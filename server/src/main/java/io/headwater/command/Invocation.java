@@ -54,6 +54,11 @@ public final class Invocation implements Task {
   }
 
   @Override
+  public boolean readsRecords() {
+    return !(command.handler() instanceof DataHandler.Deletion);
+  }
+
+  @Override
   public void runTask(Keyspace keyspace, ReplyWriter reply) {
     ((DataHandler) command.handler())
         .runCommand(new Call(command.name(), arguments, keys, keyspace, reply));

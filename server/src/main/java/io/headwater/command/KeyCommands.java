@@ -21,8 +21,9 @@ final class KeyCommands {
     group.addRead("pttl", 2, call -> getExpiry(call, ExpiryUnit.PX));
     group.addRead("expiretime", 2, call -> getExpiry(call, ExpiryUnit.EXAT));
     group.addRead("pexpiretime", 2, call -> getExpiry(call, ExpiryUnit.PXAT));
-    group.addWrite("del", -2, KeyPositions.ALL, KeyCommands::deleteKeys);
-    group.addWrite("unlink", -2, KeyPositions.ALL, KeyCommands::deleteKeys);
+    DataHandler.Deletion deletion = KeyCommands::deleteKeys;
+    group.addWrite("del", -2, KeyPositions.ALL, deletion);
+    group.addWrite("unlink", -2, KeyPositions.ALL, deletion);
     group.addWrite("expire", -3, call -> setExpiry(call, ExpiryUnit.EX));
     group.addWrite("pexpire", -3, call -> setExpiry(call, ExpiryUnit.PX));
     group.addWrite("expireat", -3, call -> setExpiry(call, ExpiryUnit.EXAT));
@@ -56,7 +57,7 @@ final class KeyCommands {
   private static void deleteKeys(Call call) {
     int deletedCount = 0;
     for (Key key : call.keys) {
-      deletedCount += call.keyspace.getRecord(key) == null ? 0 : 1;
+      deletedCount += call.keyspace.hasRecord(key) ? 1 : 0;
       call.keyspace.deleteRecord(key);
     }
     call.reply.writeInteger(deletedCount);

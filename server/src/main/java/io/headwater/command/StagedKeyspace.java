@@ -57,6 +57,12 @@ public final class StagedKeyspace implements Keyspace {
   }
 
   @Override
+  public boolean hasRecord(Key key) {
+    byte[] record = changes == null ? null : changes.get(key);
+    return record == null ? parent.hasRecord(key) : record.length > 0;
+  }
+
+  @Override
   public void putRecord(Key key, byte[] record) {
     if (changes == null) {
       changes = LinkedHashMap.newLinkedHashMap(1);

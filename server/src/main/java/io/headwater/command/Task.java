@@ -12,6 +12,11 @@ public interface Task {
   /** Returns whether the task may change data. */
   boolean isWrite();
 
+  /** See {@link io.headwater.keyspace.Operation#readsRecords}. */
+  default boolean readsRecords() {
+    return true;
+  }
+
   /** Returns whether the task compares change tokens, which ignore changes by its own operation. */
   default boolean comparesChangeTokens() {
     return false;

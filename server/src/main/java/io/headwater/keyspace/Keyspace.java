@@ -14,6 +14,11 @@ public interface Keyspace {
   /** Returns the record of {@code key}, which the caller must not modify, or null. */
   byte @Nullable [] getRecord(Key key);
 
+  /** Returns whether {@link #getRecord} is not null. A write operation reads no record for that. */
+  default boolean hasRecord(Key key) {
+    return getRecord(key) != null;
+  }
+
   /** Returns the argument for a later {@link #hasChangedSince}. */
   Version getChangeToken(Key key);
 

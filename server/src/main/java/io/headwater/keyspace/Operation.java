@@ -24,4 +24,9 @@ public interface Operation {
   default boolean isAtomic() {
     return true;
   }
+
+  /** Returns false if the operation only deletes keys, so that their records need not be loaded. */
+  default boolean readsRecords() {
+    return true;
+  }
 }

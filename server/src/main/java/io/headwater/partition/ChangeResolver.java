@@ -47,7 +47,7 @@ final class ChangeResolver {
         keys.add(change.key());
       }
     }
-    store.loadStates(keys, states, Leader.MAX_PREFETCHED_BYTES);
+    store.loadStates(keys, states, LoadedStates.MAX_RECORD_BYTES);
   }
 
   private Mutation resolveChange(Change change, Iterator<Optional<KeyMetadata>> replacedMetadata) {

@@ -6,6 +6,7 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
 import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.KeyReads;
 import io.headwater.storage.PartitionSnapshot;
 import io.headwater.storage.PartitionView;
 import io.headwater.storage.Table;
@@ -14,9 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -36,14 +35,11 @@ public final class Leader {
       List<Mutation> mutations,
       Runnable onApplied) {}
 
-  static final long MAX_PREFETCHED_BYTES = 4 << 20;
-
   private final Replica replica;
   private final long term;
   private final Deque<Proposal> proposals = new ArrayDeque<>();
   private final UnappliedChanges unappliedChanges = new UnappliedChanges();
-  private Map<Key, @Nullable KeyState> prefetchedStates = new HashMap<>();
-  private long prefetchedBytes;
+  private final LoadedStates loadedStates;
   private volatile PartitionState state;
   private boolean stopped;
 
@@ -57,6 +53,7 @@ public final class Leader {
   Leader(Replica replica, long term) {
     this.replica = replica;
     this.term = term;
+    this.loadedStates = new LoadedStates(replica.getStore());
     this.state = replica.getAppliedState();
   }
 
@@ -80,24 +77,26 @@ public final class Leader {
   /** Returns the evaluated record or tombstone of {@code key}, or null. */
   public @Nullable KeyState getKeyState(Key key) {
     Mutation mutation = unappliedChanges.findNewestMutation(key);
-    if (mutation != null) {
-      return mutation.next();
+    return mutation != null ? mutation.next() : loadedStates.getState(key);
+  }
+
+  /** Returns the metadata of {@link #getKeyState} without reading a record. */
+  public @Nullable KeyMetadata getKeyMetadata(Key key) {
+    Mutation mutation = unappliedChanges.findNewestMutation(key);
+    if (mutation == null) {
+      return loadedStates.getMetadata(key);
     }
-    if (!prefetchedStates.containsKey(key)) {
-      loadStates(List.of(key));
-    }
-    return prefetchedStates.get(key);
+    return mutation.next() == null ? null : mutation.next().metadata();
   }
 
   /** Reads {@code keys} in one storage call, for the {@link #getKeyState} calls of this entry. */
   public void prefetchKeys(List<Key> keys) {
-    List<Key> unknownKeys = new ArrayList<>(keys.size());
-    for (Key key : keys) {
-      if (!unappliedChanges.containsKey(key) && !prefetchedStates.containsKey(key)) {
-        unknownKeys.add(key);
-      }
-    }
-    loadStates(unknownKeys);
+    prefetchKeys(new KeyReads(keys, List.of()));
+  }
+
+  /** Like {@link #prefetchKeys(List)}, for {@link #getKeyMetadata} calls too. */
+  public void prefetchKeys(KeyReads reads) {
+    loadedStates.loadKeys(reads, unappliedChanges::containsKey);
   }
 
   /**
@@ -110,14 +109,13 @@ public final class Leader {
   public void writeRecord(
       Key key, byte @Nullable [] record, @Nullable Version origin, boolean transactional) {
     Version version = state.position().getNext();
-    KeyState previous = getKeyState(key);
+    KeyState previous = record == null ? null : getKeyState(key);
     byte[] delta =
         record == null || previous == null || previous.record() == null
             ? null
             : Deltas.encodeDelta(previous.record(), record);
     Version lastTransaction =
-        KeyMetadata.computeLastTransaction(
-            previous == null ? null : previous.metadata(), version, transactional);
+        KeyMetadata.computeLastTransaction(getKeyMetadata(key), version, transactional);
     changeKey(
         key,
         KeyState.createState(
@@ -134,12 +132,11 @@ public final class Leader {
    * @param delta if not null, turns the key's evaluated record into that of {@code next}
    */
   public void changeKey(Key key, @Nullable KeyState next, byte @Nullable [] delta) {
-    KeyState previous = getKeyState(key);
     int recordBytes = next == null ? 0 : next.metadata().recordBytes();
     Mutation mutation =
         new Mutation(
             key,
-            previous == null ? null : previous.metadata(),
+            getKeyMetadata(key),
             next,
             delta != null && delta.length < recordBytes ? delta : null);
     mutations.add(mutation);
@@ -206,7 +203,7 @@ public final class Leader {
     replicationState = null;
     queued = false;
     entryBytes = 0;
-    clearPrefetchedStates();
+    loadedStates.clear();
   }
 
   /**
@@ -291,24 +288,10 @@ public final class Leader {
   /** Forgets the mutations of {@code proposal}, which the store now holds. */
   void releaseProposal(Proposal proposal) {
     unappliedChanges.removeMutations(proposal.mutations(), proposal.pendingEntry());
-    clearPrefetchedStates();
+    loadedStates.clear();
   }
 
   void stopLeading() {
     stopped = true;
-  }
-
-  private void loadStates(List<Key> keys) {
-    if (prefetchedBytes > MAX_PREFETCHED_BYTES) {
-      clearPrefetchedStates();
-    }
-    prefetchedBytes += replica.getStore().loadStates(keys, prefetchedStates, MAX_PREFETCHED_BYTES);
-  }
-
-  private void clearPrefetchedStates() {
-    prefetchedBytes = 0;
-    if (!prefetchedStates.isEmpty()) {
-      prefetchedStates = new HashMap<>();
-    }
   }
 }

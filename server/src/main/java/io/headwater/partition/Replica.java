@@ -41,6 +41,7 @@ public final class Replica {
   private final RemovedKeys removedKeys = new RemovedKeys();
   private final ReadBarrier readBarrier;
   private final ReadPipeline reads;
+  private final Prefetcher prefetcher;
   private final CompletableFuture<RaftGroup> group = new CompletableFuture<>();
   private volatile StoreHeader header;
   private volatile boolean valid = true;
@@ -68,6 +69,7 @@ public final class Replica {
     this.queue = new ChangeQueue(store);
     this.retainedSnapshot = new RetainedSnapshot(store, retainedMaxBytes);
     this.readBarrier = new ReadBarrier(this::getRaftGroup, context.clock());
+    this.prefetcher = new Prefetcher(store, scheduler, context.readExecutor());
     this.reads = new ReadPipeline(this);
     this.header = StoreHeader.loadHeader(store);
     removedKeys.resetRemovals(header.state().purgedThrough());
@@ -130,14 +132,16 @@ public final class Replica {
   /** See {@link KeyValueService#submitWrites}. Thread-safe. */
   public void submitWrites(List<? extends Operation> operations) {
     scheduler.execute(
-        () -> {
-          Leadership current = leadership;
-          if (current == null) {
-            WritePipeline.failOperations(operations, Failure.NOT_LEADER);
-          } else {
-            current.writes.submitOperations(operations);
-          }
-        });
+        () -> prefetcher.runAfterPrefetch(operations, () -> acceptWrites(operations)));
+  }
+
+  private void acceptWrites(List<? extends Operation> operations) {
+    Leadership current = leadership;
+    if (current == null) {
+      WritePipeline.failOperations(operations, Failure.NOT_LEADER);
+    } else {
+      current.writes.submitOperations(operations);
+    }
   }
 
   /** Completes the accepted writes, then hands leadership to {@code nodeId}. Thread-safe. */
@@ -330,6 +334,11 @@ public final class Replica {
       } catch (DamagedDataException damage) {
         handleDamage(damage);
       }
+    }
+
+    @Override
+    public void prepareEntries(List<byte[]> payloads) {
+      prefetcher.prefetchBases(payloads);
     }
 
     @Override

@@ -35,27 +35,31 @@ final class WriteKeyspace implements Keyspace {
       return stagedRecords.get(key);
     }
     KeyState state = leader.getKeyState(key);
-    if (state != null && state.metadata().expiryMillis() <= timeMillis) {
-      // The delete is committed before the answer, so a slower clock cannot revive the key.
-      deleteRecord(key);
-      return null;
+    return state == null || deleteIfExpired(key, state.metadata()) ? null : state.record();
+  }
+
+  @Override
+  public boolean hasRecord(Key key) {
+    if (stagedRecords.containsKey(key)) {
+      return stagedRecords.get(key) != null;
     }
-    return state == null ? null : state.record();
+    KeyMetadata metadata = leader.getKeyMetadata(key);
+    return metadata != null && !metadata.isTombstone() && !deleteIfExpired(key, metadata);
   }
 
   @Override
   public Version getChangeToken(Key key) {
-    KeyState state = leader.getKeyState(key);
-    if (state == null) {
+    KeyMetadata metadata = leader.getKeyMetadata(key);
+    if (metadata == null) {
       return leader.getState().position();
     }
-    boolean expired = state.record() != null && getRecord(key) == null;
-    return expired ? leader.getState().position().getNext() : state.metadata().version();
+    boolean expired = !metadata.isTombstone() && !hasRecord(key);
+    return expired ? leader.getState().position().getNext() : metadata.version();
   }
 
   @Override
   public boolean hasChangedSince(Key key, Version token) {
-    if (leader.getKeyState(key) != null) {
+    if (leader.getKeyMetadata(key) != null) {
       return !getChangeToken(key).equals(token);
     }
     Mutation unappliedPurge = leader.getUnappliedChanges().findNewestMutation(key);
@@ -130,8 +134,17 @@ final class WriteKeyspace implements Keyspace {
     stagedRecords.forEach((key, record) -> leader.writeRecord(key, record, null, transactional));
   }
 
+  /** The delete is committed before the answer, so a slower clock cannot revive the key. */
+  private boolean deleteIfExpired(Key key, KeyMetadata metadata) {
+    boolean expired = metadata.expiryMillis() <= timeMillis;
+    if (expired) {
+      deleteRecord(key);
+    }
+    return expired;
+  }
+
   private boolean hasStoredRecord(Key key) {
-    KeyState state = leader.getKeyState(key);
-    return state != null && state.record() != null;
+    KeyMetadata metadata = leader.getKeyMetadata(key);
+    return metadata != null && !metadata.isTombstone();
   }
 }

@@ -5,6 +5,7 @@ import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
 import io.headwater.record.Key;
 import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.KeyReads;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -107,12 +108,12 @@ final class WritePipeline {
   }
 
   private void proposeEntry() {
-    List<Key> keys = new ArrayList<>();
+    KeyReads reads = new KeyReads();
     Iterator<Operation> upcoming = waitingOperations.iterator();
     for (int count = 0; count < MAX_ENTRY_OPERATIONS && upcoming.hasNext(); count++) {
-      keys.addAll(upcoming.next().getKeys());
+      Prefetcher.addReads(upcoming.next(), reads);
     }
-    leader.prefetchKeys(keys);
+    leader.prefetchKeys(reads);
     long timeMillis = leader.getReplica().getContext().clock().getWallTimeMillis();
     List<Operation> accepted = new ArrayList<>();
     proposedOperations.add(accepted);
@@ -189,7 +190,12 @@ final class WritePipeline {
 
     @Override
     public void execute(Keyspace keyspace) {
-      keys.forEach(keyspace::getRecord);
+      keys.forEach(keyspace::hasRecord);
+    }
+
+    @Override
+    public boolean readsRecords() {
+      return false;
     }
 
     @Override

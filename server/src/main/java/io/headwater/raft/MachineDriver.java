@@ -89,6 +89,14 @@ final class MachineDriver {
     return dispatchedIndex;
   }
 
+  void prepareEntries(List<LogEntry> entries) {
+    if (state == State.VALID && !entries.isEmpty()) {
+      List<byte[]> payloads = new ArrayList<>(entries.size());
+      entries.forEach(entry -> payloads.add(getPayload(entry)));
+      machine.prepareEntries(payloads);
+    }
+  }
+
   void runOnMachine(Consumer<StateMachine> action) {
     machineScheduler.execute(() -> action.accept(machine));
   }
@@ -193,6 +201,7 @@ final class MachineDriver {
     if (state == State.VALID
         && !entries.isEmpty()
         && entries.getFirst().index() == dispatchedIndex + 1) {
+      prepareEntries(entries);
       dispatchEntries(entries);
     }
     replica.markChanged();
@@ -217,8 +226,7 @@ final class MachineDriver {
     List<StateMachine.Entry> committed = new ArrayList<>(entries.size());
     for (LogEntry entry : entries) {
       var position = new LogPosition(entry.term(), entry.index());
-      committed.add(
-          new StateMachine.Entry(position, entry.configuration() ? NO_PAYLOAD : entry.payload()));
+      committed.add(new StateMachine.Entry(position, getPayload(entry)));
     }
     machine.applyEntries(committed);
     appliedIndex = entries.getLast().index();
@@ -226,6 +234,10 @@ final class MachineDriver {
     if (awaitingWindow.getAndSet(false)) {
       replica.context.scheduler.execute(replica::markChanged);
     }
+  }
+
+  private static byte[] getPayload(LogEntry entry) {
+    return entry.configuration() ? NO_PAYLOAD : entry.payload();
   }
 
   private void flushState() {

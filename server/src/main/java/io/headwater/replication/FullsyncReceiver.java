@@ -26,7 +26,15 @@ import org.jspecify.annotations.Nullable;
 /** The sink's side of {@link Fullsync}: it answers the source's requests, and applies repairs. */
 final class FullsyncReceiver {
   /** The keys of a {@code VersionRequest} and, once it is answered, their reported versions. */
-  private record RequestedKeys(List<Key> keys, List<Version> versions) {}
+  private record RequestedKeys(List<Key> keys, List<Version> versions) {
+    boolean matchesRepair(BitSet indexes, List<Statement> statements) {
+      return indexes.length() <= versions.size() && indexes.cardinality() == statements.size();
+    }
+
+    List<Key> selectKeys(BitSet indexes) {
+      return indexes.stream().mapToObj(keys::get).toList();
+    }
+  }
 
   /** What a repair is charged to the background rate limit. Most write a whole record. */
   private static final long THROTTLED_BYTES_PER_REPAIR = 4096;
@@ -178,20 +186,26 @@ final class FullsyncReceiver {
     }
   }
 
+  /** Returns the keys of {@code repair}, or none if {@link #evaluateRepair} would refuse it. */
+  List<Key> findRepairedKeys(SourceMessage.Repair repair, List<Statement> statements) {
+    RequestedKeys requested = requestedKeys.get(repair.requestId());
+    return requested != null && requested.matchesRepair(repair.repairedKeys(), statements)
+        ? requested.selectKeys(repair.repairedKeys())
+        : List.of();
+  }
+
   /** Returns false if {@code repair} opened a gap that the source does not know of. */
   boolean evaluateRepair(SourceMessage.Repair repair, List<Statement> statements) {
     RequestedKeys requested = requestedKeys.remove(repair.requestId());
     BitSet indexes = repair.repairedKeys();
-    if (requested == null
-        || indexes.length() > requested.versions.size()
-        || indexes.cardinality() != statements.size()) {
+    if (requested == null || !requested.matchesRepair(indexes, statements)) {
       throw new MalformedDataException(
           "Repair with requestId=" + repair.requestId() + " matches no answered version request");
     }
     batches.requireEntry();
     state.inheritedHorizon = Version.max(state.inheritedHorizon, repair.tombstoneHorizon());
     return applier.applyRepairs(
-        indexes.stream().mapToObj(requested.keys::get).toList(),
+        requested.selectKeys(indexes),
         indexes.stream().mapToObj(requested.versions::get).toList(),
         statements);
   }

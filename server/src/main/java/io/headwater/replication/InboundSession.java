@@ -7,6 +7,7 @@ import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
+import io.headwater.storage.KeyReads;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -61,6 +62,11 @@ final class InboundSession {
   private long chargedOffset = -1;
 
   private long admittedOffset = -1;
+
+  /** The last packet whose keys were prefetched, and the completion of that. */
+  private long prefetchedOffset = -1;
+
+  private CompletableFuture<Void> prefetch = CompletableFuture.completedFuture(null);
 
   /** Set when the sink has a gap that the source does not know of. The next session tells it. */
   private boolean failed;
@@ -191,10 +197,37 @@ final class InboundSession {
               processInbox();
             });
       }
-      return admittedOffset == offset;
+      return admittedOffset == offset && tryLoadKeys(next);
+    }
+    if (next.hasChanges()) {
+      return tryLoadKeys(next);
     }
     return !next.readsAppliedState()
         || (batches.getUnappliedCount() == 0 && context.leader().getEntryBytes() == 0);
+  }
+
+  /** Returns whether the keys of {@code next} are loaded; otherwise resumes once they are. */
+  private boolean tryLoadKeys(Received next) {
+    if (prefetchedOffset < next.packet.offset() && context.getStore().isReadingFromDevice()) {
+      prefetchedOffset = next.packet.offset();
+      prefetch = context.getStore().prefetchKeys(listReads(next));
+      if (!prefetch.isDone()) {
+        var _ = prefetch.thenRun(() -> scope.executeTask(this::processInbox));
+      }
+    }
+    return prefetch.isDone();
+  }
+
+  private KeyReads listReads(Received received) {
+    List<Statement> statements = received.packet.statements();
+    if (received.message instanceof SourceMessage.Repair repair) {
+      return StatementApplier.listReads(
+          fullsyncReceiver.findRepairedKeys(repair, statements), statements);
+    }
+    // A statement without a key refers to a recent one, so its key is probably cached.
+    List<Statement> named =
+        statements.stream().filter(statement -> statement.key() != null).toList();
+    return StatementApplier.listReads(Statements.getKeys(named), named);
   }
 
   private void evaluatePacket(Received received) {

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,13 +100,12 @@ final class LostWriteExporter {
    */
   static void exportIfLost(
       LeaderContext context, Key key, KeyState replacement, @Nullable Version streamedBaseVersion) {
-    KeyState held = context.leader().getKeyState(key);
-    if (held == null) {
+    KeyMetadata metadata = context.leader().getKeyMetadata(key);
+    if (metadata == null) {
       return;
     }
     ReplicationState state = context.state();
     LostWriteExporter exporter = state.incidents.exporter;
-    KeyMetadata metadata = held.metadata();
     if (exporter != null
         && (state.isLostWrite(metadata, state.history)
             || exporter.isPendingDelete(metadata, state.history))) {
@@ -113,9 +113,12 @@ final class LostWriteExporter {
           metadata.origin().equals(replacement.metadata().origin())
               || metadata.version().equals(streamedBaseVersion);
       if (!replicated) {
+        KeyState held = Objects.requireNonNull(context.leader().getKeyState(key));
         exporter.exportWrite(context, key, held, replacement.metadata());
       }
-    } else if (state.seeded && isRevival(held, replacement) && !isMarked(metadata, state.history)) {
+    } else if (state.seeded
+        && isRevival(metadata, replacement)
+        && !isMarked(metadata, state.history)) {
       // The source had no record to delete when this site rejoined, and has adopted one since.
       Version version = metadata.version();
       UnresolvedWriteTable.addRow(
@@ -242,11 +245,11 @@ final class LostWriteExporter {
   /**
    * Returns whether an older record replaces a delete, which only an unreplicated delete permits.
    */
-  private static boolean isRevival(KeyState held, KeyState replacement) {
-    Version origin = held.metadata().origin();
-    return held.record() == null
+  private static boolean isRevival(KeyMetadata held, KeyState replacement) {
+    Version origin = held.origin();
+    return held.isTombstone()
         && replacement.record() != null
-        && origin.equals(held.metadata().version())
+        && origin.equals(held.version())
         && origin.isAfter(replacement.metadata().origin());
   }
 }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /** At a sink, reads the answer to a {@code VersionRequest}, in the background. */
 final class SinkVersionReader {
@@ -53,10 +54,11 @@ final class SinkVersionReader {
   }
 
   Answer readAnswer(PartitionView view, List<Key> keys, BitSet unsignedKeys) {
+    List<@Nullable KeyMetadata> allMetadata = view.getAllMetadata(keys);
     var answer = new Answer(new ArrayList<>(keys.size()), new ArrayList<>());
     for (int index = 0; index < keys.size(); index++) {
       Key key = keys.get(index);
-      KeyMetadata metadata = view.getMetadata(key);
+      KeyMetadata metadata = allMetadata.get(index);
       if (metadata == null) {
         answer.keyVersions.add(SinkKeyVersion.NOTHING);
         continue;

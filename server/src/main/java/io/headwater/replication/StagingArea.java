@@ -2,6 +2,7 @@ package io.headwater.replication;
 
 import io.headwater.partition.StagedChange;
 import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import io.headwater.record.RecordHash;
@@ -49,7 +50,7 @@ final class StagingArea {
    *
    * @param transactional whether the change may include the effect of a transaction
    */
-  boolean isStagingRequired(Key key, @Nullable KeyState visible, boolean transactional) {
+  boolean isStagingRequired(Key key, @Nullable KeyMetadata visible, boolean transactional) {
     ReplicationState state = context.state();
     // Nobody reads a sink before its first fullsync has ended.
     if (!state.seeded || !state.coverage.hasGap(key.getLeaf())) {
@@ -58,8 +59,7 @@ final class StagingArea {
     Version complete =
         state.coverage.getCompletePosition(key.getLeaf(), context.leader().getState().position());
     // A transaction that the source lacks must be rolled back whole too.
-    return transactional
-        || (visible != null && visible.metadata().lastTransaction().isAfter(complete));
+    return transactional || (visible != null && visible.lastTransaction().isAfter(complete));
   }
 
   @Nullable StagedChange findChange(Key key) {

@@ -13,6 +13,7 @@ import io.headwater.record.Version;
 import io.headwater.replication.protocol.KeyReferences;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
+import io.headwater.storage.KeyReads;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -53,6 +54,15 @@ final class StatementApplier {
     this.leader = context.leader();
   }
 
+  /** Returns what applying {@code statements} to the corresponding {@code keys} reads. */
+  static KeyReads listReads(List<Key> keys, List<Statement> statements) {
+    KeyReads reads = new KeyReads();
+    for (int index = 0; index < keys.size(); index++) {
+      reads.addKey(keys.get(index), statements.get(index).kind() == Statement.Kind.DELTA);
+    }
+    return reads;
+  }
+
   /**
    * Advances the stream position. Returns false if that opened a gap that the source does not know
    * of.
@@ -72,7 +82,7 @@ final class StatementApplier {
       keys.add(resolveKey(statement));
       rememberKey(keys.getLast(), statement, statement.version());
     }
-    leader.prefetchKeys(keys);
+    leader.prefetchKeys(listReads(keys, statements));
     List<Result> results = computeStreamResults(stream, keys, statements);
     boolean complete = results != null;
     if (results != null) {
@@ -97,7 +107,7 @@ final class StatementApplier {
                 .formatted(statement.version(), position));
       }
     }
-    leader.prefetchKeys(keys);
+    leader.prefetchKeys(listReads(keys, statements));
     for (int index = 0; index < keys.size(); index++) {
       Key key = keys.get(index);
       rememberKey(key, statements.get(index), position);
@@ -156,21 +166,23 @@ final class StatementApplier {
       Statement statement,
       @Nullable Version baseVersion,
       Version position) {
-    KeyState held = earlier != null ? earlier.state : leader.getKeyState(key);
     StagedChange stagedChange = earlier != null ? null : staging.findChange(key);
+    KeyState pending = earlier != null ? earlier.state : null;
     if (stagedChange != null) {
-      held = stagedChange.computeState(key, held);
+      pending = stagedChange.computeState(key, leader.getKeyState(key));
     }
+    KeyMetadata held = pending != null ? pending.metadata() : leader.getKeyMetadata(key);
     if (isNewer(held, position)) {
       return null;
     }
     boolean hasBase = isBase(held, baseVersion);
     byte[] record;
     if (statement.kind() == Statement.Kind.DELTA) {
+      KeyState base = pending != null ? pending : leader.getKeyState(key);
       record =
-          held == null || held.record() == null || (baseVersion != null && !hasBase)
+          base == null || base.record() == null || (baseVersion != null && !hasBase)
               ? null
-              : Change.tryApplyDelta(held.record(), statement.payload());
+              : Change.tryApplyDelta(base.record(), statement.payload());
       if (record == null) {
         return null;
       }
@@ -185,9 +197,7 @@ final class StatementApplier {
             || staging.isStagingRequired(key, held, statement.transactional() || !hasBase);
     Version lastTransaction =
         KeyMetadata.computeLastTransaction(
-            held == null ? null : held.metadata(),
-            statement.version(),
-            staged || statement.transactional());
+            held, statement.version(), staged || statement.transactional());
     KeyState state =
         KeyState.createState(key, statement.version(), statement.origin(), lastTransaction, record);
     int checksum = state.metadata().hash().getChecksum();
@@ -200,15 +210,15 @@ final class StatementApplier {
    * The ordering rule: a statement about {@code position} never replaces a record or tombstone from
    * after it.
    */
-  private static boolean isNewer(@Nullable KeyState held, Version position) {
-    return held != null && held.metadata().version().isAfter(position);
+  private static boolean isNewer(@Nullable KeyMetadata held, Version position) {
+    return held != null && held.version().isAfter(position);
   }
 
   /** A {@code baseVersion} that is null or zero stands for a key without a record. */
-  private static boolean isBase(@Nullable KeyState held, @Nullable Version baseVersion) {
+  private static boolean isBase(@Nullable KeyMetadata held, @Nullable Version baseVersion) {
     return (baseVersion == null || baseVersion.equals(Version.ZERO))
-        ? held == null || held.record() == null
-        : held != null && held.metadata().version().equals(baseVersion);
+        ? held == null || held.isTombstone()
+        : held != null && held.version().equals(baseVersion);
   }
 
   private void writeResult(Result result, @Nullable Version streamedBaseVersion) {

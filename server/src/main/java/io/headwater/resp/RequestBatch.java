@@ -70,6 +70,16 @@ final class RequestBatch implements Operation {
   }
 
   @Override
+  public boolean readsRecords() {
+    for (RoutedTask routed : tasks) {
+      if (routed.task.readsRecords()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
   public void execute(Keyspace keyspace) {
     executedCount = 0;
     RequestBatch previous = predecessor;

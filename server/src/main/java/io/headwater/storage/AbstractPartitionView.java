@@ -7,10 +7,13 @@ import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Records;
 import io.headwater.storage.RowKeys.Section;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The reads that a partition and its snapshots have in common. */
@@ -39,10 +42,35 @@ abstract class AbstractPartitionView implements PartitionView {
 
   @Override
   public List<@Nullable KeyState> getStates(List<Key> keys) {
-    List<@Nullable KeyState> states = new ArrayList<>(keys.size());
-    keys.forEach(_ -> states.add(null));
-    view.runReads(keys.size(), index -> states.set(index, getState(keys.get(index))));
-    return states;
+    return this.<KeyState>readKeys(keys, _ -> null, this::getState);
+  }
+
+  @Override
+  public List<@Nullable KeyMetadata> getAllMetadata(List<Key> keys) {
+    return this.<KeyMetadata>readKeys(keys, _ -> null, this::getMetadata);
+  }
+
+  /** Calls {@code reader}, possibly in parallel, for the keys that {@code cache} lacks. */
+  final <T> List<@Nullable T> readKeys(
+      List<Key> keys, Function<Key, @Nullable T> cache, Function<Key, @Nullable T> reader) {
+    List<@Nullable T> results = new ArrayList<>(keys.size());
+    IntList missedIndexes = new IntArrayList();
+    for (Key key : keys) {
+      T result = cache.apply(key);
+      if (result == null) {
+        missedIndexes.add(results.size());
+      }
+      results.add(result);
+    }
+    if (!missedIndexes.isEmpty()) {
+      view.runReads(
+          missedIndexes.size(),
+          miss -> {
+            int index = missedIndexes.getInt(miss);
+            results.set(index, reader.apply(keys.get(index)));
+          });
+    }
+    return results;
   }
 
   @Override

@@ -91,6 +91,10 @@ final class CacheShard {
     return readEntry(owner, key, VALID_FLAG, this::copyRecord);
   }
 
+  boolean containsState(int owner, Key key) {
+    return readEntry(owner, key, VALID_FLAG, _ -> NO_BYTES) != null;
+  }
+
   /** Returns whether {@code key} is known to have no record. */
   boolean isMissing(int owner, Key key) {
     return readEntry(owner, key, MISSING_FLAG, _ -> NO_BYTES) != null;

@@ -1,6 +1,8 @@
 package io.headwater.storage;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,4 +41,10 @@ public interface Engine extends EngineView {
   default void runInBackground(Runnable task) {
     task.run();
   }
+
+  /** Returns whether many recent reads of {@link #runReads} and {@link #startReads} were slow. */
+  boolean isReadingFromDevice();
+
+  /** Like {@link #runReads}, but on other threads only. If none is free, it skips the reads. */
+  CompletableFuture<Void> startReads(int count, IntConsumer read);
 }

@@ -9,6 +9,7 @@ import io.headwater.record.LeafRange;
 import io.headwater.storage.RowKeys.Section;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -95,6 +96,25 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   @Override
   public @Nullable KeyState getState(Key key) {
     return keyRows.getState(key);
+  }
+
+  @Override
+  public List<@Nullable KeyState> getStates(List<Key> keys) {
+    return this.<KeyState>readKeys(keys, keyRows::findCachedState, this::getState);
+  }
+
+  @Override
+  public boolean isReadingFromDevice() {
+    return engine.isReadingFromDevice();
+  }
+
+  @Override
+  public CompletableFuture<Void> prefetchKeys(KeyReads reads) {
+    List<Runnable> loads = keyRows.createLoads(reads);
+    // The read that follows meets the same failure, and reports it.
+    return engine
+        .startReads(loads.size(), index -> loads.get(index).run())
+        .exceptionally(_ -> null);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Records;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,7 @@ final class KeyRows {
   }
 
   @Nullable KeyState getState(Key key) {
-    KeyState state = getShard(key).getState(cacheOwner, key);
+    KeyState state = findCachedState(key);
     return state != null ? state : loadState(key, false);
   }
 
@@ -58,9 +59,29 @@ final class KeyRows {
     return metadata != null ? metadata : buffer.getCurrentView().getMetadata(key);
   }
 
+  /** Returns tasks that load the uncached keys of {@code reads}. */
+  List<Runnable> createLoads(KeyReads reads) {
+    List<Runnable> loads = new ArrayList<>();
+    for (Key key : reads.recordKeys()) {
+      if (!getShard(key).containsState(cacheOwner, key)) {
+        loads.add(() -> loadUnlessLarge(key));
+      }
+    }
+    for (Key key : reads.metadataKeys()) {
+      if (!getShard(key).containsState(cacheOwner, key)) {
+        loads.add(() -> getMetadata(key));
+      }
+    }
+    return loads;
+  }
+
+  @Nullable KeyState findCachedState(Key key) {
+    return getShard(key).getState(cacheOwner, key);
+  }
+
   /** Returns the cached state of {@code key} if it has {@code metadata}. */
   @Nullable KeyState findCachedState(Key key, KeyMetadata metadata) {
-    KeyState state = getShard(key).getState(cacheOwner, key);
+    KeyState state = findCachedState(key);
     return state != null && state.metadata().equals(metadata) ? state : null;
   }
 
@@ -102,6 +123,14 @@ final class KeyRows {
   /** Call this after any key may have changed without {@link #commitUpdates}. */
   void abandonCachedEntries() {
     cacheOwner = cache.createOwner();
+  }
+
+  /** Many threads that each hold a large record could fill the heap. */
+  private void loadUnlessLarge(Key key) {
+    KeyMetadata metadata = getMetadata(key);
+    if (metadata != null && !isLarge(metadata.recordBytes())) {
+      getState(key);
+    }
   }
 
   private @Nullable KeyState loadState(Key key, boolean absenceCached) {

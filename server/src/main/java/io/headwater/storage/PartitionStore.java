@@ -4,6 +4,7 @@ import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,18 @@ public interface PartitionStore extends PartitionView {
    * blocks.
    */
   byte @Nullable [] findCachedRecord(Key key);
+
+  /**
+   * Returns whether cache misses currently wait for the device. Otherwise {@link #prefetchKeys}
+   * costs more in thread wakeups than it saves. Thread-safe.
+   */
+  boolean isReadingFromDevice();
+
+  /**
+   * Tries to bring the keys of {@code reads} into memory, on other threads. The result never fails.
+   * Thread-safe; does not wait for the disk.
+   */
+  CompletableFuture<Void> prefetchKeys(KeyReads reads);
 
   /** Returns the totals of {@code range} from memory. */
   TreeSummary summarizeLeaves(LeafRange range);

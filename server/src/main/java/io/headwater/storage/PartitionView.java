@@ -4,6 +4,7 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -49,6 +50,13 @@ public interface PartitionView {
   byte @Nullable [] getRecord(Key key);
 
   @Nullable KeyMetadata getMetadata(Key key);
+
+  /** Returns {@link #getMetadata} for each of {@code keys}. */
+  default List<@Nullable KeyMetadata> getAllMetadata(List<Key> keys) {
+    List<@Nullable KeyMetadata> metadata = new ArrayList<>(keys.size());
+    keys.forEach(key -> metadata.add(getMetadata(key)));
+    return metadata;
+  }
 
   /** Visits the records and tombstones of {@code range} in key order, without reading records. */
   void scanMetadata(LeafRange range, BiPredicate<Key, KeyMetadata> visitor);

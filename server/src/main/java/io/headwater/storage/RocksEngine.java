@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -101,6 +102,16 @@ final class RocksEngine implements Engine {
   @Override
   public void runReads(int count, IntConsumer read) {
     provider.getParallelReader().runReads(count, read);
+  }
+
+  @Override
+  public boolean isReadingFromDevice() {
+    return provider.getParallelReader().isReadingFromDevice();
+  }
+
+  @Override
+  public CompletableFuture<Void> startReads(int count, IntConsumer read) {
+    return provider.getParallelReader().startReads(count, read);
   }
 
   @Override

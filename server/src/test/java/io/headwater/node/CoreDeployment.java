@@ -331,6 +331,9 @@ final class CoreDeployment {
     return nodeName.substring(0, nodeName.lastIndexOf('-'));
   }
 
+  /** An action whose operation reads no records. */
+  interface Deletion extends Consumer<Keyspace> {}
+
   private record KeyOperation(
       List<Key> keys, Consumer<Keyspace> action, CompletableFuture<Failure> result)
       implements Operation {
@@ -342,6 +345,11 @@ final class CoreDeployment {
     @Override
     public void execute(Keyspace keyspace) {
       action.accept(keyspace);
+    }
+
+    @Override
+    public boolean readsRecords() {
+      return !(action instanceof Deletion);
     }
 
     @Override

@@ -11,7 +11,10 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntConsumer;
 
 /**
  * A deterministic engine for one run of a process. Its state is immutable, so snapshots, flushes,
@@ -69,15 +72,17 @@ public final class MemoryEngine implements Engine {
 
   private final SplittableRandom random;
   private final Executor flushExecutor;
+  private final LongAdder recordReadCount = new LongAdder();
   private volatile Image current;
   private Image durable;
   private int openSnapshotCount;
+  private boolean readingFromDevice;
 
   /**
    * Creates an engine that holds {@code image}.
    *
    * @param seed selects the batches after which the engine flushes by itself
-   * @param flushExecutor runs checkpoints, requested flushes and their callbacks
+   * @param flushExecutor runs prefetches, checkpoints, requested flushes and their callbacks
    */
   public MemoryEngine(Image image, long seed, Executor flushExecutor) {
     this.random = new SplittableRandom(seed);
@@ -121,7 +126,13 @@ public final class MemoryEngine implements Engine {
 
   @Override
   public byte[] getValue(Family family, byte[] key) {
+    recordReadCount.add(family == Family.RECORDS ? 1 : 0);
     return current.getRows(family).getValue(key);
+  }
+
+  /** Counts the point reads of the RECORDS family outside snapshots. */
+  public long getRecordReadCount() {
+    return recordReadCount.sum();
   }
 
   @Override
@@ -174,6 +185,22 @@ public final class MemoryEngine implements Engine {
   public synchronized void clear() {
     current = Image.EMPTY;
     durable = current;
+  }
+
+  @Override
+  public boolean isReadingFromDevice() {
+    return readingFromDevice;
+  }
+
+  public void setReadingFromDevice(boolean reading) {
+    readingFromDevice = reading;
+  }
+
+  @Override
+  public CompletableFuture<Void> startReads(int count, IntConsumer read) {
+    return count == 0
+        ? CompletableFuture.completedFuture(null)
+        : CompletableFuture.runAsync(() -> runReads(count, read), flushExecutor);
   }
 
   @Override

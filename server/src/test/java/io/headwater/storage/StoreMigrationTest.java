@@ -26,6 +26,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -43,7 +46,16 @@ class StoreMigrationTest {
 
   @BeforeEach
   void writeFormat1Store() throws RocksDBException {
-    try (RocksEngineProvider engines = TestStores.openEngines(directory);
+    var leveling =
+        new RocksOptions.Adjuster() {
+          @Override
+          public void adjustFamily(
+              Family family, ColumnFamilyOptions options, BlockBasedTableConfig table) {
+            options.setCompactionStyle(CompactionStyle.LEVEL);
+          }
+        };
+    try (var engines =
+            new RocksEngineProvider(TestStores.createConfig(directory, false), leveling);
         RocksDatabase database = engines.openDatabase(directory, RocksOptions.Mode.NO_COMPACTION);
         var writeOptions = new WriteOptions().setDisableWAL(true)) {
       for (int partition = 0; partition < PARTITION_COUNT; partition++) {

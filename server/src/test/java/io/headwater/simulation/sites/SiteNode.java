@@ -85,6 +85,9 @@ final class SiteNode {
     engine =
         new MemoryEngineProvider(image, deployment.random.nextLong(), process.createExecutor());
     engine.setWriteBufferBytes(RunParameters.pickElement(deployment.random, WRITE_BUFFER_SIZES));
+    for (int partition = 0; partition < deployment.parameters.partitionCount(); partition++) {
+      engine.openEngine(partition).setReadingFromDevice(deployment.random.nextInt(4) == 0);
+    }
     process.addCrashListener(() -> image = engine.getDurableImage());
     clientScheduler = process.createScheduler();
     NodeResources resources =
