@@ -85,6 +85,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.node }} is full."
+      - alert: HeadwaterWriteFailure
+        expr: headwater_node_write_failure == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} cannot apply writes; `status` names the cause."
+      - alert: HeadwaterWriteStalls
+        expr: rate(headwater_node_write_stall_seconds_total[5m]) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes on {{ $labels.node }} wait for flushes or compactions."
+      - alert: HeadwaterCompactionDebt
+        expr: headwater_node_compaction_debt_bytes > headwater_node_store_bytes + 2^32
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Compactions on {{ $labels.node }} do not keep up with its writes."
       - alert: HeadwaterReplicasRecovering
         expr: headwater_node_recovering_replicas > 0
         for: 1h

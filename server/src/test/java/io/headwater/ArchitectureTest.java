@@ -32,8 +32,7 @@ class ArchitectureTest {
               "io.headwater.wal..")
           .and(
               DescribedPredicate.not(
-                  nameMatching(
-                      ".*\\.(Netty|Rocks|FileDisk|MappedHighWaterMark|FlushCoalescer|ParallelReader).*")))
+                  nameMatching(".*\\.(Netty|Rocks|FileDisk|MappedHighWaterMark|ParallelReader).*")))
           .or(nameMatching("io\\.headwater\\.node\\.(NodeCore|HostedPartition).*"))
           .as("run in the simulator");
 

@@ -188,6 +188,9 @@ final class StatusFormatter {
     if (!node.path("reachable").asBoolean()) {
       return "unreachable";
     }
+    if (node.hasNonNull("write_failure")) {
+      return "cannot write: " + node.path("write_failure").asText();
+    }
     if (node.path("disk_full").asBoolean()) {
       return "disk full";
     }

@@ -258,7 +258,7 @@ final class AdminApi {
         ? AdminResponse.createText("ready\n")
         : AdminResponse.createError(
             HttpResponseStatus.SERVICE_UNAVAILABLE,
-            "this node does not yet know a serving leader for every partition, or its site was created twice");
+            "this node cannot apply writes, does not yet know a serving leader for every partition, or its site was created twice");
   }
 
   private void addQuery(String path, Supplier<CompletableFuture<AdminResponse>> query) {

@@ -224,6 +224,25 @@ final class MetricsExporter {
     samples.addGauge(
         "node_queue_bytes", "Queues and retained records", labels, (double) report.queueBytes());
     samples.addFlag("node_disk_full", "The node refuses writes", labels, report.diskFull());
+    samples.addFlag(
+        "node_write_failure",
+        "The node cannot apply writes",
+        labels,
+        report.writeFailure() != null);
+    samples.addFlag(
+        "node_corrupt_file", "A replica awaits its replacement", labels, report.corruptFile());
+    samples.addGauge(
+        "node_store_bytes", "Size of the data files", labels, (double) report.storeBytes());
+    samples.addGauge(
+        "node_compaction_debt_bytes",
+        "Bytes that overdue compactions must rewrite",
+        labels,
+        (double) report.compactionDebtBytes());
+    samples.addCounter(
+        "node_write_stall_seconds",
+        "Time that writers have waited for the store",
+        labels,
+        report.writeStallSeconds());
     for (SiteStatus.Link link : report.links()) {
       Labels linkLabels = labels.add("remote_site", link.site());
       samples.addFlag("link_connected", "The other site answers", linkLabels, link.connected());
@@ -258,13 +277,13 @@ final class MetricsExporter {
               GaugeSnapshot.GaugeDataPointSnapshot.builder().labels(labels).value(value).build());
     }
 
-    void addCounter(String name, String help, Labels labels, long value) {
+    void addCounter(String name, String help, Labels labels, Number value) {
       counters
           .computeIfAbsent(name, _ -> CounterSnapshot.builder().name(PREFIX + name).help(help))
           .dataPoint(
               CounterSnapshot.CounterDataPointSnapshot.builder()
                   .labels(labels)
-                  .value((double) value)
+                  .value(value.doubleValue())
                   .build());
     }
 

@@ -7,6 +7,7 @@ import io.headwater.raft.RaftGroup;
 import io.headwater.transport.PeerNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The groups that this node leads. It announces them to the site, returns each partition to its
- * preferred leader, and hands all of them over while the node is stopping or its disk is full.
+ * preferred leader, and hands all of them over while the node is stopping, its disk is full, or it
+ * cannot apply writes.
  */
 final class LocalLeadership {
   private static final Duration ANNOUNCEMENT_PERIOD = Duration.ofMillis(500);
@@ -130,7 +132,7 @@ final class LocalLeadership {
     }
     sampleLoad();
     int transferCount = 0;
-    for (int groupId : termsByGroup.keySet()) {
+    for (int groupId : listLedGroups()) {
       HostedReplica replica = node.getReplicas().get(groupId);
       RaftGroup group = replica == null ? metadata.getRaftGroup() : replica.getRaftGroup();
       Optional<Integer> successor = chooseSuccessor(groupId, group);
@@ -142,8 +144,9 @@ final class LocalLeadership {
           && isTransferDue(groupId)
           && tryReserveTransfer()) {
         transferCount++;
-        extendBackoff(groupId);
-        if (replica == null) {
+        boolean repeated = extendBackoff(groupId);
+        // A replica first completes its accepted writes, which a blocked thread never does.
+        if (replica == null || (repeated && node.findWriteFailure() != null)) {
           group.transferLeadership(successor.get());
         } else {
           replica.transferLeadership(successor.get());
@@ -191,7 +194,26 @@ final class LocalLeadership {
   }
 
   private boolean mustHandOver() {
-    return stopping || node.isDiskFull();
+    return stopping || isUnableToLead();
+  }
+
+  private boolean isUnableToLead() {
+    return node.isDiskFull() || node.findWriteFailure() != null;
+  }
+
+  /** A blocked thread reports no change of leadership, so then the groups themselves are asked. */
+  private Collection<Integer> listLedGroups() {
+    if (node.findWriteFailure() == null) {
+      return termsByGroup.keySet();
+    }
+    SortedMap<Integer, RaftGroup> groups = new TreeMap<>();
+    node.getReplicas()
+        .forEach((partition, replica) -> groups.put(partition, replica.getRaftGroup()));
+    if (metadata.hasJoined()) {
+      groups.put(MetadataGroup.GROUP_ID, metadata.getRaftGroup());
+    }
+    groups.values().removeIf(group -> group.getStatus().leaderNodeId() != context.getLocalNodeId());
+    return groups.keySet();
   }
 
   private Optional<Integer> chooseSuccessor(int groupId, RaftGroup group) {
@@ -255,12 +277,15 @@ final class LocalLeadership {
         transferTimesNanos.computeIfAbsent(
             groupId, _ -> context.computeDeadline(computeTransferDelay(groupId)));
     Backoff backoff = backoffs.get(groupId);
-    return (node.isDiskFull() || context.hasPassed(transferTimeNanos))
+    return (isUnableToLead() || context.hasPassed(transferTimeNanos))
         && (backoff == null || context.hasPassed(backoff.endNanos()));
   }
 
-  /** The delay returns to its minimum after a pause as long as the delay itself, plus 10 s. */
-  private void extendBackoff(int groupId) {
+  /**
+   * The delay returns to its minimum after a pause as long as the delay itself, plus 10 s. Returns
+   * whether it is above that minimum.
+   */
+  private boolean extendBackoff(int groupId) {
     Backoff previous = backoffs.get(groupId);
     Duration delay = MIN_TRANSFER_BACKOFF;
     if (previous != null
@@ -269,5 +294,6 @@ final class LocalLeadership {
       delay = atLimit ? MAX_TRANSFER_BACKOFF : previous.delay().multipliedBy(2);
     }
     backoffs.put(groupId, new Backoff(delay, context.computeDeadline(delay)));
+    return !delay.equals(MIN_TRANSFER_BACKOFF);
   }
 }

@@ -4,10 +4,12 @@ import io.headwater.keyspace.KeyValueService;
 import io.headwater.raft.Membership;
 import io.headwater.raft.RaftGroup;
 import io.headwater.replication.ReplicationControl;
+import io.headwater.storage.StoreStatus;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The data plane of this node, as the control plane sees it. Queries are thread-safe; changes run
@@ -78,7 +80,10 @@ public interface LocalNode {
 
   boolean isDiskFull();
 
-  boolean hasCorruptFile();
+  /** Returns why this node cannot apply writes, or null if it can. Never blocks. */
+  @Nullable String findWriteFailure();
+
+  StoreStatus getStoreStatus();
 
   /** Declares all recovering replicas current, and returns how many there were. */
   CompletableFuture<Integer> overrideRecovery();

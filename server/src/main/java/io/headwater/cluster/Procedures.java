@@ -10,6 +10,7 @@ import io.headwater.replication.ReplicationControl.NotLeaderException;
 import io.headwater.replication.ReplicationControl.VerifyResult;
 import io.headwater.replication.ReplicationStatus;
 import io.headwater.replication.TakeoverStatus;
+import io.headwater.storage.StoreStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -114,6 +115,7 @@ final class Procedures {
   private NodeReport createNodeReport() {
     List<RaftGroup> groups =
         node.getReplicas().values().stream().map(HostedReplica::getRaftGroup).toList();
+    StoreStatus store = node.getStoreStatus();
     return new NodeReport(
         (int) groups.stream().filter(this::isLocalLeader).count(),
         groups.size(),
@@ -121,7 +123,11 @@ final class Procedures {
         scrubs.getRemainingReplicaCount(),
         node.getReplicas().values().stream().mapToLong(HostedReplica::getQueueBytes).sum(),
         node.isDiskFull(),
-        node.hasCorruptFile(),
+        node.findWriteFailure(),
+        store.corruptFile(),
+        store.fileBytes(),
+        store.compactionDebtBytes(),
+        store.writeStallSeconds(),
         metadata.getDocument().revision(),
         node.getLinks());
   }

@@ -146,7 +146,9 @@ public record SiteStatus(
    * @param recoveringReplicaCount replicas that must catch up before they count toward a quorum
    * @param pendingScrubCount replicas that the running tree rebuild has not finished
    * @param queueBytes what its replicas count toward {@code replication.queue_max_bytes}
-   * @param corruptFile whether a replica has a corrupt file and awaits its replacement
+   * @param writeFailure why the node cannot apply writes, or null
+   * @param corruptFile this and the next three are those of {@link
+   *     io.headwater.storage.StoreStatus}
    */
   public record NodeReport(
       int leaderCount,
@@ -155,7 +157,11 @@ public record SiteStatus(
       int pendingScrubCount,
       long queueBytes,
       boolean diskFull,
+      @Nullable String writeFailure,
       boolean corruptFile,
+      long storeBytes,
+      long compactionDebtBytes,
+      double writeStallSeconds,
       long metadataRevision,
       List<Link> links) {}
 

@@ -27,6 +27,7 @@ import io.headwater.replication.ReplicatedPartition;
 import io.headwater.replication.ReplicationConfig;
 import io.headwater.replication.ReplicationContext;
 import io.headwater.runtime.Clock;
+import io.headwater.storage.StoreStatus;
 import io.headwater.transport.PeerMesh;
 import java.util.List;
 import java.util.SortedMap;
@@ -51,6 +52,7 @@ public final class NodeCore implements KeyValueService {
   private final ControlPlane controlPlane;
   private final LinkHub links;
   private final HostedReplicas replicas;
+  private final StallMonitor stallMonitor;
   private volatile ReplicationConfig replicationConfig;
 
   /**
@@ -66,6 +68,7 @@ public final class NodeCore implements KeyValueService {
       NodeConfig config, NodeResources resources, UnaryOperator<SiteLink.Receiver> decorator) {
     this.resources = resources;
     this.config = config;
+    stallMonitor = new StallMonitor(resources);
     Clock clock = resources.logEnvironment().clock();
     StoredMetadata stored = StoredMetadata.loadFrom(resources.store());
     var mesh =
@@ -164,9 +167,9 @@ public final class NodeCore implements KeyValueService {
     return controlPlane.getOperations();
   }
 
-  /** See {@link ControlPlane#isReady}. */
+  /** Returns whether {@link ControlPlane#isReady} and this node can apply writes. */
   public boolean isReady() {
-    return controlPlane.isReady();
+    return controlPlane.isReady() && findWriteFailure() == null;
   }
 
   /** Returns this node's replica of {@code partition}, or null if it has none. */
@@ -242,6 +245,11 @@ public final class NodeCore implements KeyValueService {
         statistics.relaySite(),
         statistics.outbound(),
         statistics.inbound());
+  }
+
+  private @Nullable String findWriteFailure() {
+    String storeFailure = resources.store().getStatus().writeFailure();
+    return storeFailure != null ? storeFailure : stallMonitor.getStall();
   }
 
   private boolean isDiskFull() {
@@ -323,8 +331,13 @@ public final class NodeCore implements KeyValueService {
     }
 
     @Override
-    public boolean hasCorruptFile() {
-      return resources.store().getStatus().corruptFile();
+    public @Nullable String findWriteFailure() {
+      return NodeCore.this.findWriteFailure();
+    }
+
+    @Override
+    public StoreStatus getStoreStatus() {
+      return resources.store().getStatus();
     }
   }
 }

@@ -285,9 +285,11 @@ public final class Replica {
       if (current != null) {
         proposals.add(current.leader.takeProposal());
         entry = proposals.getLast().entry();
+        retainedSnapshot.prepareCommit(header.state(), entry.state());
         batchBytes += addMutations(proposals.getLast().mutations(), batch);
       } else {
         entry = LogEntry.decodeEntry(raftEntry.payload());
+        retainedSnapshot.prepareCommit(header.state(), entry.state());
         batchBytes += addMutations(resolver.resolveChanges(entry), batch);
       }
       entry.rows().forEach(row -> row.addToBatch(batch));

@@ -10,9 +10,10 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A snapshot of a source replica from just after the position that all sinks have confirmed. After
- * a cut it holds the records that the sinks hold, so a repair can be one exact delta however often
- * the key was written. It is only an optimization: a restart or its byte bound discards it.
+ * A snapshot of a source replica from the position that all sinks have confirmed, or just after it.
+ * There is none while they have confirmed everything. After a cut it holds the records that the
+ * sinks hold, so a repair can be one exact delta however often the key was written. It is only an
+ * optimization: a restart or its byte bound discards it.
  */
 public final class RetainedSnapshot {
   /** A reference to the snapshot. Thread-safe. */
@@ -45,7 +46,7 @@ public final class RetainedSnapshot {
   private long rewriteCount;
   private volatile long bytesWithQueue;
 
-  /** {@code maxBytes} bounds the snapshot and the queue together. */
+  /** {@code maxBytes} bounds the snapshot and the queue together; 0 permits no snapshot. */
   RetainedSnapshot(PartitionStore store, LongSupplier maxBytes) {
     this.store = store;
     this.maxBytes = maxBytes;
@@ -91,18 +92,41 @@ public final class RetainedSnapshot {
   }
 
   /**
+   * Opens the snapshot before the first change that the sinks lack. The store must be at {@code
+   * state}, with a batch that leads to {@code nextState} about to be committed.
+   */
+  void prepareCommit(PartitionState state, PartitionState nextState) {
+    if (lease == null && state.role() == Role.SOURCE && isConfirmed(state) && isNeeded(nextState)) {
+      replaceSnapshot(state);
+    }
+  }
+
+  /**
    * Moves the snapshot forward once the sinks have passed it. The store must be at {@code state}.
    */
   void updateSnapshot(PartitionState state) {
-    if (state.role() != Role.SOURCE
-        || retainedBytes + state.getQueueBytes() > maxBytes.getAsLong()) {
+    if (!isNeeded(state)) {
       discardSnapshot();
-    } else if (!position.isAfter(state.confirmedPosition()) && state.position().isAfter(position)) {
-      discardSnapshot();
-      lease = new Lease(store.openSnapshot());
-      position = state.position();
+    } else if (state.confirmedPosition().isAfter(position) || position.equals(Version.ZERO)) {
+      replaceSnapshot(state);
     }
     bytesWithQueue = retainedBytes + state.getQueueBytes();
+  }
+
+  private static boolean isConfirmed(PartitionState state) {
+    return !state.position().isAfter(state.confirmedPosition());
+  }
+
+  private boolean isNeeded(PartitionState state) {
+    return state.role() == Role.SOURCE
+        && !isConfirmed(state)
+        && retainedBytes + state.getQueueBytes() < maxBytes.getAsLong();
+  }
+
+  private void replaceSnapshot(PartitionState state) {
+    discardSnapshot();
+    lease = new Lease(store.openSnapshot());
+    position = state.position();
   }
 
   void discardSnapshot() {

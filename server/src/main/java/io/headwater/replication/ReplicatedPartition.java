@@ -33,7 +33,11 @@ public final class ReplicatedPartition implements ReplicationControl {
             store,
             scheduler,
             replicaContext,
-            () -> replicationContext.config().get().queueMaxBytes(),
+            () ->
+                replicationContext.directive().get().remoteSites().isEmpty()
+                        || replicaContext.diskFull().getAsBoolean()
+                    ? 0
+                    : replicationContext.config().get().queueMaxBytes(),
             leader -> {
               PartitionReplicator created =
                   new PartitionReplicator(leader, replicationContext, () -> replicator = null);

@@ -30,7 +30,7 @@ record MemoryBudget(long totalBytes) {
     return totalBytes * 2 / 5;
   }
 
-  /** Returns the limit of all memtables together. The {@link RedoLog}s hold as much again. */
+  /** Returns the limit of all memtables together. The {@link RocksRedoLog}s hold as much again. */
   long getMemtableBytes() {
     return Math.min(totalBytes / 10, MAX_MEMTABLE_BYTES);
   }

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>After any failed write, flush or compaction, reads continue in the failed database and writes
  * wait. The engine repeatedly tries to open a copy of its durable files and to replay the {@link
- * RedoLog} there, so recovery does not depend on the kind of error (journal/storage-unit.md).
+ * RocksRedoLog} there, so recovery does not depend on the kind of error (journal/storage-unit.md).
  */
 final class RocksEngine implements Engine {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksEngine.class);
@@ -34,7 +34,7 @@ final class RocksEngine implements Engine {
   /** Serializes flushes and changes of {@link #database}. Taken before this object's lock. */
   private final Object lifecycleLock = new Object();
 
-  private final RedoLog redoLog;
+  private final RocksRedoLog redoLog;
   private final List<Runnable> flushCallbacks = new ArrayList<>();
 
   /** Replaced databases, until their last snapshot or cursor is closed. */
@@ -149,7 +149,7 @@ final class RocksEngine implements Engine {
 
   @Override
   public void writeBatch(List<Mutation> mutations) {
-    RedoLog.Batch batch = RedoLog.encodeBatch(mutations);
+    RocksRedoLog.Batch batch = RocksRedoLog.encodeBatch(mutations);
     try {
       provider.retryWrite(() -> provider.hasWriteMemory() && tryWrite(batch));
     } catch (RuntimeException exception) {
@@ -241,7 +241,7 @@ final class RocksEngine implements Engine {
     }
   }
 
-  private synchronized boolean tryWrite(RedoLog.Batch batch) {
+  private synchronized boolean tryWrite(RocksRedoLog.Batch batch) {
     if (closed) {
       throw new RocksDatabase.ClosedException(directory.path());
     }
@@ -389,7 +389,7 @@ final class RocksEngine implements Engine {
   }
 
   private void replayBatches(RocksDatabase target) {
-    for (RedoLog.Batch batch : redoLog.findMissingBatches(target)) {
+    for (RocksRedoLog.Batch batch : redoLog.findMissingBatches(target)) {
       provider.retryWrite(
           () -> {
             target.checkBackgroundWork();

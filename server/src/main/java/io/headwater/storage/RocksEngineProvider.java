@@ -104,7 +104,7 @@ public final class RocksEngineProvider implements EngineProvider {
     var provider = new RocksEngineProvider(config, RocksOptions.Adjuster.NONE);
     NodeStore store = new EngineNodeStore(provider);
     try {
-      new StoreMigration(provider, store::openPartition).migrateStore();
+      new RocksMigration(provider, store::openPartition).migrateStore();
       return store;
     } catch (RuntimeException exception) {
       store.close();
@@ -178,8 +178,8 @@ public final class RocksEngineProvider implements EngineProvider {
   RocksDatabase openDatabase(Path directory, RocksOptions.Mode mode) {
     var database = new RocksDatabase(directory, options, mode, parallelReader);
     try {
-      RedoLog.checkFormatVersion(
-          database, directory.equals(config.directory) ? 1 : RedoLog.FORMAT_VERSION);
+      RocksRedoLog.checkFormatVersion(
+          database, directory.equals(config.directory) ? 1 : RocksRedoLog.FORMAT_VERSION);
       return database;
     } catch (RuntimeException exception) {
       database.close();
@@ -187,8 +187,8 @@ public final class RocksEngineProvider implements EngineProvider {
     }
   }
 
-  RedoLog createRedoLog() {
-    return new RedoLog(unflushedBytes);
+  RocksRedoLog createRedoLog() {
+    return new RocksRedoLog(unflushedBytes);
   }
 
   boolean hasWriteMemory() {

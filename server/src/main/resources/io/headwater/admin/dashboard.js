@@ -8,7 +8,7 @@
  * @typedef {{site: string, connected: boolean, round_trip_seconds: number, saturated: boolean}} Link
  * @typedef {{name: string, zone: string, client_address: string, reachable: boolean,
  *   leader_count?: number, replica_count?: number, recovering_replica_count?: number,
- *   disk_full?: boolean, links?: Link[]}} NodeStatus
+ *   disk_full?: boolean, write_failure?: ?string, links?: Link[]}} NodeStatus
  * @typedef {Progress & {site: string, role: string, source: string, epoch: number,
  *   key_count: number, partition_count: number, accepting_writes: boolean,
  *   unavailable_partitions: number[], nodes: NodeStatus[],
@@ -139,6 +139,7 @@ function renderSites(status) {
 /** @type {(node: NodeStatus) => HTMLElement} */
 function createNodeRow(node) {
   const state = !node.reachable ? createBadge("error", "down")
+    : node.write_failure ? createBadge("error", "cannot write")
     : node.disk_full ? createBadge("error", "disk full")
     : node.recovering_replica_count ? createBadge("warning", "recovering")
     : createBadge("ok", "up");

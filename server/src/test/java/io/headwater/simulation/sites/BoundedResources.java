@@ -24,16 +24,15 @@ final class BoundedResources {
     }
   }
 
-  /** Only a source replica keeps a snapshot, and it keeps one. */
-  static void checkIdleSnapshots(Deployment deployment, Site source) {
+  /** Once the sinks have confirmed everything, no node keeps a snapshot. */
+  static void checkIdleSnapshots(Deployment deployment) {
     for (SiteNode node : deployment.getNodes()) {
-      int maxCount = node.site.equals(source) ? deployment.parameters.partitionCount() : 0;
       if (!deployment.tryRunUntil(
-          () -> node.engine.getOpenSnapshotCount() <= maxCount, Duration.ofSeconds(10))) {
+          () -> node.engine.getOpenSnapshotCount() == 0, Duration.ofSeconds(10))) {
         deployment.log.reportViolation(
             BoundedResources.class,
-            "%s has %d open snapshots; expected at most %d"
-                .formatted(node, node.engine.getOpenSnapshotCount(), maxCount));
+            "%s has %d open snapshots; expected none"
+                .formatted(node, node.engine.getOpenSnapshotCount()));
       }
     }
   }

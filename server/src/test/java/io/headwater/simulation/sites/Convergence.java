@@ -69,7 +69,7 @@ final class Convergence {
       }
     }
     history.transactions.checkFinalState();
-    BoundedResources.checkIdleSnapshots(deployment, source);
+    BoundedResources.checkIdleSnapshots(deployment);
     deployment.log.throwIfViolated();
   }
 

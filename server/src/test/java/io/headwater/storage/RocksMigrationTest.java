@@ -34,7 +34,7 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /** {@code FixtureTest} migrates real data of release 0.1.0; these tests add crashes and damage. */
-class StoreMigrationTest {
+class RocksMigrationTest {
   private static final int PARTITION_COUNT = 3;
   private static final int KEY_COUNT = 1000;
   private static final byte[] TRIMMED_QUEUE_KEY = {1};
@@ -154,7 +154,7 @@ class StoreMigrationTest {
                         }
                         return method.invoke(store.openPartition(groupId), arguments);
                       });
-      assertThatThrownBy(new StoreMigration(engines, failingStores)::migrateStore)
+      assertThatThrownBy(new RocksMigration(engines, failingStores)::migrateStore)
           .hasMessage("interrupted");
     }
   }

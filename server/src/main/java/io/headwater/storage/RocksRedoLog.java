@@ -16,7 +16,7 @@ import org.rocksdb.WriteBatch;
  * <p>Each batch also writes the row {@link RowKeys#FORMAT_KEY}: the format version and a random
  * 8-byte batch identifier, which shows how many of the batches a database has. Not thread-safe.
  */
-final class RedoLog {
+final class RocksRedoLog {
   /** An encoded batch. */
   record Batch(byte[] formatRow, WriteBatch nativeBatch, long byteCount) {}
 
@@ -30,7 +30,7 @@ final class RedoLog {
   private final AtomicLong nodeByteCount;
 
   /** {@code nodeByteCount} is the total size of the node's redo logs, which this one maintains. */
-  RedoLog(AtomicLong nodeByteCount) {
+  RocksRedoLog(AtomicLong nodeByteCount) {
     this.nodeByteCount = nodeByteCount;
   }
 

@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * whose files are freed as the migration proceeds. After a crash, it starts again with the
  * partitions that the old database still has.
  */
-final class StoreMigration {
-  private static final Logger LOGGER = LoggerFactory.getLogger(StoreMigration.class);
+final class RocksMigration {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RocksMigration.class);
 
   /** The partitions of one round are on the disk twice. */
   private static final int MIN_ROUND_COUNT = 8;
@@ -35,7 +35,7 @@ final class StoreMigration {
   private final IntFunction<PartitionStore> targetStores;
   private final Path directory;
 
-  StoreMigration(RocksEngineProvider provider, IntFunction<PartitionStore> targetStores) {
+  RocksMigration(RocksEngineProvider provider, IntFunction<PartitionStore> targetStores) {
     this.provider = provider;
     this.targetStores = targetStores;
     directory = provider.getConfig().directory();
@@ -73,7 +73,7 @@ final class StoreMigration {
         "Migrating {} partitions in {} to store format {}",
         groupIds.size(),
         directory,
-        RedoLog.FORMAT_VERSION);
+        RocksRedoLog.FORMAT_VERSION);
     if (!provider.getConfig().replicated()) {
       // Damage must stop the migration while the previous release can still open the only copy.
       groupIds.forEach(groupId -> new Format1Partition(source, groupId).verifyRows());
@@ -114,7 +114,7 @@ final class StoreMigration {
             .<Mutation>map(
                 groupId -> new Mutation.Delete(Family.STATE, Format1Partition.getStateKey(groupId)))
             .toList();
-    try (WriteBatch batch = RedoLog.encodeBatch(deletions).nativeBatch()) {
+    try (WriteBatch batch = RocksRedoLog.encodeBatch(deletions).nativeBatch()) {
       if (!source.tryWrite(batch)) {
         throw new IllegalStateException("a database without compactions refused a write");
       }

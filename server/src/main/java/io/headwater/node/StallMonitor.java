@@ -1,0 +1,65 @@
+package io.headwater.node;
+
+import io.headwater.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Detects a thread of the write path that has stopped running tasks, for example because a disk
+ * does not answer. It counts its own ticks instead of time, so a pause of the whole process is no
+ * stall.
+ */
+final class StallMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StallMonitor.class);
+
+  private static final Duration TICK_PERIOD = Duration.ofMillis(500);
+  private static final int STALL_TICK_COUNT = 10;
+
+  /**
+   * {@code pendingTickCount} is the age of the task that {@code scheduler} has not run yet, or 0.
+   */
+  private record Probe(String threadName, Scheduler scheduler, AtomicInteger pendingTickCount) {}
+
+  private final List<Probe> probes = new ArrayList<>();
+  private volatile @Nullable String stall;
+
+  StallMonitor(NodeResources resources) {
+    for (Scheduler scheduler : resources.partitionSchedulers()) {
+      probes.add(new Probe("partition-" + probes.size(), scheduler, new AtomicInteger()));
+    }
+    probes.add(
+        new Probe("log-sync", resources.logEnvironment().syncScheduler(), new AtomicInteger()));
+    resources.controlScheduler().scheduleRepeatedly(TICK_PERIOD, this::handleTick);
+  }
+
+  /** Returns the description of a current stall, or null. Thread-safe. */
+  @Nullable String getStall() {
+    return stall;
+  }
+
+  private void handleTick() {
+    String description = null;
+    for (Probe probe : probes) {
+      int tickCount = probe.pendingTickCount.getAndIncrement();
+      if (tickCount == 0) {
+        probe.scheduler.execute(() -> probe.pendingTickCount.set(0));
+      } else if (tickCount >= STALL_TICK_COUNT) {
+        description =
+            "thread %s has been blocked for over %d s"
+                .formatted(
+                    probe.threadName, TICK_PERIOD.multipliedBy(STALL_TICK_COUNT).toSeconds());
+      }
+    }
+    if (stall == null && description != null) {
+      LOGGER.warn("this node cannot apply writes: {}", description);
+    } else if (stall != null && description == null) {
+      LOGGER.info("this node applies writes again");
+    }
+    stall = description;
+  }
+}
