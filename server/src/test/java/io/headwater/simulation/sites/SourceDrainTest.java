@@ -49,8 +49,11 @@ final class SourceDrainTest {
     var promotion = operator.promoteSite(sites.siteB, 0);
     sites.runForSeconds(0.5);
 
-    leader.core.findPartition(0).transferLeadership((leader.nodeId + 1) % 3);
-    sites.runForSeconds(0.3);
+    // Leader balancing undoes a transfer, often before the next request arrives.
+    for (int count = 0; count < 50; count++) {
+      leader.core.findPartition(0).transferLeadership((leader.nodeId + 1) % 3);
+      sites.runForSeconds(0.02);
+    }
     sites.deployment.packets.filter = (_, _, _, _) -> false;
 
     assertThat(awaitCommand(promotion, 8).resultNow().drain()).isEqualTo(DrainResult.DRAINED);
