@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SwitchoverCoordinator {
 
-  /** How long a promotion waits for its site to stream, while writes continue. */
-  private static final Duration PROMOTION_STREAMING_TIMEOUT = Duration.ofSeconds(3);
+  /** How long to wait for the target to stream, while writes continue. Covers a leader change. */
+  private static final Duration STREAMING_TIMEOUT = Duration.ofSeconds(3);
 
   /** Bounds the write outage of a promotion's drain, and the lag at which one is attempted. */
   private static final Duration PROMOTION_DRAIN_TIMEOUT = Duration.ofSeconds(5);
@@ -59,11 +59,10 @@ final class SwitchoverCoordinator {
   CompletableFuture<SwitchoverReport> switchSource(
       SiteMetadata document, String target, Duration drainTimeout) {
     long startNanos = context.clock().getNanoTime();
-    return collector
-        .getTakeoverStatuses()
+    return awaitStreaming(target, Long.MAX_VALUE)
         .thenCompose(
-            results -> {
-              requireStreaming(results.requireAll(), target, Long.MAX_VALUE);
+            statuses -> {
+              requireStreaming(statuses, target, Long.MAX_VALUE);
               return drainAndCommit(document.epoch(), target, drainTimeout);
             })
         .thenCompose(
@@ -108,12 +107,7 @@ final class SwitchoverCoordinator {
 
   private CompletableFuture<Reply> drainForPromotion(long epoch, String target) {
     long maxLagMillis = PROMOTION_DRAIN_TIMEOUT.toMillis();
-    return context
-        .pollUntil(
-            () -> collector.getTakeoverStatuses().thenApply(CallResults::requireAll),
-            statuses ->
-                hasLostData(statuses) || findRefusal(statuses, target, maxLagMillis) == null,
-            context.computeDeadline(PROMOTION_STREAMING_TIMEOUT))
+    return awaitStreaming(target, maxLagMillis)
         .thenCompose(
             statuses -> {
               if (hasLostData(statuses)) {
@@ -124,6 +118,14 @@ final class SwitchoverCoordinator {
               return drainAndCommit(epoch, target, PROMOTION_DRAIN_TIMEOUT)
                   .thenApply(newEpoch -> new Reply(DrainResult.DRAINED, newEpoch, null));
             });
+  }
+
+  /** Returns the partitions' statuses once they decide whether to drain, or after a timeout. */
+  private CompletableFuture<List<TakeoverStatus>> awaitStreaming(String target, long maxLagMillis) {
+    return context.pollUntil(
+        () -> collector.getTakeoverStatuses().thenApply(CallResults::requireAll),
+        statuses -> hasLostData(statuses) || findRefusal(statuses, target, maxLagMillis) == null,
+        context.computeDeadline(STREAMING_TIMEOUT));
   }
 
   private static boolean hasLostData(List<TakeoverStatus> statuses) {
