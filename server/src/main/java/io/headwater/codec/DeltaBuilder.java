@@ -2,7 +2,7 @@ package io.headwater.codec;
 
 /** Turns matches between a base and a target, in target order, into edits. */
 final class DeltaBuilder {
-  private final EditWriter writer = new EditWriter();
+  private final EditWriter writer;
   private final int baseLength;
   private final byte[] target;
   private int copyLength;
@@ -10,6 +10,11 @@ final class DeltaBuilder {
   private int targetEnd;
 
   DeltaBuilder(int baseLength, byte[] target) {
+    this(Reordering.NONE, baseLength, target);
+  }
+
+  DeltaBuilder(Reordering reordering, int baseLength, byte[] target) {
+    writer = new EditWriter(reordering);
     this.baseLength = baseLength;
     this.target = target;
   }

@@ -54,10 +54,11 @@ final class DeltaEncoder {
   private byte @Nullable [] windowIndex;
   private int nearbySearchCount;
 
-  DeltaEncoder(byte[] base, byte[] target) {
+  /** {@code base} is the result of {@code reordering}. */
+  DeltaEncoder(Reordering reordering, byte[] base, byte[] target) {
     this.base = base;
     this.target = target;
-    this.builder = new DeltaBuilder(base.length, target);
+    this.builder = new DeltaBuilder(reordering, base.length, target);
   }
 
   byte[] encodeDelta() {

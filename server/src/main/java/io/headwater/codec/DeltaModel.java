@@ -31,6 +31,7 @@ final class DeltaModel {
   private final DirectModel direct;
   private final MixingModel mixing;
   private final ContentModel content;
+  private final ReorderingModel reorderings;
 
   /** The approximate position of the cursor. */
   private int baseOffset;
@@ -46,6 +47,7 @@ final class DeltaModel {
     this.coder = coder;
     this.mixing = mixing;
     this.content = content;
+    reorderings = new ReorderingModel(coder, direct);
   }
 
   /** Returns whether {@link #codeDelta} reproduces {@code payload} exactly. */
@@ -54,8 +56,9 @@ final class DeltaModel {
       return false;
     }
     try {
-      EditWriter writer = new EditWriter();
-      for (EditReader edit = new EditReader(payload); edit.readNextEdit(); ) {
+      EditReader edit = new EditReader(payload);
+      EditWriter writer = new EditWriter(edit.getReordering());
+      while (edit.readNextEdit()) {
         if (edit.getCopyLength() > Records.MAX_RECORD_BYTES) {
           return false;
         } else if (edit.getType() == EditWriter.ADD) {
@@ -78,7 +81,7 @@ final class DeltaModel {
   /** Codes {@code delta}, for which {@link #canModel} is true. */
   byte[] codeDelta(int context, byte[] delta) {
     EditReader edit = new EditReader(coder.isDecoding() ? EMPTY_DELTA : delta);
-    EditWriter writer = new EditWriter();
+    EditWriter writer = new EditWriter(reorderings.codeReordering(context, edit.getReordering()));
     baseOffset = 0;
     lastEdit = 0;
     lastShape = context & 0xFF;

@@ -10,11 +10,27 @@ import org.jspecify.annotations.Nullable;
  * version or a checksum. All methods are thread-safe.
  */
 public final class Deltas {
+  /** A shorter delta gains too little from a {@link Reordering}. */
+  private static final int MIN_REORDERED_BYTES = 48;
+
   private Deltas() {}
 
   /** Returns a delta from {@code base} to {@code target}, in time linear in their lengths. */
   public static byte[] encodeDelta(byte[] base, byte[] target) {
-    return new DeltaEncoder(base, target).encodeDelta();
+    byte[] delta = new DeltaEncoder(Reordering.NONE, base, target).encodeDelta();
+    if (delta.length < MIN_REORDERED_BYTES
+        || Math.max(base.length, target.length) > Reordering.MAX_BASE_BYTES
+        || !MoveDetector.hasMovedBytes(base, target, delta)) {
+      return delta;
+    }
+    MemberTree members = MemberParser.parseRecord(base);
+    Reordering reordering = MemberMatcher.findReordering(members, MemberParser.parseRecord(target));
+    if (reordering.permutations().isEmpty()) {
+      return delta;
+    }
+    byte[] reordered =
+        new DeltaEncoder(reordering, reordering.reorderMembers(members), target).encodeDelta();
+    return reordered.length < delta.length ? reordered : delta;
   }
 
   /**
@@ -24,8 +40,9 @@ public final class Deltas {
    *     produces more than {@link Records#MAX_RECORD_BYTES}
    */
   public static byte[] applyDelta(byte[] base, byte[] delta) {
-    byte[] target = new byte[applyEdits(base, delta, null)];
-    applyEdits(base, delta, target);
+    byte[] reordered = new EditReader(delta).getReordering().reorderMembers(base);
+    byte[] target = new byte[applyEdits(reordered, delta, null)];
+    applyEdits(reordered, delta, target);
     return target;
   }
 

@@ -6,6 +6,7 @@ import io.headwater.binary.MalformedDataException;
 /** Iterates over the edits that {@link EditWriter} wrote. The getters describe the current edit. */
 final class EditReader {
   private final ByteReader reader;
+  private final Reordering reordering;
   private int type;
   private int copyLength;
   private long operand;
@@ -14,7 +15,15 @@ final class EditReader {
 
   EditReader(byte[] delta) {
     reader = new ByteReader(delta);
-    reader.readFormatVersion("delta", EditWriter.FORMAT_VERSION);
+    boolean isPlain = delta.length > 0 && delta[0] == EditWriter.PLAIN_VERSION;
+    reader.readFormatVersion(
+        "delta", isPlain ? EditWriter.PLAIN_VERSION : EditWriter.FORMAT_VERSION);
+    reordering = isPlain ? Reordering.NONE : Reordering.readFrom(reader);
+  }
+
+  /** Returns what to do to the base before the first edit. */
+  Reordering getReordering() {
+    return reordering;
   }
 
   /** Returns false after the last edit. */

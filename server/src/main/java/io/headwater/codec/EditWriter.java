@@ -3,8 +3,9 @@ package io.headwater.codec;
 import io.headwater.binary.ByteWriter;
 
 /**
- * Writes a delta: a format version byte, then edits. Each edit starts with a varint of {@code 4 *
- * copyLength + type}. It copies {@code copyLength} bytes from the cursor in the base, and then:
+ * Writes a delta: a format version byte, in version 2 a {@link Reordering} of the base, then edits.
+ * Each edit starts with a varint of {@code 4 * copyLength + type}. It copies {@code copyLength}
+ * bytes from the cursor in the base, and then:
  *
  * <pre>
  * type     fields                          effect
@@ -20,13 +21,29 @@ import io.headwater.binary.ByteWriter;
  * therefore determines the length of both numbers, which {@link Patches} relies on.
  */
 final class EditWriter {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
+
+  /** The version of a delta without a reordering. */
+  static final int PLAIN_VERSION = 1;
+
   static final int REPLACE = 0;
   static final int SPLICE = 1;
   static final int ADD = 2;
   static final int TYPE_BITS = 2;
 
-  private final ByteWriter output = new ByteWriter(128).writeByte(FORMAT_VERSION);
+  private final ByteWriter output = new ByteWriter(128);
+
+  EditWriter() {
+    this(Reordering.NONE);
+  }
+
+  EditWriter(Reordering reordering) {
+    if (reordering.permutations().isEmpty()) {
+      output.writeByte(PLAIN_VERSION);
+    } else {
+      reordering.writeTo(output.writeByte(FORMAT_VERSION));
+    }
+  }
 
   /** Writes a {@code REPLACE} or a {@code SPLICE} of {@code length} bytes of {@code source}. */
   void writeLiteral(int copyLength, long skip, byte[] source, int offset, int length) {

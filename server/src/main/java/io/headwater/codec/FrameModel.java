@@ -82,7 +82,8 @@ final class FrameModel {
     mixing = new MixingModel(coder, size.mixingHistograms);
     SequenceModel sequence = new SequenceModel(coder, mixing, size.historyBytes);
     TokenModel tokens = new TokenModel(coder, direct, size.fieldCount, size.cacheEntries);
-    TextModel text = new TextModel(coder, sequence, tokens);
+    TextModel text =
+        new TextModel(coder, new PhraseModel(coder, direct, size.fieldCount / 2), sequence, tokens);
     content = new ContentModel(coder, direct, sequence, text, bulk);
     statements =
         new StatementModel(coder, direct, content, new DeltaModel(coder, direct, mixing, content));

@@ -6,9 +6,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A patch is a delta, in the format of {@link Deltas}, without {@code ADD} edits. Consecutive
- * patches can therefore be composed without any of their records. In the result, a field that
- * changed many times takes space once.
+ * A patch is a delta, in the format of {@link Deltas}, without {@code ADD} edits or a reordering.
+ * Consecutive patches can therefore be composed without any of their records. In the result, a
+ * field that changed many times takes space once.
  */
 public final class Patches {
   private Patches() {}
@@ -18,26 +18,43 @@ public final class Patches {
    * bytes into one of the length of {@code target}.
    */
   public static byte @Nullable [] createPatch(int baseLength, byte[] delta, byte[] target) {
-    EditWriter writer = new EditWriter();
+    DeltaBuilder builder = new DeltaBuilder(baseLength, target);
+    EditReader edit = new EditReader(delta);
     int baseOffset = 0;
     int targetOffset = 0;
-    for (EditReader edit = new EditReader(delta); edit.readNextEdit(); ) {
+    while (edit.readNextEdit()) {
       int literalOffset = targetOffset + edit.getCopyLength();
-      long skip = edit.getOperand();
-      targetOffset = literalOffset + edit.getLiteralLength();
-      if (targetOffset > target.length) {
+      if (literalOffset + edit.getLiteralLength() > target.length) {
         return null;
       }
+      addCopy(builder, edit.getReordering(), baseOffset, targetOffset, edit.getCopyLength());
+      long skip = edit.getOperand();
+      targetOffset = literalOffset + edit.getLiteralLength();
       if (edit.getType() == EditWriter.ADD) {
         targetOffset = Decimals.findEnd(target, literalOffset);
         long sum = Decimals.parseDigits(target, literalOffset, targetOffset);
         skip = Decimals.countDigits(Math.clamp(sum - edit.getOperand(), 0, Decimals.MAX_VALUE));
       }
-      writer.writeLiteral(
-          edit.getCopyLength(), skip, target, literalOffset, targetOffset - literalOffset);
       baseOffset += edit.getCopyLength() + (int) skip;
     }
-    return baseLength - baseOffset == target.length - targetOffset ? writer.toByteArray() : null;
+    if (baseLength - baseOffset != target.length - targetOffset) {
+      return null;
+    }
+    addCopy(builder, edit.getReordering(), baseOffset, targetOffset, baseLength - baseOffset);
+    return builder.finishDelta();
+  }
+
+  /** Omits the part that {@code reordering} may have moved, whose offset only the base can tell. */
+  private static void addCopy(
+      DeltaBuilder builder, Reordering reordering, int baseOffset, int targetOffset, int length) {
+    int movedStart = Math.clamp((long) reordering.getStartOffset() - baseOffset, 0, length);
+    int movedEnd = Math.clamp((long) reordering.getEndOffset() - baseOffset, 0, length);
+    if (movedStart > 0) {
+      builder.addMatch(baseOffset, targetOffset, movedStart);
+    }
+    if (movedEnd < length) {
+      builder.addMatch(baseOffset + movedEnd, targetOffset + movedEnd, length - movedEnd);
+    }
   }
 
   /** Returns one patch with the effect of the non-empty list {@code patches}, oldest first. */

@@ -204,6 +204,11 @@ final class SequenceModel {
     runLengths[runSlot] = (byte) runLength;
   }
 
+  /** Ends the current run, because the following bytes are coded with another limit. */
+  void finishRun() {
+    runSlot = -1;
+  }
+
   private int codeMixedByte(int value, int predicted, int streakLevel) {
     int lengthLevel = Math.min(Bytes.countBits(matchLength), 5);
     int matchContext = (streakLevel << 3 | lengthLevel) << Byte.SIZE | predicted;

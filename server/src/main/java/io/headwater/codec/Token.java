@@ -5,19 +5,24 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
- * A decimal number or a hexadecimal identifier in text. Mutable, so that coding allocates nothing.
+ * A decimal number, or an identifier in hexadecimal or Base64. Mutable, so that coding allocates
+ * nothing.
  */
 final class Token {
   // Forms of numbers. A form from 2 to 18 is a number with leading zeros and that many digits.
   static final int PLAIN = 0;
   static final int NEGATIVE = 1;
 
-  // The form of an identifier is HEXADECIMAL, the flags, and its number of digits minus 1.
-  static final int HEXADECIMAL = 0x80;
+  // The form of an identifier is its encoding, that encoding's flags, and its number of digits
+  // minus 1.
+  private static final int BASE64 = 0x40;
+  private static final int URL_SAFE = 0x20;
+  private static final int HEXADECIMAL = 0x80;
   private static final int UPPERCASE = 0x40;
   private static final int HYPHENATED = 0x20;
   private static final int MIN_HEX_DIGITS = 8;
   private static final int MAX_HEX_DIGITS = 32;
+  private static final int MAX_BASE64_DIGITS = 21;
 
   /** Bit n is set if a UUID has a hyphen after n digits. */
   private static final long HYPHEN_POSITIONS = 1 << 8 | 1 << 12 | 1 << 16 | 1 << 20;
@@ -41,14 +46,24 @@ final class Token {
 
   private final byte[] text = new byte[MAX_HEX_DIGITS + 4];
 
-  /** Returns whether a token can start with {@code character}. */
-  static boolean isPossibleStart(byte character) {
-    return HEX_INDEXES[character & 0xFF] >= 0 || character == '-';
+  /** The end of the last run of Base64 digits that was examined, and whether it looks random. */
+  private int runEnd;
+
+  private boolean isRunRandom;
+
+  /** Prepares for {@link #parseToken} on another text. */
+  void startText() {
+    runEnd = 0;
+  }
+
+  boolean isIdentifier() {
+    return form >= BASE64;
   }
 
   /** Returns the number of value bits of an identifier. */
   int countIdentifierBits() {
-    return 4 * ((form & (MAX_HEX_DIGITS - 1)) + 1);
+    return (form >= HEXADECIMAL ? 4 : Base64Digits.DIGIT_BITS)
+        * ((form & (MAX_HEX_DIGITS - 1)) + 1);
   }
 
   /**
@@ -58,6 +73,16 @@ final class Token {
    * @param inWord whether a letter precedes {@code start}, which excludes identifiers
    */
   int parseToken(byte[] bytes, int start, boolean inWord) {
+    if (inWord || Base64Digits.getDigit(bytes[start]) == 0) {
+      return Decimals.isDigit(bytes[start]) ? parseNumber(bytes, start) : start;
+    }
+    if (start >= runEnd) {
+      runEnd = Base64Digits.findRunEnd(bytes, start);
+      isRunRandom = Base64Digits.isRandom(bytes, start, runEnd);
+    }
+    if (isRunRandom) {
+      return parseBase64(bytes, start);
+    }
     if (bytes[start] == '-') {
       boolean isSign =
           (start == 0 || !Bytes.isLetterOrDigit(bytes[start - 1]))
@@ -71,8 +96,7 @@ final class Token {
       form = NEGATIVE;
       return end;
     }
-    if (!inWord
-        && start + MIN_HEX_DIGITS <= bytes.length
+    if (start + MIN_HEX_DIGITS <= bytes.length
         && HEX_INDEXES[bytes[start + MIN_HEX_DIGITS - 1] & 0xFF] >= 0) {
       int end = parseIdentifier(bytes, start, true);
       end = end > start ? end : parseIdentifier(bytes, start, false);
@@ -81,6 +105,25 @@ final class Token {
       }
     }
     return parseNumber(bytes, start);
+  }
+
+  /** A long run becomes several tokens, each of which has the digits of one alphabet. */
+  private int parseBase64(byte[] bytes, int start) {
+    high = 0;
+    low = 0;
+    int alphabets = Base64Digits.STANDARD | Base64Digits.URL_SAFE;
+    int end = start;
+    for (; end < Math.min(runEnd, start + MAX_BASE64_DIGITS); end++) {
+      int digit = Base64Digits.getDigit(bytes[end]);
+      if ((alphabets & digit) == 0) {
+        break;
+      }
+      alphabets &= digit;
+      high = high << Base64Digits.DIGIT_BITS | low >>> (Long.SIZE - Base64Digits.DIGIT_BITS);
+      low = low << Base64Digits.DIGIT_BITS | (digit & Base64Digits.VALUE_MASK);
+    }
+    form = BASE64 | (alphabets == Base64Digits.URL_SAFE ? URL_SAFE : 0) | (end - start - 1);
+    return end;
   }
 
   private int parseNumber(byte[] bytes, int start) {
@@ -141,6 +184,13 @@ final class Token {
         hyphens >>>= 1;
         long bits = (shift >= Long.SIZE ? high : low) >>> shift;
         text[length++] = HEX_DIGITS[firstDigit + ((int) bits & 15)];
+      }
+    } else if (form >= BASE64) {
+      for (int shift = countIdentifierBits() - Base64Digits.DIGIT_BITS;
+          shift >= 0;
+          shift -= Base64Digits.DIGIT_BITS) {
+        long bits = shift >= Long.SIZE ? high >>> shift : low >>> shift | high << 1 << ~shift;
+        text[length++] = Base64Digits.getCharacter((int) bits, (form & URL_SAFE) != 0);
       }
     } else {
       if (form == NEGATIVE) {

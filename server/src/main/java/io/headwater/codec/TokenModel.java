@@ -35,6 +35,7 @@ final class TokenModel {
     int slot;
     int useCount;
     int form;
+    int formCounter;
     long high;
     long low;
 
@@ -82,13 +83,16 @@ final class TokenModel {
     if (field.context != context || field.useCount < MIN_FIELD_USES) {
       field = useField(generalContext);
     }
-    if (direct.codeFlag(field.context + 1, token.form == field.form)) {
+    int isSameForm =
+        coder.codeBit(Counters.getProbability(field.formCounter), token.form == field.form ? 1 : 0);
+    field.formCounter = Counters.updateCounter(field.formCounter, isSameForm);
+    if (isSameForm != 0) {
       token.form = field.form;
     } else {
       token.form = direct.codeByte(Bytes.computeHash(field.context, field.form), token.form);
       field.form = token.form;
     }
-    if (token.form >= Token.HEXADECIMAL) {
+    if (token.isIdentifier()) {
       codeIdentifier(field, token);
     } else {
       token.low = codeNumber(field, token.low);

@@ -9,9 +9,10 @@
  * <pre>
  * FrameModel                   packets
  * StatementModel               flags, versions, keys and payloads
- * DeltaModel                   the edits of a delta
+ * DeltaModel, ReorderingModel  the edits of a delta; its new order of members
  * ContentModel                 a byte array: text, binary, or zstd through BulkStream
- * TextModel                    splits text into a skeleton and tokens
+ * TextModel                    splits text into tokens and the ranges between them
+ * PhraseModel                  ranges that recur, such as field names
  * SequenceModel, TokenModel    bytes against a template; numbers and identifiers
  * MixingModel, DirectModel     4-bit symbols from three contexts, or from one
  * RangeCoder                   arithmetic coding

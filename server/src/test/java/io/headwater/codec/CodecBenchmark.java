@@ -28,6 +28,7 @@ import java.util.stream.Stream;
  * named:FORMAT:COUNT                   NAME statements, then new records without keys
  * delta:FORMAT:TYPE:WRITES:COUNT       repairs with deltas that span WRITES writes
  * blocks:FORMAT:TYPE:WRITES:COUNT      the same against block signatures
+ * shop:FORMAT:SHUFFLED:COUNT           the stream of ShopAccounts
  * file:PATH:EFFORT:RECORD_BYTES        the first 16 MiB of a file, cut into records
  * </pre>
  */
@@ -45,6 +46,15 @@ final class CodecBenchmark {
       System.out.printf("%-46s ", scenario.replaceAll(":/.*/", ":"));
       if (parts[0].equals("file")) {
         measureFile(Path.of(parts[1]), Effort.valueOf(parts[2]), count);
+        continue;
+      }
+      if (parts[0].equals("shop")) {
+        ShopAccounts accounts =
+            new ShopAccounts(ShopAccounts.Format.valueOf(parts[1]), Boolean.parseBoolean(parts[2]));
+        List<List<Packet>> frames =
+            accounts.buildStreamFrames(count / GameTraffic.STATEMENTS_PER_FRAME);
+        System.out.printf("[entropy of the order %.1f B] ", accounts.getOrderEntropyBytes());
+        printFrames(frames, Effort.FAST);
         continue;
       }
       Writers writers = parts[0].equals("stream") ? Writers.valueOf(parts[2]) : Writers.UNIFORM;

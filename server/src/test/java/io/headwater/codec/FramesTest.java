@@ -63,6 +63,7 @@ class FramesTest {
         "123e4567-e89b-42d3-a456-42661417400",
         "123e4567-e89b-42d3-a456-4266141740001 123e4567-e89b-42d3-a456x426614174000",
         "da39a3ee5e6b4b0d3255bfef95601890afd80709da39a3ee5e6b4b0d3255bfef95601890afd80709",
+        "n4bQgYhMfWWaL+qgxVrQFaO/TxsrC4Is0V1sFbDwCgg= n4bQgYhMfWWaL-qgxVrQ+aO_Txs/C4Is0V1sFbDwCgg",
         "naïve 日本語 12 текст, which is long enough to be classified as text"
       })
   void restoresEveryPrefixAndSuffixOfTokens(String text) {
@@ -92,7 +93,14 @@ class FramesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"JSON, 45", "TEXT, 45", "BINARY, 45", "INCOMPRESSIBLE, 2100"})
+  @CsvSource({
+    "JSON, 30",
+    "UNORDERED, 40",
+    "NOISY, 85",
+    "TEXT, 45",
+    "BINARY, 45",
+    "INCOMPRESSIBLE, 2100"
+  })
   void keepsGameWorkloadWithinByteBudget(ValueFormat format, double maxBytesPerWrite) {
     GameTraffic traffic = new GameTraffic(new WorkloadConfig(7, 10_000, Writers.SESSIONS, format));
     List<List<Packet>> frames =
@@ -176,7 +184,7 @@ class FramesTest {
           encoder.encodeFrame(createPackets(new byte[] {0, (byte) index}), Effort.FAST));
       previous = text;
     }
-    assertThat(checksum.getValue()).isEqualTo(1086957407L);
+    assertThat(checksum.getValue()).isEqualTo(2693967923L);
   }
 
   @Test
