@@ -58,8 +58,11 @@ final class StagingArea {
     }
     Version complete =
         state.coverage.getCompletePosition(key.getLeaf(), context.leader().getState().position());
-    // A transaction that the source lacks must be rolled back whole too.
-    return transactional || (visible != null && visible.lastTransaction().isAfter(complete));
+    // A transaction that the source lacks must be rolled back whole too. A purged tombstone
+    // may have been part of one.
+    return transactional
+        || (visible != null && visible.lastTransaction().isAfter(complete))
+        || context.leader().getState().purgedThrough().isAfter(complete);
   }
 
   @Nullable StagedChange findChange(Key key) {

@@ -195,9 +195,12 @@ final class StatementApplier {
         stagedChange != null
             || (earlier != null && earlier.staged)
             || staging.isStagingRequired(key, held, statement.transactional() || !hasBase);
+    // During the first fullsync, even a streamed creation can follow a transaction's delete.
+    boolean historyUnknown =
+        !context.state().seeded && hasGap(key) && (baseVersion == null || !hasBase);
     Version lastTransaction =
         KeyMetadata.computeLastTransaction(
-            held, statement.version(), staged || statement.transactional());
+            held, statement.version(), staged || historyUnknown || statement.transactional());
     KeyState state =
         KeyState.createState(key, statement.version(), statement.origin(), lastTransaction, record);
     int checksum = state.metadata().hash().getChecksum();
