@@ -136,8 +136,10 @@ record AdoptionRule(History history, Version tombstoneHorizon, boolean deletesUn
   /** Returns whether the source may lack the tombstone of a delete outside the sink's history. */
   private boolean hasPurgedUnknownDelete(LeaderContext context) {
     Version horizon = context.getTombstoneHorizon();
-    return horizon.isAfter(history.findCommonPrefix(context.state().history))
-        && !history.containsVersion(horizon);
+    Version commonPrefix = history.findCommonPrefix(context.state().history);
+    // The horizon is a maximum, so one in a later epoch also covers the end of an abandoned epoch.
+    return horizon.isAfter(commonPrefix)
+        && (horizon.epoch() != commonPrefix.epoch() || !history.containsVersion(horizon));
   }
 
   private static Version getFirstVersion(KeyMetadata metadata) {
