@@ -7,6 +7,7 @@ import io.headwater.raft.RaftGroup;
 import io.headwater.raft.StateMachine;
 import io.headwater.runtime.Scheduler;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -78,18 +79,18 @@ final class LeadershipObserver implements Consensus {
     }
 
     @Override
-    public SnapshotReader openSnapshot() {
+    public CompletableFuture<SnapshotReader> openSnapshot() {
       return machine.openSnapshot();
     }
 
     @Override
-    public void beginInstall() {
-      machine.beginInstall();
+    public byte[] beginInstall() {
+      return machine.beginInstall();
     }
 
     @Override
-    public void installChunk(byte[] chunk) {
-      machine.installChunk(chunk);
+    public void installChunk(byte[] chunk, Runnable callback) {
+      machine.installChunk(chunk, callback);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.headwater.raft.LogPosition;
 import io.headwater.raft.StateMachine;
 import io.headwater.storage.PartitionStore;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -99,33 +100,36 @@ final class MetadataStateMachine implements StateMachine {
   }
 
   @Override
-  public SnapshotReader openSnapshot() {
+  public CompletableFuture<SnapshotReader> openSnapshot() {
     LogPosition snapshotPosition = position;
     var chunks = List.of(encodeHeader()).iterator();
-    return new SnapshotReader() {
-      @Override
-      public LogPosition getPosition() {
-        return snapshotPosition;
-      }
+    return CompletableFuture.completedFuture(
+        new SnapshotReader() {
+          @Override
+          public LogPosition getPosition() {
+            return snapshotPosition;
+          }
 
-      @Override
-      public byte @Nullable [] readChunk() {
-        return chunks.hasNext() ? chunks.next() : null;
-      }
+          @Override
+          public byte @Nullable [] readChunk() {
+            return chunks.hasNext() ? chunks.next() : null;
+          }
 
-      @Override
-      public void close() {}
-    };
+          @Override
+          public void close() {}
+        });
   }
 
   @Override
-  public void beginInstall() {
+  public byte[] beginInstall() {
     installedChunk = null;
+    return new byte[0];
   }
 
   @Override
-  public void installChunk(byte[] chunk) {
+  public void installChunk(byte[] chunk, Runnable callback) {
     installedChunk = chunk;
+    callback.run();
   }
 
   @Override

@@ -10,6 +10,8 @@ import io.headwater.runtime.Scheduler;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.StoreBatch;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -327,6 +329,11 @@ public final class Replica {
   }
 
   private final class Machine implements StateMachine {
+    private static final Duration INSTALL_RETRY_DELAY = Duration.ofSeconds(5);
+
+    /** Changes whenever an installation begins or fails. */
+    private int installNumber;
+
     @Override
     public void applyEntries(List<Entry> entries) {
       try {
@@ -364,31 +371,63 @@ public final class Replica {
     }
 
     @Override
-    public SnapshotReader openSnapshot() {
-      return new StoreSnapshotReader(
-          header.applied(), store.openExporter(), Replica.this::reportDamage);
+    public CompletableFuture<SnapshotReader> openSnapshot() {
+      return StoreSnapshotReader.openReader(store, Replica.this::reportDamage);
     }
 
     @Override
-    public void beginInstall() {
+    public byte[] beginInstall() {
       invalidateState();
-      store.clear();
+      installNumber++;
+      byte[] resumeToken = store.beginImport();
       publishHeader(StoreHeader.EMPTY);
+      return resumeToken;
     }
 
     @Override
-    public void installChunk(byte[] chunk) {
-      store.importChunk(chunk);
+    public void installChunk(byte[] chunk, Runnable callback) {
+      int chunkInstallNumber = installNumber;
+      var _ =
+          store
+              .importChunk(chunk)
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure == null) {
+                      callback.run();
+                    } else {
+                      scheduler.execute(() -> abortInstall(chunkInstallNumber, failure));
+                    }
+                  });
     }
 
     @Override
     public void finishInstall(LogPosition position, Runnable callback) {
-      store.finishImport();
+      try {
+        store.finishImport();
+      } catch (DamagedDataException | UncheckedIOException failure) {
+        abortInstall(installNumber, failure);
+        return;
+      }
       valid = true;
       StoreHeader installed = StoreHeader.loadHeader(store);
       removedKeys.resetRemovals(installed.state().purgedThrough());
       publishHeader(installed);
-      store.flush(callback);
+      callback.run();
+    }
+
+    /** Asks for another snapshot after a delay, unless {@code failedNumber} is outdated by then. */
+    private void abortInstall(int failedNumber, Throwable failure) {
+      if (failedNumber == installNumber) {
+        LOGGER.warn("partition={} cannot install a snapshot: {}", partition, failure.getMessage());
+        int abortedNumber = ++installNumber;
+        scheduler.schedule(
+            INSTALL_RETRY_DELAY,
+            () -> {
+              if (abortedNumber == installNumber && !deleted) {
+                getRaftGroup().requestSnapshot();
+              }
+            });
+      }
     }
   }
 }

@@ -150,12 +150,13 @@ final class Follower implements Role {
     }
     if (offer.sentCount() == 0 && needsSnapshot(offer)) {
       abortInstall();
+      // Without a reply the sender repeats its offer. After a refusal it would flush for a new one.
       if (replica.context.incomingSnapshotPermits.tryAcquire()) {
         beginInstall(offer);
-        return;
       }
+      return;
     }
-    replica.sendMessage(leaderNodeId, new SnapshotAck(offer.transferId(), true, false, 0, 0));
+    replica.sendMessage(leaderNodeId, new SnapshotAck(offer.transferId(), true, false, 0, 0, null));
   }
 
   private boolean needsSnapshot(SnapshotOffer offer) {

@@ -250,20 +250,22 @@ final class MachineDriver {
   }
 
   /** Discards the state, which a snapshot at {@code position}, contained in the log, replaces. */
-  void beginInstall(LogPosition position) {
+  void beginInstall(LogPosition position, Consumer<byte[]> tokenCallback) {
     invalidate();
     dispatchedIndex = position.index();
     log.markFlushed(position.index());
-    runUnlessStopped(machine::beginInstall);
+    int startGeneration = generation;
+    runUnlessStopped(
+        () -> {
+          byte[] resumeToken = machine.beginInstall();
+          runInGeneration(startGeneration, () -> tokenCallback.accept(resumeToken));
+        });
   }
 
   void installChunk(byte[] chunk, Runnable callback) {
     int startGeneration = generation;
     runUnlessStopped(
-        () -> {
-          machine.installChunk(chunk);
-          runInGeneration(startGeneration, callback);
-        });
+        () -> machine.installChunk(chunk, () -> runInGeneration(startGeneration, callback)));
   }
 
   void finishInstall(LogPosition position, Runnable callback) {

@@ -78,8 +78,17 @@ sealed interface Message {
   /** A chunk; {@code data} is null in the last one. */
   record SnapshotChunk(long transferId, long sequence, byte @Nullable [] data) implements Message {}
 
-  /** The receiver's progress. The last chunk counts as installed once the state is durable. */
+  /**
+   * The receiver's progress. The last chunk counts as installed once the state is durable.
+   *
+   * @param resumeToken present while the receiver awaits the first chunk
+   */
   record SnapshotAck(
-      long transferId, boolean refused, boolean chunksLost, long receivedCount, long installedCount)
+      long transferId,
+      boolean refused,
+      boolean chunksLost,
+      long receivedCount,
+      long installedCount,
+      byte @Nullable [] resumeToken)
       implements Message {}
 }

@@ -91,6 +91,7 @@ final class MessageCodec {
         writer.writeByte(SNAPSHOT_ACK).writeVarint(ack.transferId());
         writer.writeBoolean(ack.refused()).writeBoolean(ack.chunksLost());
         writer.writeVarint(ack.receivedCount()).writeVarint(ack.installedCount());
+        writer.writeNullableBytes(ack.resumeToken());
       }
     }
   }
@@ -155,7 +156,8 @@ final class MessageCodec {
               reader.readBoolean(),
               reader.readBoolean(),
               reader.readVarint(),
-              reader.readVarint());
+              reader.readVarint(),
+              reader.readNullable(ByteReader::readSizedBytes));
       default -> throw new MalformedDataException("Raft message has unknown type=" + type);
     };
   }

@@ -3,6 +3,7 @@ package io.headwater.raft;
 import io.headwater.raft.Message.SnapshotAck;
 import io.headwater.raft.Message.SnapshotChunk;
 import io.headwater.raft.Message.SnapshotOffer;
+import org.jspecify.annotations.Nullable;
 
 /** Installs one snapshot. It holds one of the node's incoming permits until it ends. */
 final class SnapshotReceiver {
@@ -10,6 +11,11 @@ final class SnapshotReceiver {
   private final GroupReplica replica;
   private final int leaderNodeId;
   private final LogPosition position;
+
+  /** Null until the machine has begun the installation. */
+  private byte @Nullable [] resumeToken;
+
+  private boolean lastChunkReceived;
   private long receivedCount;
   private long installedCount;
   private int silentTicks;
@@ -23,8 +29,12 @@ final class SnapshotReceiver {
   }
 
   void beginInstall() {
-    replica.machine.beginInstall(position);
-    sendAck(false);
+    replica.machine.beginInstall(
+        position,
+        token -> {
+          resumeToken = token;
+          sendAck(false);
+        });
   }
 
   /** Chunks precede the poll on the same channel, so any that are missing now were lost. */
@@ -43,12 +53,8 @@ final class SnapshotReceiver {
     if (data != null) {
       replica.machine.installChunk(data, this::acknowledgeChunk);
     } else {
-      replica.machine.finishInstall(
-          position,
-          () -> {
-            close();
-            acknowledgeChunk();
-          });
+      lastChunkReceived = true;
+      finishIfComplete();
     }
   }
 
@@ -68,11 +74,29 @@ final class SnapshotReceiver {
   private void acknowledgeChunk() {
     installedCount++;
     sendAck(false);
+    finishIfComplete();
+  }
+
+  private void finishIfComplete() {
+    if (lastChunkReceived && installedCount == receivedCount - 1) {
+      replica.machine.finishInstall(
+          position,
+          () -> {
+            close();
+            acknowledgeChunk();
+          });
+    }
   }
 
   private void sendAck(boolean chunksLost) {
     replica.sendMessage(
         leaderNodeId,
-        new SnapshotAck(transferId, false, chunksLost, receivedCount, installedCount));
+        new SnapshotAck(
+            transferId,
+            false,
+            chunksLost,
+            receivedCount,
+            installedCount,
+            receivedCount == 0 ? resumeToken : null));
   }
 }

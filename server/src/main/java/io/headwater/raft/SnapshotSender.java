@@ -33,7 +33,10 @@ final class SnapshotSender {
   private long sentCount;
   private int silentTicks;
   private boolean readerBusy = true;
-  private boolean accepted;
+
+  /** Null until the receiver is ready for chunks. */
+  private byte @Nullable [] resumeToken;
+
   private boolean throttled;
   private boolean lastChunkSent;
   private boolean closed;
@@ -49,17 +52,20 @@ final class SnapshotSender {
   void start() {
     replica.machine.runOnMachine(
         machine -> {
-          try {
-            SnapshotReader opened = machine.openSnapshot();
-            LogPosition openedPosition = opened.getPosition();
-            context.scheduler.execute(() -> handleOpened(opened, openedPosition));
-          } catch (RuntimeException exception) {
-            context.scheduler.execute(() -> handleReadFailure(exception));
-          }
+          var _ =
+              machine
+                  .openSnapshot()
+                  .whenComplete(
+                      (opened, failure) ->
+                          context.scheduler.execute(
+                              failure == null
+                                  ? () -> handleOpened(opened)
+                                  : () -> handleReadFailure(failure)));
         });
   }
 
-  private void handleOpened(SnapshotReader opened, LogPosition openedPosition) {
+  private void handleOpened(SnapshotReader opened) {
+    LogPosition openedPosition = opened.getPosition();
     reader = opened;
     if (closed || !replica.containsPosition(openedPosition)) {
       closed = true;
@@ -96,7 +102,9 @@ final class SnapshotSender {
       close();
       return;
     }
-    accepted = true;
+    if (resumeToken == null) {
+      resumeToken = ack.resumeToken();
+    }
     uninstalledChunks.removeIf(chunk -> chunk.sequence() < ack.installedCount());
     for (SnapshotChunk chunk : uninstalledChunks) {
       if (ack.chunksLost() && chunk.sequence() >= ack.receivedCount()) {
@@ -112,19 +120,24 @@ final class SnapshotSender {
 
   private void readNextChunk() {
     SnapshotReader source = reader;
+    byte[] token = resumeToken;
     if (source == null
         || closed
         || readerBusy
         || throttled
-        || !accepted
+        || token == null
         || lastChunkSent
         || uninstalledChunks.size() >= WINDOW_CHUNKS) {
       return;
     }
     readerBusy = true;
+    boolean firstChunk = sentCount == 0;
     context.ioExecutor.execute(
         () -> {
           try {
+            if (firstChunk) {
+              source.resumeFrom(token);
+            }
             byte[] data = source.readChunk();
             context.scheduler.execute(() -> sendChunk(data));
           } catch (RuntimeException exception) {
@@ -153,8 +166,8 @@ final class SnapshotSender {
     finishRead();
   }
 
-  private void handleReadFailure(RuntimeException exception) {
-    LOGGER.error("{} cannot read a snapshot for node {}", replica, followerNodeId, exception);
+  private void handleReadFailure(Throwable exception) {
+    LOGGER.warn("{} cannot read a snapshot for node {}", replica, followerNodeId, exception);
     closed = true;
     finishRead();
   }

@@ -1,6 +1,7 @@
 package io.headwater.raft;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,12 @@ public interface StateMachine {
   interface SnapshotReader extends AutoCloseable {
     LogPosition getPosition();
 
-    /** Returns the next chunk, of about 1 MiB or one record, or null after the last. */
+    /**
+     * Precedes the first {@link #readChunk}, with the receiver's result of {@link #beginInstall}.
+     */
+    default void resumeFrom(byte[] resumeToken) {}
+
+    /** Returns the next chunk, of about 1 MiB, or null after the last. */
     byte @Nullable [] readChunk();
 
     @Override
@@ -45,18 +51,22 @@ public interface StateMachine {
   /** Makes all applied entries durable, then passes their last position to {@code callback}. */
   void flushState(Consumer<LogPosition> callback);
 
-  SnapshotReader openSnapshot();
+  /** Completes, on any thread, with a snapshot at or after the last applied entry. */
+  CompletableFuture<SnapshotReader> openSnapshot();
 
   /**
-   * Discards the state, also that of an unfinished installation. Until {@link #finishInstall}, the
-   * state is invalid, and a restart finds it empty or unchanged.
+   * Discards the state. Until {@link #finishInstall}, the state is invalid, and a restart finds it
+   * empty or unchanged. Returns a token that describes the reusable parts of an interrupted
+   * installation.
    */
-  void beginInstall();
+  byte[] beginInstall();
 
-  void installChunk(byte[] chunk);
+  /** Runs {@code callback}, on any thread, once {@code chunk} is stored. */
+  void installChunk(byte[] chunk, Runnable callback);
 
   /**
-   * Makes the installed state valid at {@code position}; runs {@code callback} once it is durable.
+   * Follows the callbacks of all chunks. Makes the installed state valid at {@code position}; runs
+   * {@code callback} once it is durable.
    */
   void finishInstall(LogPosition position, Runnable callback);
 }

@@ -2,6 +2,7 @@ package io.headwater.storage;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,17 @@ public interface Engine extends EngineView {
 
   /** Deletes all rows and files, durably. Open snapshots and cursors keep their contents. */
   void clear();
+
+  /** Starts a copy of the durable rows, from which {@code headerReader} reads its header. */
+  Export openExport(Function<EngineView, byte[]> headerReader);
+
+  /** See {@link PartitionStore#beginImport}. One thread calls this and the next two methods. */
+  byte[] beginImport();
+
+  CompletableFuture<Void> importChunk(byte[] chunk);
+
+  /** Makes the imported rows current and durable. */
+  void finishImport();
 
   /** Runs {@code callback}, on any thread, once all earlier writes are durable. Does not block. */
   void flush(Runnable callback);

@@ -9,6 +9,7 @@ import io.headwater.record.LeafRange;
 import io.headwater.storage.RowKeys.Section;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * see QueueRange        the queue's range
- * nullable sized bytes  header; absent during an import
+ * nullable sized bytes  header; absent only in format 1, during an import
  * varint                tombstone bytes
  * see HashTreeLog       the number of log rows and the latest leaves
  * 4 bytes               checksum
@@ -44,7 +45,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   private final KeyRows keyRows;
   private final KeyIndexes indexes;
   private final Checkpointer checkpointer;
-  private @Nullable PartitionImporter importer;
+
   private volatile long keyCount;
   private volatile long tombstoneBytes;
 
@@ -69,7 +70,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     scheduler.addPartition(checkpointer);
   }
 
-  /** Loads the stored state. Discards an unfinished import, and a state that is damaged. */
+  /** Loads the stored state. Discards it if it is damaged. */
   void loadState() {
     try {
       byte[] value = engine.getValue(Family.STATE, stateKey);
@@ -182,61 +183,37 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   }
 
   @Override
-  public Exporter openExporter() {
-    return new PartitionExporter(openSnapshot(), getHeader(), tree);
+  public CompletableFuture<Export> openExport() {
+    var flushed = new CompletableFuture<Boolean>();
+    CompletableFuture<Export> export = flushed.thenApply(_ -> engine.openExport(this::readHeader));
+    flush(() -> flushed.complete(true));
+    return export;
   }
 
   @Override
   public void clear() {
-    checkpointer.replaceContents(this::deleteContents);
-  }
-
-  private void deleteContents() {
-    engine.clear();
-    buffer.publishBatch(null, QueueRange.createEmptyRange(rowKeys));
-    keyRows.abandonCachedEntries();
-    importer = null;
-    treeLog.clear();
-    indexes.clear();
-    keyCount = 0;
-    tombstoneBytes = 0;
+    replaceContents(engine::clear);
   }
 
   @Override
-  public void importChunk(byte[] chunk) {
-    if (getHeader() != null) {
-      throw new IllegalStateException(
-          "partition=%d must be cleared before an import".formatted(rowKeys.getPartition()));
-    }
-    if (importer == null) {
-      importer = new PartitionImporter();
-    }
-    Batch batch = beginBatch();
-    importer.readChunk(chunk, batch);
-    batch.commitChanges(null);
+  public byte[] beginImport() {
+    var resumeToken = new ByteWriter();
+    replaceContents(() -> resumeToken.writeBytes(engine.beginImport()));
+    return resumeToken.toByteArray();
+  }
+
+  @Override
+  public CompletableFuture<Void> importChunk(byte[] chunk) {
+    return engine.importChunk(chunk);
   }
 
   @Override
   public void finishImport() {
-    if (importer == null) {
-      throw new IllegalStateException(
-          "partition=%d has no import in progress".formatted(rowKeys.getPartition()));
-    }
-    HashTree exportedTree = importer.verifyTree(tree);
-    Batch batch = beginBatch();
-    // A leaf's maximum version may be that of a key that is gone, so it is copied, not recomputed.
-    batch.steps.add(
+    replaceContents(
         () -> {
-          for (int leaf = 0; leaf < Key.LEAF_COUNT; leaf++) {
-            TreeSummary exportedLeaf = exportedTree.summarizeLeaf(leaf);
-            if (!exportedLeaf.equals(tree.summarizeLeaf(leaf))) {
-              tree.raiseMaxVersion(leaf, exportedLeaf.maxVersion());
-              treeLog.markLeafChanged(leaf);
-            }
-          }
+          engine.finishImport();
+          decodeState(readStateRow(engine));
         });
-    batch.commitChanges(importer.getHeader());
-    importer = null;
   }
 
   @Override
@@ -247,6 +224,34 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   @Override
   synchronized @Nullable Row findFirstRow(Section section, byte[] endKey, byte[] searchEndKey) {
     return indexes.getHead(section).findFirstRow(endKey, searchEndKey);
+  }
+
+  /** Resets the state in memory, and runs {@code replacement}, which replaces the engine's rows. */
+  private void replaceContents(Runnable replacement) {
+    checkpointer.replaceContents(
+        () -> {
+          buffer.publishBatch(null, QueueRange.createEmptyRange(rowKeys));
+          treeLog.clear();
+          indexes.resetHeads();
+          keyCount = 0;
+          tombstoneBytes = 0;
+          replacement.run();
+          keyRows.abandonCachedEntries();
+        });
+  }
+
+  private ByteReader readStateRow(EngineView view) {
+    byte[] value = view.getValue(Family.STATE, stateKey);
+    if (value == null) {
+      throw new IllegalStateException("partition=%d is empty".formatted(rowKeys.getPartition()));
+    }
+    return RowChecksums.verifyChecksum(stateKey, value);
+  }
+
+  private byte[] readHeader(EngineView view) {
+    ByteReader stateRow = readStateRow(view);
+    QueueRange.readFrom(stateRow);
+    return Objects.requireNonNull(stateRow.readNullable(ByteReader::readSizedBytes));
   }
 
   private synchronized void decodeState(ByteReader stateRow) {
@@ -331,11 +336,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     }
 
     @Override
-    public void commit(byte[] header) {
-      commitChanges(header);
-    }
-
-    private void commitChanges(byte @Nullable [] nextHeader) {
+    public void commit(byte[] nextHeader) {
       synchronized (EnginePartitionStore.this) {
         queueRange = getQueueRange();
         steps.forEach(Runnable::run);

@@ -34,9 +34,9 @@ final class IndexHead {
     }
   }
 
-  /** Records that the index, which ends before {@code endKey}, is empty. */
-  void clear(byte[] endKey) {
-    lowerBound = endKey;
+  /** Discards what is known about the index, which begins at {@code startKey}. */
+  void resetBound(byte[] startKey) {
+    lowerBound = startKey;
     firstRow = null;
   }
 

@@ -48,10 +48,10 @@ final class KeyIndexes {
     }
   }
 
-  /** The caller deletes the rows. */
-  void clear() {
-    tombstoneHead.clear(rowKeys.getSectionEnd(Section.TOMBSTONES));
-    expiryHead.clear(rowKeys.getSectionEnd(Section.EXPIRY));
+  /** Call this when the rows are replaced. */
+  void resetHeads() {
+    tombstoneHead.resetBound(rowKeys.getSectionStart(Section.TOMBSTONES));
+    expiryHead.resetBound(rowKeys.getSectionStart(Section.EXPIRY));
   }
 
   private void putRow(IndexHead head, byte[] rowKey, ByteWriter content) {

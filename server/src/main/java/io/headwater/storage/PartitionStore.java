@@ -13,14 +13,6 @@ import org.jspecify.annotations.Nullable;
  * otherwise.
  */
 public interface PartitionStore extends PartitionView {
-  /** Produces the chunks that {@link #importChunk} reads. Runs on any one thread at a time. */
-  interface Exporter extends AutoCloseable {
-    /** Returns about 1 MiB of verified data, or null after the last chunk. */
-    byte @Nullable [] readChunk();
-
-    @Override
-    void close();
-  }
 
   /**
    * The totals of some hash tree leaves.
@@ -74,8 +66,8 @@ public interface PartitionStore extends PartitionView {
   /** Runs {@code callback}, on any thread, once all batches committed so far are durable. */
   void flush(Runnable callback);
 
-  /** Starts a copy of everything committed so far, header included. */
-  Exporter openExporter();
+  /** Starts a copy that has at least the batches committed so far. Completes on any thread. */
+  CompletableFuture<Export> openExport();
 
   /**
    * Deletes everything. {@link #getHeader} is null, also after a crash, until the next batch or
@@ -83,9 +75,23 @@ public interface PartitionStore extends PartitionView {
    */
   void clear();
 
-  /** Adds the next chunk of an {@link Exporter} to a cleared store. */
-  void importChunk(byte[] chunk);
+  /**
+   * Like {@link #clear}, but keeps what an interrupted import received. Returns the token for
+   * {@link Exporter#resumeFrom}.
+   */
+  byte[] beginImport();
 
-  /** Ends an import and makes the exported header current. */
+  /**
+   * Stores the next chunk of an {@link Exporter} in the background. After a failure, the import
+   * must begin again.
+   */
+  CompletableFuture<Void> importChunk(byte[] chunk);
+
+  /**
+   * Makes the import current and durable, once all its chunks are stored.
+   *
+   * @throws DamagedDataException if it is incomplete or damaged
+   * @throws java.io.UncheckedIOException if the disk fails
+   */
   void finishImport();
 }

@@ -197,6 +197,29 @@ final class RocksDatabase implements EngineView, AutoCloseable {
     }
   }
 
+  /** Creates the directory {@code target} with the durable contents, sharing the data files. */
+  void linkFiles(Path target) {
+    callDatabase(
+        () -> {
+          database.disableFileDeletions();
+          try {
+            RocksFiles.runOnDirectory(target, () -> RocksFiles.linkDatabase(directory, target));
+          } finally {
+            database.enableFileDeletions();
+          }
+          return true;
+        });
+  }
+
+  /** Returns the names of the files that opening this database needs. */
+  List<String> listLiveFiles() {
+    return callDatabase(() -> database.getLiveFiles(false)).files.stream()
+        .map(path -> path.substring(path.lastIndexOf('/') + 1))
+        .filter(name -> RocksFiles.isDataFile(name) || RocksFiles.isManifestFile(name))
+        .sorted()
+        .toList();
+  }
+
   /** Deletes the files below level 0 that hold only keys below {@code endKey}. */
   void deleteFilesBefore(Family family, byte[] endKey) {
     callDatabase(

@@ -1,5 +1,6 @@
 package io.headwater.storage;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,10 +10,19 @@ import org.jspecify.annotations.Nullable;
  * and the highest that is not obsolete is current. An earlier one remains while snapshots read it.
  */
 record RocksDirectory(Path path) {
+  /** Creates {@code directory} with a complete database. */
+  interface DatabaseWriter {
+    void writeDatabase(Path directory) throws IOException;
+  }
+
+  /** Holds the files of an unfinished import. */
+  static final String IMPORT_NAME = "import";
+
   /** Holds a database that could not be opened, until the replica is replaced. */
   static final String DAMAGED_NAME = "damaged";
 
   private static final String COPY_NAME = "copy";
+  private static final String EXPORT_PREFIX = "export-";
 
   /**
    * Returns the current generation, if any, and deletes the others. No database may be open.
@@ -38,15 +48,19 @@ record RocksDirectory(Path path) {
     return path.resolve(Integer.toString(numbers.isEmpty() ? 1 : numbers.getLast() + 1));
   }
 
-  /** Returns a new generation that shares the data files of {@code source}. */
-  Path copyGeneration(Path source) {
+  Path getExportDirectory(int exportNumber) {
+    return path.resolve(EXPORT_PREFIX + exportNumber);
+  }
+
+  /** Returns a new generation, which a crash leaves either complete or absent. */
+  Path createGeneration(DatabaseWriter writer) {
     Path target = prepareGeneration();
     Path copy = path.resolve(COPY_NAME);
     RocksFiles.runOnDirectory(
         path,
         () -> {
           RocksFiles.deleteDirectory(copy);
-          RocksFiles.linkDatabase(source, copy);
+          writer.writeDatabase(copy);
           RocksFiles.renameDurably(copy, target);
         });
     return target;
@@ -81,9 +95,14 @@ record RocksDirectory(Path path) {
     return target;
   }
 
-  /** Deletes what a crash left of a copy, whose hard links would retain deleted data files. */
+  /**
+   * Deletes what a crash left of copies and exports, whose hard links would retain deleted data
+   * files.
+   */
   void deleteTemporaryFiles() {
-    deleteSubdirectory(COPY_NAME);
+    RocksFiles.listNames(path).stream()
+        .filter(name -> name.equals(COPY_NAME) || name.startsWith(EXPORT_PREFIX))
+        .forEach(this::deleteSubdirectory);
   }
 
   void deleteSubdirectory(String name) {

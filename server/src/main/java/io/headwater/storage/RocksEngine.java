@@ -42,6 +42,8 @@ final class RocksEngine implements Engine {
 
   private boolean flushScheduled;
   private boolean closed;
+  private int exportCount;
+  private @Nullable RocksImporter importer;
   private volatile @Nullable RocksDatabase database;
 
   /** The size of the batches that no scheduled or running flush covers. */
@@ -70,6 +72,7 @@ final class RocksEngine implements Engine {
     directory.deleteTemporaryFiles();
     Path generation = directory.recoverCurrentGeneration();
     if (generation != null) {
+      directory.deleteSubdirectory(RocksDirectory.IMPORT_NAME);
       try {
         database = provider.openDatabase(generation, RocksOptions.Mode.NORMAL);
       } catch (UncheckedIOException exception) {
@@ -179,7 +182,54 @@ final class RocksEngine implements Engine {
 
   @Override
   public void clear() {
-    provider.retryWrite(this::tryClear);
+    provider.retryWrite(
+        () -> tryClear(List.of(RocksDirectory.DAMAGED_NAME, RocksDirectory.IMPORT_NAME)));
+  }
+
+  @Override
+  public Export openExport(Function<EngineView, byte[]> headerReader) {
+    synchronized (lifecycleLock) {
+      RocksDatabase current = database;
+      if (current == null) {
+        throw new IllegalStateException("the engine in %s is empty".formatted(directory.path()));
+      }
+      Path target = directory.getExportDirectory(exportCount++);
+      try {
+        current.linkFiles(target);
+        try (RocksDatabase copy = provider.openDatabase(target, RocksOptions.Mode.READ_ONLY)) {
+          return new Export(
+              headerReader.apply(copy), new RocksExporter(target, copy.listLiveFiles()));
+        }
+      } catch (RuntimeException exception) {
+        RocksFiles.runOnDirectory(target, () -> RocksFiles.deleteDirectory(target));
+        throw exception;
+      }
+    }
+  }
+
+  @Override
+  public byte[] beginImport() {
+    provider.retryWrite(() -> tryClear(List.of(RocksDirectory.DAMAGED_NAME)));
+    importer = new RocksImporter(directory.path().resolve(RocksDirectory.IMPORT_NAME));
+    return importer.createResumeToken();
+  }
+
+  @Override
+  public CompletableFuture<Void> importChunk(byte[] chunk) {
+    RocksImporter current = Objects.requireNonNull(importer);
+    return CompletableFuture.runAsync(
+        () -> current.writeChunk(chunk), provider.getImportExecutor());
+  }
+
+  @Override
+  public void finishImport() {
+    synchronized (lifecycleLock) {
+      replaceDatabase(
+          openGeneration(
+              directory.createGeneration(Objects.requireNonNull(importer)::linkDatabase)));
+      importer = null;
+      directory.deleteSubdirectory(RocksDirectory.IMPORT_NAME);
+    }
   }
 
   /**
@@ -254,6 +304,7 @@ final class RocksEngine implements Engine {
     try {
       RocksDatabase current = database;
       if (current == null) {
+        directory.deleteSubdirectory(RocksDirectory.IMPORT_NAME);
         current = openGeneration(directory.prepareGeneration());
         database = current;
       }
@@ -272,12 +323,13 @@ final class RocksEngine implements Engine {
     return true;
   }
 
-  private boolean tryClear() {
+  private boolean tryClear(List<String> subdirectoryNames) {
     synchronized (lifecycleLock) {
+      importer = null;
       try {
         stopBackgroundWork();
         directory.markGenerationsObsolete();
-        directory.deleteSubdirectory(RocksDirectory.DAMAGED_NAME);
+        subdirectoryNames.forEach(directory::deleteSubdirectory);
       } catch (UncheckedIOException exception) {
         recordFailure(exception);
         return false;
@@ -354,7 +406,7 @@ final class RocksEngine implements Engine {
           openGeneration(
               failed == null
                   ? directory.prepareGeneration()
-                  : directory.copyGeneration(failed.getDirectory())));
+                  : directory.createGeneration(failed::linkFiles)));
       LOGGER.info("Storage resumed in {}", directory.path());
     } catch (DamagedDataException exception) {
       LOGGER.error("Storage cannot recover: {}", exception.getMessage());

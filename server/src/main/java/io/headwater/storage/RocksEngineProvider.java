@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -60,6 +61,7 @@ public final class RocksEngineProvider implements EngineProvider {
   private final ExecutorService checkpointExecutor =
       createExecutor("storage-checkpoint-", CheckpointScheduler.MAX_RUNNING_CHECKPOINTS);
   private final ScheduledExecutorService monitorExecutor = createExecutor("storage-monitor-", 3);
+  private final ExecutorService importExecutor = createExecutor("storage-import-", 1);
   private final AtomicLong unflushedBytes = new AtomicLong();
   private final AtomicLong dirtyBytes = new AtomicLong();
   private final LongAdder stallNanos = new LongAdder();
@@ -155,6 +157,7 @@ public final class RocksEngineProvider implements EngineProvider {
       runInParallel(List.copyOf(engines.values()), RocksEngine::close);
       closed = true;
       checkpointExecutor.close();
+      importExecutor.close();
       flushExecutor.shutdownNow();
       monitorExecutor.close();
       parallelReader.close();
@@ -171,6 +174,11 @@ public final class RocksEngineProvider implements EngineProvider {
     return sumDatabases(database -> database.getPropertySum(name));
   }
 
+  /** Returns an executor that runs its tasks in order. */
+  Executor getImportExecutor() {
+    return importExecutor;
+  }
+
   ParallelReader getParallelReader() {
     return parallelReader;
   }
@@ -179,7 +187,7 @@ public final class RocksEngineProvider implements EngineProvider {
     var database = new RocksDatabase(directory, options, mode, parallelReader);
     try {
       RocksRedoLog.checkFormatVersion(
-          database, directory.equals(config.directory) ? 1 : RocksRedoLog.FORMAT_VERSION);
+          database, directory.equals(config.directory) ? 1 : RowKeys.FORMAT_VERSION);
       return database;
     } catch (RuntimeException exception) {
       database.close();

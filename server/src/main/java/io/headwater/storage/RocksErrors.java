@@ -20,7 +20,7 @@ final class RocksErrors {
 
   private static final Pattern OPEN_ERROR =
       Pattern.compile(
-          "While (?:open a file for random read|opening a file for sequentially reading|stat a file).*/(\\d+\\.(?:sst|blob)|MANIFEST-\\d+)");
+          "While (?:open a file for random read|opening a file for sequentially reading|stat a file).*/(\\d+\\.sst|MANIFEST-\\d+)");
 
   private RocksErrors() {}
 

@@ -66,9 +66,9 @@ final class RocksFiles {
         .toList();
   }
 
-  /** Returns whether {@code name} is a table or blob file, which is immutable once complete. */
+  /** Returns whether {@code name} is a table file, which is immutable once complete. */
   static boolean isDataFile(String name) {
-    return name.matches("\\d+\\.(sst|blob)");
+    return name.matches("\\d+\\.sst");
   }
 
   /** Returns whether {@code name} is one of the files that list the live data files. */
@@ -106,12 +106,14 @@ final class RocksFiles {
    */
   static void linkDatabase(Path source, Path target) throws IOException {
     Files.createDirectory(target);
+    syncPath(Files.copy(source.resolve(CURRENT_FILE), target.resolve(CURRENT_FILE)));
+    // Each listing includes every file that the previously copied ones name.
     for (String name : listNames(source)) {
-      if (isManifestFile(name)) {
+      if (isManifestFile(name) && !name.equals(CURRENT_FILE)) {
         syncPath(Files.copy(source.resolve(name), target.resolve(name)));
       }
     }
-    // This later listing includes every file that the copied manifest names.
+
     for (String name : listNames(source)) {
       try {
         if (isDataFile(name)) {

@@ -73,7 +73,7 @@ final class RocksMigration {
         "Migrating {} partitions in {} to store format {}",
         groupIds.size(),
         directory,
-        RocksRedoLog.FORMAT_VERSION);
+        RowKeys.FORMAT_VERSION);
     if (!provider.getConfig().replicated()) {
       // Damage must stop the migration while the previous release can still open the only copy.
       groupIds.forEach(groupId -> new Format1Partition(source, groupId).verifyRows());

@@ -20,9 +20,6 @@ final class RocksRedoLog {
   /** An encoded batch. */
   record Batch(byte[] formatRow, WriteBatch nativeBatch, long byteCount) {}
 
-  /** Covers {@link RowKeys}, the values of all families, and the delta format of patches. */
-  static final int FORMAT_VERSION = 2;
-
   /** The size of a memtable's entry without its key and value. */
   private static final int MUTATION_OVERHEAD_BYTES = 32;
 
@@ -37,7 +34,7 @@ final class RocksRedoLog {
   static Batch encodeBatch(List<Mutation> mutations) {
     byte[] formatRow =
         new ByteWriter(1 + Long.BYTES)
-            .writeByte(FORMAT_VERSION)
+            .writeByte(RowKeys.FORMAT_VERSION)
             .writeLong(ThreadLocalRandom.current().nextLong())
             .getBuffer();
     List<Mutation> allMutations = new ArrayList<>(mutations.size() + 1);
@@ -58,7 +55,8 @@ final class RocksRedoLog {
     byte[] formatRow = database.getValue(Family.STATE, RowKeys.FORMAT_KEY);
     if (formatRow != null) {
       new ByteReader(formatRow)
-          .readFormatVersion("the store in " + database.getDirectory(), minVersion, FORMAT_VERSION);
+          .readFormatVersion(
+              "the store in " + database.getDirectory(), minVersion, RowKeys.FORMAT_VERSION);
     }
   }
 

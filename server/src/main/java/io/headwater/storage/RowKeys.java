@@ -56,7 +56,13 @@ public final class RowKeys {
     }
   }
 
-  /** In the STATE family, above the rows of all partitions. */
+  /**
+   * Covers these keys, the values of all families, the delta format of patches, and {@link
+   * RocksDirectory}.
+   */
+  static final int FORMAT_VERSION = 2;
+
+  /** In the STATE family, above all other rows. */
   static final byte[] FORMAT_KEY = {(byte) 0xFF, (byte) 0xFF};
 
   static final int KEY_OFFSET = 2 + Long.BYTES;

@@ -1,6 +1,7 @@
 package io.headwater.raft;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -43,31 +44,33 @@ final class CountingMachine implements StateMachine {
   }
 
   @Override
-  public SnapshotReader openSnapshot() {
+  public CompletableFuture<SnapshotReader> openSnapshot() {
     LogPosition snapshotPosition = position;
-    return new SnapshotReader() {
-      @Override
-      public LogPosition getPosition() {
-        return snapshotPosition;
-      }
+    return CompletableFuture.completedFuture(
+        new SnapshotReader() {
+          @Override
+          public LogPosition getPosition() {
+            return snapshotPosition;
+          }
 
-      @Override
-      public byte[] readChunk() {
-        return null;
-      }
+          @Override
+          public byte[] readChunk() {
+            return null;
+          }
 
-      @Override
-      public void close() {}
-    };
+          @Override
+          public void close() {}
+        });
   }
 
   @Override
-  public void beginInstall() {
+  public byte[] beginInstall() {
     position = LogPosition.START;
+    return new byte[0];
   }
 
   @Override
-  public void installChunk(byte[] chunk) {
+  public void installChunk(byte[] chunk, Runnable callback) {
     throw new IllegalStateException("snapshots of this machine have no chunks");
   }
 

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.headwater.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** A state machine whose state is a hash of its entries. It checks the contract of its callers. */
@@ -82,30 +83,31 @@ final class HashingMachine implements StateMachine {
 
   /** The snapshot has one chunk for each byte of the hash. */
   @Override
-  public SnapshotReader openSnapshot() {
+  public CompletableFuture<SnapshotReader> openSnapshot() {
     State copy = state;
-    return new SnapshotReader() {
-      private int chunkCount;
+    return CompletableFuture.completedFuture(
+        new SnapshotReader() {
+          private int chunkCount;
 
-      @Override
-      public LogPosition getPosition() {
-        return copy.position();
-      }
+          @Override
+          public LogPosition getPosition() {
+            return copy.position();
+          }
 
-      @Override
-      public byte[] readChunk() {
-        return chunkCount == Long.BYTES
-            ? null
-            : new byte[] {(byte) (copy.hash() >>> (8 * chunkCount++))};
-      }
+          @Override
+          public byte[] readChunk() {
+            return chunkCount == Long.BYTES
+                ? null
+                : new byte[] {(byte) (copy.hash() >>> (8 * chunkCount++))};
+          }
 
-      @Override
-      public void close() {}
-    };
+          @Override
+          public void close() {}
+        });
   }
 
   @Override
-  public void beginInstall() {
+  public byte[] beginInstall() {
     assertEquals(0, leaderTerm, "installation on a leader");
     installCount++;
     installing = true;
@@ -114,12 +116,14 @@ final class HashingMachine implements StateMachine {
     installedHash = 0;
     state = State.EMPTY;
     durableState = State.EMPTY;
+    return new byte[0];
   }
 
   @Override
-  public void installChunk(byte[] chunk) {
+  public void installChunk(byte[] chunk, Runnable callback) {
     assertTrue(installing);
     installedHash |= (chunk[0] & 0xFFL) << (8 * installedChunkCount++);
+    callback.run();
   }
 
   @Override

@@ -2,6 +2,8 @@ package io.headwater.simulation;
 
 import io.headwater.record.Key;
 import io.headwater.storage.Engine;
+import io.headwater.storage.EngineView;
+import io.headwater.storage.Export;
 import io.headwater.storage.Family;
 import io.headwater.storage.Mutation;
 import io.headwater.storage.PersistentMap;
@@ -14,7 +16,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 
 /**
  * A deterministic engine for one run of a process. Its state is immutable, so snapshots, flushes,
@@ -24,11 +28,15 @@ import java.util.function.IntConsumer;
 public final class MemoryEngine implements Engine {
   /** The immutable contents of an engine. */
   public static final class Image {
-    public static final Image EMPTY = new Image(new EnumMap<>(Family.class));
+    public static final Image EMPTY = new Image(new EnumMap<>(Family.class), List.of());
 
     private final Map<Family, PersistentMap> families;
 
-    private Image(Map<Family, PersistentMap> families) {
+    /** The arrays with a flipped bit. They stand for blocks that fail their checksum. */
+    private final List<byte[]> damagedValues;
+
+    private Image(Map<Family, PersistentMap> families, List<byte[]> damagedValues) {
+      this.damagedValues = damagedValues;
       this.families = families;
     }
 
@@ -37,7 +45,7 @@ public final class MemoryEngine implements Engine {
     }
 
     private Image applyMutations(List<Mutation> mutations) {
-      Image next = new Image(new EnumMap<>(families));
+      Image next = new Image(new EnumMap<>(families), damagedValues);
       for (Mutation mutation : mutations) {
         PersistentMap rows = next.getRows(mutation.family());
         next.families.put(
@@ -64,7 +72,8 @@ public final class MemoryEngine implements Engine {
       byte[] damaged = value.clone();
       int bitIndex = bitSelector % (value.length * Byte.SIZE);
       damaged[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
-      return applyMutations(List.of(new Mutation.Put(family, rowKey, damaged)));
+      return new Image(families, Stream.concat(damagedValues.stream(), Stream.of(damaged)).toList())
+          .applyMutations(List.of(new Mutation.Put(family, rowKey, damaged)));
     }
   }
 
@@ -75,6 +84,7 @@ public final class MemoryEngine implements Engine {
   private final LongAdder recordReadCount = new LongAdder();
   private volatile Image current;
   private Image durable;
+  private Image imported;
   private int openSnapshotCount;
   private boolean readingFromDevice;
 
@@ -215,6 +225,32 @@ public final class MemoryEngine implements Engine {
           makeDurable();
           callback.run();
         });
+  }
+
+  @Override
+  public Export openExport(Function<EngineView, byte[]> headerReader) {
+    Image image = getDurableImage();
+    var copy = new MemoryEngine(image, 0, flushExecutor);
+    return new Export(headerReader.apply(copy), new MemoryExporter(copy, image.damagedValues));
+  }
+
+  @Override
+  public byte[] beginImport() {
+    clear();
+    imported = Image.EMPTY;
+    return new byte[0];
+  }
+
+  @Override
+  public CompletableFuture<Void> importChunk(byte[] chunk) {
+    imported = imported.applyMutations(MemoryExporter.decodeChunk(chunk));
+    return CompletableFuture.runAsync(() -> {}, flushExecutor);
+  }
+
+  @Override
+  public synchronized void finishImport() {
+    current = imported;
+    durable = imported;
   }
 
   synchronized void makeDurable() {

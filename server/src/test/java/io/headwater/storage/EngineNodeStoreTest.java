@@ -56,7 +56,8 @@ class EngineNodeStoreTest {
     engine.damageRecord(0, createKey(3));
     assertThatThrownBy(() -> store.getRecord(createKey(3)))
         .isInstanceOf(DamagedDataException.class);
-    assertThatThrownBy(this::exportChunks).isInstanceOf(DamagedDataException.class);
+    assertThatThrownBy(() -> TestStores.readChunks(store.openExport().join(), new byte[0]))
+        .isInstanceOf(DamagedDataException.class);
     assertThat(engine.getOpenSnapshotCount()).isZero();
   }
 
@@ -106,47 +107,6 @@ class EngineNodeStoreTest {
   }
 
   @Test
-  void copiesPartitionInSeveralChunks() {
-    writeRecords(store, 1000, 3000);
-    writeRecord(store, new Key(new byte[Key.MAX_BYTES]), 1001, createRecord(1, 16 << 20));
-    StoreBatch batch = store.beginBatch();
-    for (int index = 0; index < 1000; index++) {
-      batch.putRow(Table.QUEUE, encodeIndex(index), createRecord(index, 3000));
-    }
-    batch.commit(TestStores.HEADER);
-    List<byte[]> chunks = exportChunks();
-    assertThat(chunks).hasSizeGreaterThan(5);
-
-    PartitionStore copy = reopenPartition(1);
-    chunks.forEach(copy::importChunk);
-    copy.finishImport();
-    assertThat(copy.summarizeLeaves(LeafRange.ALL)).isEqualTo(store.summarizeLeaves(LeafRange.ALL));
-    List<byte[]> rowKeys = new ArrayList<>();
-    copy.scanTable(Table.QUEUE, new byte[0], (rowKey, _) -> rowKeys.add(rowKey));
-    assertThat(rowKeys).hasSize(1000).doesNotHaveDuplicates();
-  }
-
-  @Test
-  void refusesImportThatLacksAChunk() {
-    writeRecords(store, 1000, 3000);
-    PartitionStore copy = reopenPartition(1);
-    exportChunks().stream().skip(1).forEach(copy::importChunk);
-    assertThatThrownBy(copy::finishImport).isInstanceOf(DamagedDataException.class);
-    assertThat(copy.getHeader()).isNull();
-  }
-
-  @Test
-  void discardsUnfinishedImportAtRestart() {
-    writeRecords(store, 1000, 3000);
-    reopenPartition(1).importChunk(exportChunks().getFirst());
-    PartitionStore reopened = reopenPartition(1);
-    assertThat(reopened.getKeyCount()).isZero();
-    List<Key> keys = new ArrayList<>();
-    reopened.scanMetadata(LeafRange.ALL, (key, _) -> keys.add(key));
-    assertThat(keys).isEmpty();
-  }
-
-  @Test
   void idlePollsDoNotCallTheEngine() {
     List<String> calls = new ArrayList<>();
     Engine recordingEngine = TestStores.observeEngine(engine, (name, _) -> calls.add(name));
@@ -173,16 +133,6 @@ class EngineNodeStoreTest {
 
   private PartitionStore reopenPartition(int partition) {
     return new EngineNodeStore(engines).openPartition(partition);
-  }
-
-  private List<byte[]> exportChunks() {
-    List<byte[]> chunks = new ArrayList<>();
-    try (PartitionStore.Exporter exporter = store.openExporter()) {
-      for (byte[] chunk = exporter.readChunk(); chunk != null; chunk = exporter.readChunk()) {
-        chunks.add(chunk);
-      }
-    }
-    return chunks;
   }
 
   private static byte[] encodeIndex(int index) {

@@ -21,17 +21,20 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDBException;
 
 class RocksEngineTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -61,14 +64,17 @@ class RocksEngineTest {
     writeRecords(store, 1, 300);
     waitForFlush(store);
     writeRecords(store, 10, 300);
-    PartitionStore.Exporter exporter = store.openExporter();
+    waitForFlush(store);
+    PartitionSnapshot snapshot = store.openSnapshot();
+    writeRecords(store, 20, 300);
     closeStore();
-    assertThatThrownBy(exporter::readChunk).isInstanceOf(IllegalStateException.class);
+    assertThatThrownBy(() -> snapshot.getRecord(createKey(1)))
+        .isInstanceOf(IllegalStateException.class);
     assertThatThrownBy(() -> store.getRecord(createKey(1)))
         .isInstanceOf(IllegalStateException.class);
-    exporter.close();
+    snapshot.close();
     openStore();
-    assertThat(store.getRecord(createKey(9))).isEqualTo(createRecord(9, 300));
+    assertThat(store.getRecord(createKey(19))).isEqualTo(createRecord(19, 300));
   }
 
   @Test
@@ -91,6 +97,59 @@ class RocksEngineTest {
     assertThatThrownBy(this::openStore)
         .isInstanceOf(UncheckedIOException.class)
         .hasMessageContaining("LOCK");
+  }
+
+  /** As with an exceeded quota, RocksDB treats the failure as fatal. */
+  @Test
+  void recoversFromAFailedFlushWithoutLosingAWriteOrASnapshot() throws Exception {
+    writeRecords(store, 10, 300);
+    waitForFlush(store);
+    Path generation = TestStores.getDatabase(engines, 0).getDirectory();
+    List<Path> futureTables =
+        IntStream.range(0, 50)
+            .mapToObj(number -> generation.resolve("%06d.sst".formatted(number)))
+            .filter(Files::notExists)
+            .toList();
+    for (Path table : futureTables) {
+      Files.createDirectory(table);
+    }
+    try (PartitionSnapshot snapshot = store.openSnapshot()) {
+      writeRecords(store, 20, 400);
+      CompletableFuture<Boolean> flushed = new CompletableFuture<>();
+      store.flush(() -> flushed.complete(true));
+      await().atMost(TIMEOUT).until(() -> nodeStore.getStatus().writeFailure() != null);
+      assertThat(flushed).isNotDone();
+      assertThat(store.getRecord(createKey(19))).isEqualTo(createRecord(19, 400));
+
+      for (Path table : futureTables) {
+        Files.delete(table);
+      }
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> flushed.isDone() && nodeStore.getStatus().writeFailure() == null);
+      assertThat(snapshot.getRecord(createKey(9))).isEqualTo(createRecord(9, 300));
+    }
+    TestStores.copyDurableFiles(engines, 0, parentDirectory.resolve("copy"));
+    try (NodeStore copy =
+        new EngineNodeStore(TestStores.openEngines(parentDirectory.resolve("copy")))) {
+      assertThat(copy.openPartition(0).getRecord(createKey(19))).isEqualTo(createRecord(19, 400));
+    }
+  }
+
+  @Test
+  void readErrorIsDamageUnderAnyLocale() {
+    assertThat(
+            RocksErrors.translateException(
+                directory,
+                new RocksDBException(
+                    "While pread offset 9 len 8: /1/000008.sst: Eingabe-/Ausgabefehler")))
+        .isInstanceOf(DamagedDataException.class);
+    assertThat(
+            RocksErrors.translateException(
+                directory,
+                new RocksDBException(
+                    "While appending to file: /1/000008.sst: Eingabe-/Ausgabefehler")))
+        .isInstanceOf(UncheckedIOException.class);
   }
 
   @Test

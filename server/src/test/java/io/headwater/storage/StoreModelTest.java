@@ -97,7 +97,7 @@ class StoreModelTest {
           flushed.get(1, TimeUnit.MINUTES);
           histories.get(index).retainAll(List.of(models[index]));
         } else if (choice < 22) {
-          copyPartition((index + 1) % PARTITIONS.length, index);
+          copyPartition(index);
         } else if (choice < 50) {
           snapshotModel.verifyView(snapshot, KEYS, random);
           snapshot.close();
@@ -144,19 +144,23 @@ class StoreModelTest {
     histories.get(index).add(model);
   }
 
-  private void copyPartition(int sourceIndex, int targetIndex) {
-    stores[targetIndex].clear();
-    recordModel(targetIndex, new PartitionModel());
-    try (PartitionStore.Exporter exporter = stores[sourceIndex].openExporter()) {
-      PartitionModel exported = models[sourceIndex];
-      commitBatch(sourceIndex);
-      for (byte[] chunk = exporter.readChunk(); chunk != null; chunk = exporter.readChunk()) {
-        stores[targetIndex].importChunk(chunk);
-        assertThat(stores[targetIndex].getHeader()).isNull();
-      }
-      stores[targetIndex].finishImport();
-      recordModel(targetIndex, exported);
+  /** Exports the partition, changes it, and replaces it with the export. */
+  private void copyPartition(int index) {
+    PartitionModel exported = models[index];
+    if (exported.header == null) {
+      return;
     }
+    Export export = stores[index].openExport().join();
+    assertThat(export.header()).isEqualTo(exported.header);
+    commitBatch(index);
+    byte[] resumeToken = stores[index].beginImport();
+    recordModel(index, new PartitionModel());
+    for (byte[] chunk : TestStores.readChunks(export, resumeToken)) {
+      stores[index].importChunk(chunk).join();
+      assertThat(stores[index].getHeader()).isNull();
+    }
+    stores[index].finishImport();
+    recordModel(index, exported);
   }
 
   private void commitBatch(int index) {

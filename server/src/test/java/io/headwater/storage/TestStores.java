@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -134,6 +135,13 @@ final class TestStores {
             .orElseThrow();
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
       channel.write(ByteBuffer.allocate(64), channel.size() / 2);
+    }
+  }
+
+  static List<byte[]> readChunks(Export export, byte[] resumeToken) {
+    try (Exporter exporter = export.exporter()) {
+      exporter.resumeFrom(resumeToken);
+      return Stream.generate(exporter::readChunk).takeWhile(Objects::nonNull).toList();
     }
   }
 }

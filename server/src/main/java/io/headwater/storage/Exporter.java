@@ -1,0 +1,26 @@
+package io.headwater.storage;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a durable state of one partition as chunks. Runs on any one thread at a time, and may
+ * block.
+ */
+public interface Exporter extends AutoCloseable {
+  /**
+   * Omits what the importer already has. Call it before the first {@link #readChunk}.
+   *
+   * @param resumeToken the result of the importer's {@link PartitionStore#beginImport}
+   */
+  void resumeFrom(byte[] resumeToken);
+
+  /**
+   * Returns up to about 1 MiB, or null after the last chunk.
+   *
+   * @throws DamagedDataException instead of completing a file that fails its checksums
+   */
+  byte @Nullable [] readChunk();
+
+  @Override
+  void close();
+}
