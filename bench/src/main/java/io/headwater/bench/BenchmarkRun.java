@@ -12,15 +12,12 @@ import io.headwater.bench.recording.ErrorLog;
 import io.headwater.bench.recording.LatencySeries;
 import io.headwater.bench.recording.LoadRecording;
 import io.headwater.bench.recording.RunRecording;
-import io.headwater.runtime.ThreadPriorities;
-import io.headwater.runtime.ThreadPriorities.Level;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -77,16 +74,6 @@ final class BenchmarkRun {
   /** {@code startTime} is that of the warm-up; null starts it now. The sites hold the preload. */
   RunRecording executeRun(@Nullable Instant startTime) throws IOException, InterruptedException {
     limitHeapGrowth();
-    ThreadPriorities.startAdjusting(
-        Map.of(
-            Level.EVENT_LOOP,
-            "load-",
-            Level.BATCH,
-            "VM Thread|ZDriver|ZWorker",
-            Level.COMPILER,
-            "C2 Compiler"),
-        sites.getGeneratorCpus(),
-        false);
     SourceAdmin admin = sites.createSourceAdmin();
     try (var generator = new LoadGenerator(plan, processIndex, sites.getAddresses())) {
       RunClock clock =

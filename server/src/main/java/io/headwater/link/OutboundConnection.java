@@ -224,6 +224,7 @@ final class OutboundConnection implements Network.Listener {
     undecodedFrameCount = status.undecodedFrameCount();
     if (status.arrivalMicros() != Status.NO_ARRIVAL) {
 
+      window.setWeight(site.repairBacklog().getNodeWeight(node.share().getWeight()));
       window.recordAcknowledgement(status.arrivalMicros() * 1000, node.clock().getNanoTime());
     }
     sendChunks();

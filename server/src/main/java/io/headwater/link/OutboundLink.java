@@ -150,9 +150,7 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
       successor.handleTick();
     }
     if (pump != null) {
-      pump.getConnection()
-          .getWindow()
-          .setWeight(site.repairBacklog().getNodeWeight(node.share().getWeight()));
+
       pump.getConnection().handleTick();
     }
     if (pump != null && successor == null && pump.getConnection().isUnresponsive()) {

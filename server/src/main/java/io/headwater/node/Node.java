@@ -151,7 +151,7 @@ public final class Node implements AutoCloseable {
   public static void runUntilStopped(Path configFile, UnaryOperator<Network> decorator) {
     NodeConfig config = NodeConfig.load(configFile);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
-    NodeThreads.startAdjustingPriorities(config.node());
+    NodeThreads.confineProcess(config.node());
     ClassPreloader.initializeClasses();
     Node node = start(config, FileSiteMarker.findDirectory(configFile), decorator);
     Runtime.getRuntime().addShutdownHook(new Thread(node::stopProcess, "shutdown"));

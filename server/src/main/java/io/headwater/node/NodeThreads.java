@@ -7,8 +7,6 @@ import io.headwater.runtime.CoreAffinity;
 import io.headwater.runtime.CpuAssignment;
 import io.headwater.runtime.NativeHeapTrimmer;
 import io.headwater.runtime.Scheduler;
-import io.headwater.runtime.ThreadPriorities;
-import io.headwater.runtime.ThreadPriorities.Level;
 import io.headwater.runtime.ThreadScheduler;
 import io.headwater.runtime.ThrottledBackgroundExecutor;
 import io.headwater.runtime.ThrottledBackgroundExecutor.Limits;
@@ -17,7 +15,6 @@ import io.headwater.transport.NettyNetwork;
 import io.headwater.transport.Network;
 import io.netty.channel.EventLoopGroup;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -36,6 +33,7 @@ final class NodeThreads implements AutoCloseable {
   private static final int WRITE_LATENCY_DIVISOR = 5;
 
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+  private static final int MIN_CORES_FOR_CLIENT_LOOPS = 8;
 
   private final int cores;
   private final @Nullable CpuAssignment cpus;
@@ -44,6 +42,7 @@ final class NodeThreads implements AutoCloseable {
   private final Scheduler consensusLoop;
   private final ThrottledBackgroundExecutor backgroundExecutor;
   private final List<Runnable> stopSteps = new CopyOnWriteArrayList<>();
+  private int pinnedLoopCount;
 
   NodeThreads(
       NodeConfig config,
@@ -55,6 +54,7 @@ final class NodeThreads implements AutoCloseable {
     this.fatalErrorHandler = fatalErrorHandler;
     network = new NettyNetwork(fatalErrorHandler, security);
     consensusLoop = createEventLoop("consensus");
+    pinEventLoop(consensusLoop);
     if (security != null) {
       createScheduler("security-reload")
           .scheduleRepeatedly(NodeSecurity.RELOAD_PERIOD, security::reloadFiles);
@@ -81,31 +81,15 @@ final class NodeThreads implements AutoCloseable {
   }
 
   /** Call this only in a process that runs nothing but one node. */
-  static void startAdjustingPriorities(NodeConfig.Node node) {
+  static void confineProcess(NodeConfig.Node node) {
     CpuAssignment cpus = node.cpus();
-    if (cpus != null && !CoreAffinity.confineProcess(cpus.listAllCpus())) {
+    if (cpus != null
+        && !(CoreAffinity.confineProcess(cpus.listAllCpus())
+            && CoreAffinity.confineProcess(cpus.workerCpus()))) {
       throw new ConfigException(
           "node.request_cpus and node.worker_cpus name the CPUs %s; the system does not let this process use them all"
               .formatted(cpus.listAllCpus()));
     }
-    ThreadPriorities.startAdjusting(
-        Map.of(
-            Level.EVENT_LOOP,
-            "client|consensus",
-            Level.REQUEST,
-            "read-|VM Thread|ZDriver",
-            Level.DISK_SYNC,
-            "log-sync",
-            Level.BATCH,
-            "partition|link-decode|storage-check|ZWorker",
-            Level.BACKGROUND,
-            "link-encode|background",
-            Level.NATIVE_BACKGROUND,
-            "rocksdb",
-            Level.COMPILER,
-            "C2 Compiler"),
-        cpus,
-        cpus != null && cpus.workerCpus().size() <= node.cores());
   }
 
   Network getNetwork() {
@@ -121,16 +105,21 @@ final class NodeThreads implements AutoCloseable {
   }
 
   /**
-   * With one request CPU, returns the consensus loop, because two event loops would only wake each
-   * other. Of several request CPUs, one is left to the consensus thread.
+   * Returns the consensus loop on a small node, where two event loops would spend much of their
+   * time waking each other (journal/event-loop.md). Of several request CPUs, one is left to that
+   * loop.
    */
   EventLoopGroup createClientEventLoops() {
-    if (cpus != null && cpus.requestCpus().size() == 1) {
+    int loopCount =
+        cpus != null
+            ? cpus.requestCpus().size() - 1
+            : cores < MIN_CORES_FOR_CLIENT_LOOPS ? 0 : cores / 4;
+    if (loopCount == 0) {
       return NettyNetwork.getEventLoop(consensusLoop);
     }
     EventLoopGroup eventLoops =
-        NettyNetwork.createEventLoopGroup(
-            "client", Math.clamp(cpus == null ? cores / 2 : cpus.requestCpus().size() - 1, 1, 16));
+        NettyNetwork.createEventLoopGroup("client", Math.min(loopCount, 16));
+    eventLoops.forEach(this::pinEventLoop);
     stopSteps.addFirst(
         () ->
             eventLoops
@@ -173,6 +162,13 @@ final class NodeThreads implements AutoCloseable {
     network.close();
     backgroundExecutor.close();
     stopSteps.forEach(Runnable::run);
+  }
+
+  private void pinEventLoop(Executor eventLoop) {
+    if (cpus != null) {
+      List<Integer> cpu = List.of(cpus.requestCpus().get(pinnedLoopCount++));
+      eventLoop.execute(() -> CoreAffinity.confineThread(CoreAffinity.CURRENT_THREAD, cpu));
+    }
   }
 
   /** The pool's users bound what they queue. */

@@ -25,6 +25,7 @@ final class RequestQueue {
   private final Scheduler scheduler;
   private final Duration interval;
   private int undelayedBatchesLeft;
+  private double meanDelayedBatchSize;
 
   RequestQueue(Scheduler scheduler, Duration interval) {
     this.scheduler = scheduler;
@@ -48,11 +49,14 @@ final class RequestQueue {
       request.run();
       requestCount++;
     }
-    if (delayed && requestCount < MIN_USEFUL_BATCH_SIZE) {
-      undelayedBatchesLeft = UNDELAYED_BATCH_COUNT;
+    if (delayed) {
+      // Requests arrive in bursts, so one small batch does not show that the load has ended.
+      meanDelayedBatchSize += (requestCount - meanDelayedBatchSize) / 8;
+      undelayedBatchesLeft =
+          meanDelayedBatchSize < MIN_USEFUL_BATCH_SIZE ? UNDELAYED_BATCH_COUNT : 0;
     }
     if (undelayedBatchesLeft == 0 && requestCount < MAX_BATCH_SIZE && interval.isPositive()) {
-      scheduler.schedule(interval, () -> runBatch(true));
+      scheduler.scheduleBatch(interval, () -> runBatch(true));
       return;
     }
     undelayedBatchesLeft = Math.max(0, undelayedBatchesLeft - 1);

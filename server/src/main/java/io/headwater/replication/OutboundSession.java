@@ -86,6 +86,12 @@ final class OutboundSession {
     return hello != null && !context.hasElapsed(SinkTracker.SILENCE_TIMEOUT, lastReceiveNanos);
   }
 
+  /** Returns whether the sink has answered before, but has missed a heartbeat since. */
+  boolean isStalled() {
+    return hello != null
+        && context.hasElapsed(HEARTBEAT_INTERVAL.multipliedBy(2), lastReceiveNanos);
+  }
+
   boolean hasGap() {
     if (stream != null) {
       return stream.getGaps().getCoverage().hasGap();

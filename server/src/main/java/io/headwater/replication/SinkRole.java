@@ -28,6 +28,7 @@ final class SinkRole implements SiteRole {
   private Watermark completeThrough;
   private Version confirmedByAllSinks = Version.ZERO;
   private long lastAnnounceNanos;
+  private boolean resetSent;
 
   SinkRole(LeaderContext context) {
     this.context = context;
@@ -66,6 +67,10 @@ final class SinkRole implements SiteRole {
     }
     if (session != null) {
       session.runTick();
+    } else if (!resetSent && context.getDirective().findRemoteSite(state.sourceSite) != null) {
+      // The source may still send to the previous leader, and an idle session would notice late.
+      resetSent = true;
+      context.createChannel(state.sourceSite, 0).sendMessage(new SinkMessage.Reset());
     }
     if (!state.history.isEmpty() && context.hasElapsed(ANNOUNCE_INTERVAL, lastAnnounceNanos)) {
       announceEpoch();

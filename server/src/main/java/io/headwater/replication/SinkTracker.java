@@ -130,6 +130,15 @@ final class SinkTracker {
 
   void receiveMessage(Packet packet, SinkMessage message) {
     OutboundSession current = session;
+    if (current != null
+        && message instanceof SinkMessage.Reset
+        && current.isStalled()
+        && (packet.sessionId() == 0 || packet.sessionId() == current.getSessionId())) {
+      closeSession();
+      nextOpenNanos = context.getNanoTime();
+      runTick();
+      return;
+    }
     if (current == null || current.getSessionId() != packet.sessionId()) {
       return;
     }

@@ -4,20 +4,22 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.File;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 
 /** Confines a thread to some of the cores of this process. Linux only. */
 public final class CoreAffinity {
 
-  public static final int MAX_CPU_COUNT = 8192;
+  /** The thread id that means the calling thread. */
+  public static final int CURRENT_THREAD = 0;
 
-  /** With fewer cores, reserving one would take too much from the other threads. */
-  private static final int MIN_CORE_COUNT = 4;
+  public static final int MAX_CPU_COUNT = 8192;
 
   private static final int MASK_WORD_COUNT = MAX_CPU_COUNT / Long.SIZE;
 
@@ -44,12 +46,17 @@ public final class CoreAffinity {
     }
   }
 
-  /** Sets the CPUs of the main thread; returns whether the system allows all of {@code cpus}. */
+  /**
+   * Sets the CPUs of all threads, which later ones inherit. Returns whether the system allows all
+   * of {@code cpus}.
+   */
   public static boolean confineProcess(List<Integer> cpus) {
     if (listProcessCpus().isEmpty()) {
       return false;
     }
-    confineThread((int) ProcessHandle.current().pid(), cpus);
+    for (String threadId : Objects.requireNonNull(new File("/proc/self/task").list())) {
+      confineThread(Integer.parseInt(threadId), cpus);
+    }
     return listProcessCpus().containsAll(cpus);
   }
 
@@ -66,12 +73,5 @@ public final class CoreAffinity {
       // This fails only if the thread has ended or a sandbox forbids the call.
       var _ = SET_AFFINITY.callFunction(threadId, mask.byteSize(), mask);
     }
-  }
-
-  /** Returns {@code cpus} without the first {@code excludedFraction} of them. */
-  static List<Integer> excludeFirstCpus(List<Integer> cpus, double excludedFraction) {
-    int cpuCount = cpus.size();
-    return cpus.subList(
-        cpuCount < MIN_CORE_COUNT ? 0 : (int) (cpuCount * excludedFraction), cpuCount);
   }
 }

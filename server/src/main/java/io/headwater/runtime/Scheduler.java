@@ -12,6 +12,15 @@ public interface Scheduler extends Executor {
   void schedule(Duration delay, Runnable task);
 
   /**
+   * Runs {@code task} about {@code interval} after the previous batch began. Until then the
+   * scheduler may sleep through other tasks and socket events, so that they share one wakeup. Call
+   * it in a task of this scheduler.
+   */
+  default void scheduleBatch(Duration interval, Runnable task) {
+    schedule(interval, task);
+  }
+
+  /**
    * Returns true only if the caller is a task of this scheduler, which lets it skip a thread hop.
    */
   default boolean isCurrentThread() {

@@ -1,7 +1,6 @@
 package io.headwater.transport;
 
 import io.headwater.runtime.DescriptorBudget;
-import io.headwater.runtime.EventExecutorScheduler;
 import io.headwater.runtime.Scheduler;
 import io.headwater.security.NodeSecurity;
 import io.netty.bootstrap.Bootstrap;
@@ -218,14 +217,5 @@ public final class NettyNetwork implements Network, AutoCloseable {
   /** Returns an unresolved address if the lookup fails, which makes bind and connect fail. */
   private static InetSocketAddress resolveAddress(InetSocketAddress address) {
     return new InetSocketAddress(address.getHostString(), address.getPort());
-  }
-
-  private static final class EventLoopScheduler extends EventExecutorScheduler {
-    final EventLoop eventLoop;
-
-    EventLoopScheduler(EventLoop eventLoop, Consumer<Throwable> fatalErrorHandler) {
-      super(eventLoop, fatalErrorHandler);
-      this.eventLoop = eventLoop;
-    }
   }
 }

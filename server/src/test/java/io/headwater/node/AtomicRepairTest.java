@@ -37,7 +37,10 @@ class AtomicRepairTest {
       publicationSeen |= isPublishing();
       rounds = readRounds();
       assertThat(rounds).hasSize(1);
-      deployment.simulator.runFor(Duration.ofMillis(5));
+      long endNanos = deployment.simulator.getNanoTime() + Duration.ofMillis(5).toNanos();
+      deployment.simulator.runUntil(
+          () -> isPublishing() || deployment.simulator.getNanoTime() >= endNanos,
+          CoreDeployment.TIMEOUT);
     } while (!rounds.contains(LAST_ROUND));
 
     assertThat(publicationSeen).isTrue();

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The lag that the source reports, in virtual time, on a link with a round trip of 150 ms. */
 class HungNodeLagTest {
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
   void staysWithinTwoSecondsWhileOneSinkNodeHangs(long seed) {
     var deployment = new CoreDeployment(seed, List.of("a", "b"), 3, 6);
     for (String source : deployment.configs.getNodeNames("a")) {

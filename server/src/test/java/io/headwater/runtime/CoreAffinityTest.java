@@ -2,25 +2,25 @@ package io.headwater.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.BitSet;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
-class CoreAffinityTest {
+final class CoreAffinityTest {
   @Test
-  void excludesTheFirstCoresOfTheProcess() {
-    assertThat(selectCores(0b1111_0000_1111_0000, 0.32)).containsExactly(6, 7, 12, 13, 14, 15);
-    assertThat(selectCores(0b1111, 0.5)).containsExactly(2, 3);
-    assertThat(selectCores(0b1111, 0)).containsExactly(0, 1, 2, 3);
-  }
+  void confinesOnlyTheCallingThread() throws Exception {
+    List<Integer> cpus = CoreAffinity.listProcessCpus();
+    var status =
+        new FutureTask<>(
+            () -> {
+              CoreAffinity.confineThread(CoreAffinity.CURRENT_THREAD, List.of(cpus.getLast()));
+              return Files.readAllLines(Path.of("/proc/thread-self/status"));
+            });
+    Thread.ofPlatform().start(status);
 
-  @Test
-  void excludesNoCoreOfASmallMachine() {
-    assertThat(selectCores(0b111, 0.5)).containsExactly(0, 1, 2);
-  }
-
-  private static List<Integer> selectCores(long mask, double excludedFraction) {
-    return CoreAffinity.excludeFirstCpus(
-        BitSet.valueOf(new long[] {mask}).stream().boxed().toList(), excludedFraction);
+    assertThat(status.get()).contains("Cpus_allowed_list:\t" + cpus.getLast());
+    assertThat(CoreAffinity.listProcessCpus()).isEqualTo(cpus);
   }
 }

@@ -39,7 +39,7 @@ public sealed interface SinkMessage extends Message {
     }
   }
 
-  /** Ends the session. */
+  /** Ends the session. With the session identifier 0, it ends any session that gets no answers. */
   record Reset() implements SinkMessage {
     @Override
     public void writeTo(ByteWriter writer) {

@@ -1,0 +1,44 @@
+package io.headwater.transport;
+
+import io.headwater.runtime.EventExecutorScheduler;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadEventLoop;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/** A scheduler that can own connections. */
+final class EventLoopScheduler extends EventExecutorScheduler {
+  /** The poll between two batches answers the peers' messages and takes their replies. */
+  private static final int POLLS_PER_BATCH = 2;
+
+  final SingleThreadEventLoop eventLoop;
+  private long lastPollNanos = System.nanoTime();
+
+  EventLoopScheduler(EventLoop eventLoop, Consumer<Throwable> fatalErrorHandler) {
+    super(eventLoop, fatalErrorHandler);
+    this.eventLoop = (SingleThreadEventLoop) eventLoop;
+  }
+
+  /**
+   * Sleeps outside the selector, so that no packet and no other thread wakes the loop. A wakeup
+   * costs both threads more than a request does (journal/event-loop.md).
+   */
+  @Override
+  public void scheduleBatch(Duration interval, Runnable task) {
+
+    pollBefore(task, POLLS_PER_BATCH, interval.toNanos() / POLLS_PER_BATCH);
+  }
+
+  private void pollBefore(Runnable task, int pollCount, long periodNanos) {
+    eventLoop.executeAfterEventLoopIteration(
+        () -> {
+          LockSupport.parkNanos(lastPollNanos + periodNanos - System.nanoTime());
+          lastPollNanos = System.nanoTime();
+          // A timer runs after the poll, and after the tasks that the poll's events submit.
+          schedule(
+              Duration.ZERO,
+              pollCount == 1 ? task : () -> pollBefore(task, pollCount - 1, periodNanos));
+        });
+  }
+}
