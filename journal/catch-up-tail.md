@@ -24,7 +24,10 @@ The gain is small where CPU is free, because the last node can fill the link alo
 
 One hung sink node raised the lag to 2.2 to 2.4 s, because a silent gateway was given up after 2 s. A shorter timeout would
 drop all sessions at every short stall of the link. Now a sender dials the next gateway after three silent ticks, and moves only
-if that one answers. The reported lag peaks at 1.51 to 1.94 s in six seeds of `HungNodeLagTest`, with a round trip of 150 ms. The rest is the
-sink's election, 0.9 to 1.15 s, and the new session's three round trips, so the goal of 1.5 s is missed.
+if that one answers. That left peaks of up to 2.13 s in `HungNodeLagTest`, with a round trip of 150 ms. A new sink leader
+now ends the source's stalled session at once (2.01 s), and elections start after 0.8 to 1.0 s instead of 0.9 to 1.15 (1.48 to 1.79 s in 12 seeds).
+The rest is that election and the new session's round trips, so the goal of 1.5 s is missed.
+
+A healthy gateway's statuses can be two ticks apart, which started needless dials, so the silence must also exceed that time.
 
 A gateway that pauses for 1.2 s used to keep its connection, and now loses it. That costs one handshake per session.

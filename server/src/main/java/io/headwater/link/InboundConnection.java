@@ -39,7 +39,7 @@ final class InboundConnection {
   private long assembledBytes;
   private long undecodedBytes;
   private int undecodedFrameCount;
-
+  private boolean sentSinceTick;
   private boolean closed;
 
   /** Confined to the decode scheduler. */
@@ -101,9 +101,11 @@ final class InboundConnection {
     }
   }
 
-  /** Sends a status in every tick, so that a sender never takes a slow link for a hung gateway. */
   void handleTick() {
-    sendStatus(Status.NO_ARRIVAL);
+    if (!sentSinceTick) {
+      sendStatus(Status.NO_ARRIVAL);
+    }
+    sentSinceTick = false;
   }
 
   /** Closes the connection. Frames that have arrived are still delivered. */
@@ -180,7 +182,7 @@ final class InboundConnection {
     site.sent().countMessage(bytes);
     // An acknowledgement never waits for the cap, but this node's next chunks wait for its cost.
     node.cap().chargeBytes(LinkCounters.getLinkBytes(bytes), node.clock().getNanoTime());
-
+    sentSinceTick = true;
     connection.send(bytes);
   }
 }

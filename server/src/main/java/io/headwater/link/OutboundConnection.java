@@ -31,6 +31,9 @@ final class OutboundConnection implements Network.Listener {
   /** After this many silent ticks, any other gateway that answers takes over. */
   private static final int UNRESPONSIVE_TICKS = 3;
 
+  /** A healthy gateway's statuses are at most two of its ticks apart. */
+  private static final long MAX_STATUS_INTERVAL_NANOS = 520_000_000;
+
   private static final int MIN_CHUNK_BYTES = 256;
   private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final int CHUNKS_PER_WINDOW = 16;
@@ -58,6 +61,7 @@ final class OutboundConnection implements Network.Listener {
   private long capReleaseNanos;
   private long limitedUntilNanos;
   private int silentTickCount;
+  private long lastMessageNanos;
   private boolean sentSinceTick;
   private boolean timerScheduled;
   private boolean accepted;
@@ -132,7 +136,8 @@ final class OutboundConnection implements Network.Listener {
   }
 
   boolean isUnresponsive() {
-    return silentTickCount >= UNRESPONSIVE_TICKS;
+    return silentTickCount >= UNRESPONSIVE_TICKS
+        && node.clock().getNanoTime() - lastMessageNanos > MAX_STATUS_INTERVAL_NANOS;
   }
 
   boolean hasHandshakeTimedOut() {
@@ -179,6 +184,7 @@ final class OutboundConnection implements Network.Listener {
   @Override
   public void onMessage(byte[] message) {
     silentTickCount = 0;
+    lastMessageNanos = node.clock().getNanoTime();
     site.received().countMessage(message);
     try {
       if (accepted) {

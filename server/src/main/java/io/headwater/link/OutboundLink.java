@@ -2,6 +2,7 @@ package io.headwater.link;
 
 import io.headwater.codec.FrameEncoder;
 import io.headwater.link.SiteLink.Traffic;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -17,6 +18,9 @@ import org.slf4j.LoggerFactory;
 final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutboundLink.class);
   private static final long RATE_PERIOD_NANOS = 1_000_000_000;
+
+  /** After a stall of the whole link, both gateways answer within this time. */
+  private static final Duration REPLACEMENT_DELAY = Duration.ofMillis(100);
 
   /** The weight of one tick in {@link #backlogShare}, which therefore covers about 2 s. */
   private static final double BACKLOG_WEIGHT_PER_TICK = 0.125;
@@ -46,7 +50,7 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
   private volatile double bytesPerSecond;
   private @Nullable FramePump pump;
 
-  /** A connection to the preferred gateway, which takes over once {@link #pump} is flushed. */
+  /** A connection to a better gateway, which takes over once {@link #pump} is flushed. */
   private @Nullable OutboundConnection successor;
 
   private String lastRefusal = "";
@@ -238,14 +242,18 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
     lastRefusal = "";
     if (pump == null) {
       activateConnection(connection);
-    } else if (pump.getConnection().isUnresponsive()) {
-      successor = connection;
-      pump.getConnection().onClose("no reply, while " + connection.getAddress() + " answers");
-    } else if (dialer.isPreferred(connection)) {
-      successor = connection;
-      advance();
     } else {
-      connection.close();
+      successor = connection;
+      if (pump.getConnection().isUnresponsive()) {
+        node.ioScheduler().schedule(REPLACEMENT_DELAY, this::replaceUnresponsiveGateway);
+      }
+      advance();
+    }
+  }
+
+  private void replaceUnresponsiveGateway() {
+    if (pump != null && successor != null && pump.getConnection().isUnresponsive()) {
+      pump.getConnection().onClose("no reply, while " + successor.getAddress() + " answers");
     }
   }
 

@@ -9,12 +9,14 @@ final class Ticks {
   static final int HEARTBEAT_INTERVAL = 2;
 
   /** A follower that heard its leader this recently refuses pre-votes. */
-  static final int LEADER_STICKINESS = 14;
+  static final int LEADER_STICKINESS = 12;
 
-  /** As long as failover within 1.5 s allows, because busy machines delay heartbeats. */
-  static final int MIN_ELECTION_TIMEOUT = 18;
+  /**
+   * As long as a lag of 2 s with a hung sink node allows, because busy machines delay heartbeats.
+   */
+  static final int MIN_ELECTION_TIMEOUT = 16;
 
-  static final int MAX_ELECTION_TIMEOUT = 23;
+  static final int MAX_ELECTION_TIMEOUT = 20;
 
   /** The time between the campaigns of two followers whose leader has closed its connections. */
   static final int SUCCESSOR_INTERVAL = 2;

@@ -11,6 +11,7 @@ import io.headwater.storage.PartitionStore;
 import io.headwater.storage.PartitionView;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -119,17 +120,16 @@ final class ChangedKeyListing {
         Math.min(estimatedKeyCount, MAX_PAGE_KEYS) * Fullsync.METADATA_BYTES_PER_KEY,
         view -> {
           try (retained) {
-            PartitionView retainedView =
-                retained == null || complete.equals(Version.ZERO) ? null : retained.getView();
-            return changedLeaves == null
-                ? readIndex(view, retainedView)
-                : scanLeaves(view, retainedView, changedLeaves);
+            Page page = changedLeaves == null ? readIndex(view) : scanLeaves(view, changedLeaves);
+            return retained == null || complete.equals(Version.ZERO)
+                ? page
+                : new Page(markRetainedKeys(page.candidates, retained.getView()), page.last);
           }
         },
         continuation);
   }
 
-  private Page readIndex(PartitionView view, @Nullable PartitionView retained) {
+  private Page readIndex(PartitionView view) {
     var page =
         new BiConsumer<Key, Version>() {
           private final NavigableSet<Key> keys = new TreeSet<>();
@@ -152,20 +152,22 @@ final class ChangedKeyListing {
         };
     ChangeIndex.scanKeys(view, range.getLeaves(), page);
     List<Candidate> candidates = new ArrayList<>();
+    Iterator<@Nullable KeyMetadata> allMetadata =
+        view.getAllMetadata(List.copyOf(page.keys)).iterator();
     for (Key key : page.keys) {
-      KeyMetadata metadata = view.getMetadata(key);
+      KeyMetadata metadata = allMetadata.next();
       if (metadata == null) {
         // Its tombstone has been purged.
         candidates.add(new Candidate(key, skippedThrough, 0, true));
       } else if (metadata.version().isAfter(complete)) {
-        candidates.add(createCandidate(key, metadata, retained));
+        candidates.add(createCandidate(key, metadata));
       }
       lastListedKey = key;
     }
     return new Page(candidates, page.firstOmittedKey == null);
   }
 
-  private Page scanLeaves(PartitionView view, @Nullable PartitionView retained, BitSet leaves) {
+  private Page scanLeaves(PartitionView view, BitSet leaves) {
     var scan =
         new BiPredicate<Key, KeyMetadata>() {
           private final List<Candidate> candidates = new ArrayList<>();
@@ -190,7 +192,7 @@ final class ChangedKeyListing {
             scannedCount++;
             lastListedKey = key;
             if (metadata.version().isAfter(complete)) {
-              candidates.add(createCandidate(key, metadata, retained));
+              candidates.add(createCandidate(key, metadata));
               keyBytes += key.getBytes().length;
             }
             return true;
@@ -208,12 +210,29 @@ final class ChangedKeyListing {
     return lastListedKey == null || key.compareTo(lastListedKey) > 0;
   }
 
-  private Candidate createCandidate(
-      Key key, KeyMetadata metadata, @Nullable PartitionView retained) {
-    KeyMetadata base =
-        retained == null || metadata.isTombstone() ? null : retained.getMetadata(key);
-    boolean hasBase = base != null && !base.isTombstone() && !base.version().isAfter(complete);
-    return new Candidate(
-        key, metadata.version(), metadata.recordBytes(), metadata.isTombstone() || hasBase);
+  private static Candidate createCandidate(Key key, KeyMetadata metadata) {
+    return new Candidate(key, metadata.version(), metadata.recordBytes(), metadata.isTombstone());
+  }
+
+  /** Marks the candidates whose record at the sink is in {@code retained} as unsigned. */
+  private List<Candidate> markRetainedKeys(List<Candidate> candidates, PartitionView retained) {
+    Iterator<@Nullable KeyMetadata> bases =
+        retained
+            .getAllMetadata(
+                candidates.stream()
+                    .filter(candidate -> !candidate.unsigned())
+                    .map(Candidate::key)
+                    .toList())
+            .iterator();
+    List<Candidate> marked = new ArrayList<>(candidates.size());
+    for (Candidate candidate : candidates) {
+      KeyMetadata base = candidate.unsigned() ? null : bases.next();
+      boolean hasBase = base != null && !base.isTombstone() && !base.version().isAfter(complete);
+      marked.add(
+          hasBase
+              ? new Candidate(candidate.key(), candidate.version(), candidate.recordBytes(), true)
+              : candidate);
+    }
+    return marked;
   }
 }

@@ -43,14 +43,14 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final boolean usesEpoll;
   private final @Nullable NodeSecurity security;
   private final Consumer<Throwable> fatalErrorHandler;
-  private final List<EventLoopScheduler> schedulers = new CopyOnWriteArrayList<>();
+  private final List<NettyScheduler> schedulers = new CopyOnWriteArrayList<>();
 
   private final NettyConnectionLimiter limiter =
       new NettyConnectionLimiter(
           DescriptorBudget.readProcessLimit().getNodeConnectionCount(), () -> {});
 
   /** Owns the listening sockets, so that any other scheduler can wait in {@link #listen}. */
-  private final EventLoopScheduler acceptScheduler;
+  private final NettyScheduler acceptScheduler;
 
   /**
    * @param fatalErrorHandler gets each exception that escapes a task or a listener
@@ -82,7 +82,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
    */
   @Override
   public void listen(String address, Scheduler scheduler, Function<Connection, Listener> acceptor) {
-    EventLoopScheduler owner = requireEventLoop(scheduler);
+    NettyScheduler owner = requireEventLoop(scheduler);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(acceptScheduler.eventLoop, owner.eventLoop)
@@ -107,7 +107,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   @Override
   public Connection connect(String address, Scheduler scheduler, Listener listener) {
-    EventLoopScheduler owner = requireEventLoop(scheduler);
+    NettyScheduler owner = requireEventLoop(scheduler);
     InetSocketAddress unresolved = parseAddress(address);
     var connection = new NettyConnection(owner);
     connection.setListener(listener);
@@ -128,7 +128,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   /** Closes all sockets and stops all schedulers. Listeners get no further call. */
   @Override
   public void close() {
-    schedulers.forEach(EventLoopScheduler::close);
+    schedulers.forEach(NettyScheduler::close);
   }
 
   static String describeFailure(Throwable failure) {
@@ -136,7 +136,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   private void openChannel(
-      InetSocketAddress address, EventLoopScheduler owner, NettyConnection connection) {
+      InetSocketAddress address, NettyScheduler owner, NettyConnection connection) {
     var _ =
         new Bootstrap()
             .group(owner.eventLoop)
@@ -172,13 +172,13 @@ public final class NettyNetwork implements Network, AutoCloseable {
     };
   }
 
-  private EventLoopScheduler createEventLoopScheduler(String threadName) {
+  private NettyScheduler createEventLoopScheduler(String threadName) {
     var eventLoop =
         new SingleThreadIoEventLoop(
             null,
             new DefaultThreadFactory(threadName, /* daemon= */ true),
             usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-    var scheduler = new EventLoopScheduler(eventLoop, fatalErrorHandler);
+    var scheduler = new NettyScheduler(eventLoop, fatalErrorHandler);
     schedulers.add(scheduler);
     return scheduler;
   }
@@ -196,8 +196,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return requireEventLoop(scheduler).eventLoop;
   }
 
-  private static EventLoopScheduler requireEventLoop(Scheduler scheduler) {
-    if (scheduler instanceof EventLoopScheduler eventLoopScheduler) {
+  private static NettyScheduler requireEventLoop(Scheduler scheduler) {
+    if (scheduler instanceof NettyScheduler eventLoopScheduler) {
       return eventLoopScheduler;
     }
     throw new IllegalArgumentException(

@@ -8,14 +8,14 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** A scheduler that can own connections. */
-final class EventLoopScheduler extends EventExecutorScheduler {
+final class NettyScheduler extends EventExecutorScheduler {
   /** The poll between two batches answers the peers' messages and takes their replies. */
   private static final int POLLS_PER_BATCH = 2;
 
   final SingleThreadEventLoop eventLoop;
   private long lastPollNanos = System.nanoTime();
 
-  EventLoopScheduler(EventLoop eventLoop, Consumer<Throwable> fatalErrorHandler) {
+  NettyScheduler(EventLoop eventLoop, Consumer<Throwable> fatalErrorHandler) {
     super(eventLoop, fatalErrorHandler);
     this.eventLoop = (SingleThreadEventLoop) eventLoop;
   }
