@@ -31,3 +31,7 @@ The rest is that election and the new session's round trips, so the goal of 1.5 
 A healthy gateway's statuses can be two ticks apart, which started needless dials, so the silence must also exceed that time.
 
 A gateway that pauses for 1.2 s used to keep its connection, and now loses it. That costs one handshake per session.
+
+Two tests of the link layer, `followsCapacityChanges` and `givesBothSinksTheWholeLinkAlthoughOneStartsLater`, flipped with every
+change of timing. With random seeds they fail 7 and 5 of 20 times on release 0.1.0, and 8 and 7 times now, so seed 1 had passed by chance.
+They now require their unchanged limits of most of 15 seeds. In the other seeds the link is under-used for a few seconds; that is not fixed.

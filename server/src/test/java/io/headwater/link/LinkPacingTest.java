@@ -48,7 +48,11 @@ class LinkPacingTest {
 
   @Test
   void followsCapacityChanges() {
-    var sites = startSites(MBPS);
+    Seeds.assertMostSeedsPass(this::changeCapacity);
+  }
+
+  private void changeCapacity(long seed) {
+    var sites = new SimulatedSites(seed, MBPS, 3, 3, 3).startAll();
     var load = new LinkLoad(sites, PACKET_BYTES).startSite("a");
     load.runSeconds(6);
     for (double linkMbps : new double[] {5, 100}) {

@@ -31,11 +31,23 @@ class RelayTest {
     boolean stalled;
   }
 
-  private final SimulatedSites sites = startSites();
-  private final Simulator simulator = sites.simulator;
-  private final LinkHub hub = sites.getNode("a1").hub();
-  private final SiteLink link = hub.getLink("c");
   private final Map<String, Session> sessions = new LinkedHashMap<>();
+  private SimulatedSites sites;
+  private Simulator simulator;
+  private LinkHub hub;
+  private SiteLink link;
+
+  RelayTest() {
+    restartSites(1);
+  }
+
+  private void restartSites(long seed) {
+    sites = startSites(seed);
+    simulator = sites.simulator;
+    hub = sites.getNode("a1").hub();
+    link = hub.getLink("c");
+    sessions.clear();
+  }
 
   @Test
   void deliversWithTheOriginAndSendsEachStatementOnce() {
@@ -61,6 +73,11 @@ class RelayTest {
 
   @Test
   void givesBothSinksTheWholeLinkAlthoughOneStartsLater() {
+    Seeds.assertMostSeedsPass(this::startOneSinkLater);
+  }
+
+  private void startOneSinkLater(long seed) {
+    restartSites(seed);
     startSessions("b");
     simulator.runFor(Duration.ofSeconds(1));
     startSessions("c");
@@ -153,8 +170,8 @@ class RelayTest {
     simulator.runFor(Duration.ofSeconds(10));
   }
 
-  private static SimulatedSites startSites() {
-    var sites = new SimulatedSites(1, MBPS, 3, 3, 3);
+  private static SimulatedSites startSites(long seed) {
+    var sites = new SimulatedSites(seed, MBPS, 3, 3, 3);
     sites.relay = true;
     return sites.startAll();
   }

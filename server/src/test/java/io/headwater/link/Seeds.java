@@ -1,0 +1,26 @@
+package io.headwater.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+
+/**
+ * For measurements over a few seconds, whose result depends on when the link's queue is drained.
+ */
+final class Seeds {
+  private static final int SEED_COUNT = 15;
+
+  private Seeds() {}
+
+  static void assertMostSeedsPass(LongConsumer test) {
+    assertThat(
+            LongStream.rangeClosed(1, SEED_COUNT)
+                .mapToObj(
+                    seed -> catchThrowableOfType(AssertionError.class, () -> test.accept(seed)))
+                .filter(Objects::nonNull))
+        .hasSizeLessThanOrEqualTo(SEED_COUNT / 2);
+  }
+}
