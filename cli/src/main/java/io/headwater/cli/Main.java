@@ -7,6 +7,7 @@ import io.headwater.checker.CheckCommand;
 import io.headwater.cli.init.InitCommand;
 import io.headwater.local.LinkEmulatorCommand;
 import io.headwater.local.LocalCommand;
+import io.headwater.runtime.Release;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.util.List;
@@ -33,7 +34,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "headwater",
     description = "A key-value store that streams every change from a source site to sink sites.",
-    version = "Headwater 0.1.0",
+    version = "Headwater " + Release.VERSION,
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = ScopeType.INHERIT)

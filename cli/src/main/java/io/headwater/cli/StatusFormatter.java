@@ -39,6 +39,7 @@ final class StatusFormatter {
       text.append('\n').append(formatSinks(status.path("sinks")));
     }
     text.append('\n').append(formatNodes(status.path("nodes")));
+    text.append(formatRefusals(status.path("nodes")));
     if (status.has("promotion")) {
       text.append("\nLast promotion: ")
           .append(PromotionFormatter.formatPromotion(status.path("promotion")));
@@ -159,20 +160,22 @@ final class StatusFormatter {
     }
     String cause = progress.path("cause").asText();
     if (!cause.isEmpty()) {
-      parts.add(cause.replaceAll("\\p{Cc}", "?"));
+      parts.add(replaceControlCharacters(cause));
     }
     return parts.isEmpty() ? "" : siteName + ": " + String.join("; ", parts) + "\n";
   }
 
   private static String formatNodes(JsonNode nodes) {
     List<String> rows = new ArrayList<>();
-    rows.add("NODE\tADDRESS\tSTATE\tLEADERS\tREPLICAS\tLINKS (ROUND TRIP, SENT, RECEIVED)");
+    rows.add(
+        "NODE\tADDRESS\tVERSION\tSTATE\tLEADERS\tREPLICAS\tLINKS (ROUND TRIP, SENT, RECEIVED)");
     for (JsonNode node : nodes) {
       rows.add(
           String.join(
               "\t",
               node.path("name").asText(),
               node.path("client_address").asText(),
+              node.path("version").asText("-"),
               formatNodeState(node),
               node.path("leader_count").asText("-"),
               node.path("replica_count").asText("-"),
@@ -184,9 +187,34 @@ final class StatusFormatter {
     return formatTable(rows);
   }
 
+  /** Returns a line for each node and each other site that refuses connections. */
+  private static String formatRefusals(JsonNode nodes) {
+    Map<String, String> refusals = new TreeMap<>();
+    for (JsonNode node : nodes) {
+      if (node.has("refusal")) {
+        refusals.put(node.path("name").asText(), node.path("refusal").asText());
+      }
+      for (JsonNode link : node.path("links")) {
+        if (link.at("/failure/kind").asText().equals("handshake_refused")) {
+          refusals.put(link.path("site").asText(), link.at("/failure/cause").asText());
+        }
+      }
+    }
+    return refusals.entrySet().stream()
+        .map(
+            entry ->
+                "%s refuses connections: %s\n"
+                    .formatted(entry.getKey(), replaceControlCharacters(entry.getValue())))
+        .collect(Collectors.joining());
+  }
+
+  private static String replaceControlCharacters(String text) {
+    return text.replaceAll("\\p{Cc}", "?");
+  }
+
   private static String formatNodeState(JsonNode node) {
     if (!node.path("reachable").asBoolean()) {
-      return "unreachable";
+      return node.has("refusal") ? "refuses" : "unreachable";
     }
     if (node.hasNonNull("write_failure")) {
       return "cannot write: " + node.path("write_failure").asText();

@@ -9,12 +9,14 @@ import io.headwater.config.NodeConfig;
 import io.headwater.replication.UnresolvedWrite;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -28,7 +30,8 @@ final class AdminApi {
   private static final Duration MAX_DRAIN_TIMEOUT = Duration.ofMinutes(10);
 
   private record Route(
-      HttpMethod method, Function<byte[], CompletableFuture<AdminResponse>> handler) {}
+      HttpMethod method,
+      BiFunction<QueryStringDecoder, byte[], CompletableFuture<AdminResponse>> handler) {}
 
   private final Map<String, Route> routes = new LinkedHashMap<>();
 
@@ -73,9 +76,11 @@ final class AdminApi {
     var history = new StatusHistory();
     history.startSampling(operations, scheduler);
     addQuery("/", () -> CompletableFuture.completedFuture(Dashboard.createPage()));
-    addQuery(
+    routes.put(
         "/v1/history",
-        () -> CompletableFuture.completedFuture(AdminResponse.createJson(history.getSamples())));
+        new Route(
+            HttpMethod.GET,
+            (uri, _) -> CompletableFuture.completedFuture(history.answerQuery(uri))));
   }
 
   /** Returns whether {@code path} is a step of a backup or restore, which many others follow. */
@@ -83,21 +88,32 @@ final class AdminApi {
     return path.startsWith("/v1/backup/") || path.startsWith("/v1/restore/");
   }
 
+  static boolean isHealthCheck(String path) {
+    return path.equals("/healthz") || path.equals("/readyz");
+  }
+
+  /** The HTTP codec removes the body from the response to a HEAD request. */
+  static boolean isQuery(HttpMethod method) {
+    return method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD);
+  }
+
   /** Returns a future that never fails. */
-  CompletableFuture<AdminResponse> handleRequest(HttpMethod method, String path, byte[] body) {
+  CompletableFuture<AdminResponse> handleRequest(
+      HttpMethod method, QueryStringDecoder uri, byte[] body) {
+    String path = uri.rawPath();
     Route route = routes.get(path);
     if (route == null) {
       return CompletableFuture.completedFuture(
           AdminResponse.createError(
               HttpResponseStatus.NOT_FOUND, "unknown path; expected one of " + routes.keySet()));
     }
-    if (!route.method().equals(method)) {
+    if (!route.method().equals(isQuery(method) ? HttpMethod.GET : method)) {
       return CompletableFuture.completedFuture(
           AdminResponse.createError(
               HttpResponseStatus.METHOD_NOT_ALLOWED, path + " requires " + route.method()));
     }
     return CompletableFuture.completedFuture(body)
-        .thenCompose(route.handler())
+        .thenCompose(content -> route.handler().apply(uri, content))
         .exceptionally(AdminResponse::describeFailure);
   }
 
@@ -218,7 +234,7 @@ final class AdminApi {
   private void addDataOperations(DataOperations operations) {
     addTypedOperation("/v1/key", DataOperations.KeyRequest.class, operations::getKeyVersion);
     addTypedOperation("/v1/backup/open", DataOperations.OpenRequest.class, operations::openBackup);
-    addTransfer(
+    addPost(
         "/v1/backup/read",
         body ->
             operations
@@ -226,7 +242,7 @@ final class AdminApi {
                 .thenApply(part -> AdminResponse.createBinary(part.encodeBody())));
     addTypedOperation(
         "/v1/restore/begin", DataOperations.BeginRequest.class, operations::beginRestore);
-    addTransfer(
+    addPost(
         "/v1/restore/load",
         body ->
             operations
@@ -236,21 +252,18 @@ final class AdminApi {
         "/v1/restore/finish", DataOperations.FinishRequest.class, operations::finishRestore);
   }
 
-  private void addTransfer(
-      String path, Function<byte[], CompletableFuture<AdminResponse>> handler) {
-    routes.put(path, new Route(HttpMethod.POST, handler));
+  private void addPost(String path, Function<byte[], CompletableFuture<AdminResponse>> handler) {
+    routes.put(path, new Route(HttpMethod.POST, (_, body) -> handler.apply(body)));
   }
 
   private <T> void addTypedOperation(
       String path, Class<T> requestType, Function<T, CompletableFuture<?>> operation) {
-    routes.put(
+    addPost(
         path,
-        new Route(
-            HttpMethod.POST,
-            body ->
-                operation
-                    .apply(RequestOptions.decodeRequest(body, requestType))
-                    .thenApply(AdminResponse::createJson)));
+        body ->
+            operation
+                .apply(RequestOptions.decodeRequest(body, requestType))
+                .thenApply(AdminResponse::createJson));
   }
 
   private static AdminResponse checkReadiness(BooleanSupplier readiness) {
@@ -262,20 +275,18 @@ final class AdminApi {
   }
 
   private void addQuery(String path, Supplier<CompletableFuture<AdminResponse>> query) {
-    routes.put(path, new Route(HttpMethod.GET, _ -> query.get()));
+    routes.put(path, new Route(HttpMethod.GET, (_, _) -> query.get()));
   }
 
   private void addOperation(
       String path,
       List<String> optionNames,
       Function<RequestOptions, CompletableFuture<?>> operation) {
-    routes.put(
+    addPost(
         path,
-        new Route(
-            HttpMethod.POST,
-            body ->
-                operation
-                    .apply(new RequestOptions(body, optionNames))
-                    .thenApply(AdminResponse::createJson)));
+        body ->
+            operation
+                .apply(new RequestOptions(body, optionNames))
+                .thenApply(AdminResponse::createJson));
   }
 }

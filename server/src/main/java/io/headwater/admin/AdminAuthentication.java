@@ -8,7 +8,6 @@ import io.headwater.security.Role;
 import io.headwater.security.User;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Base64;
@@ -24,7 +23,6 @@ final class AdminAuthentication {
   static final String CHALLENGE = "Basic realm=\"Headwater\", charset=\"UTF-8\"";
 
   private static final String SCHEME = "Basic ";
-  private static final Set<String> PUBLIC_PATHS = Set.of("/healthz", "/readyz");
 
   /** The API paths of the monitor role. None of them returns keys or values. */
   private static final Set<String> MONITOR_API_PATHS = Set.of("/v1/status", "/v1/history");
@@ -58,7 +56,7 @@ final class AdminAuthentication {
 
   /** Returns the response that refuses {@code request}, or null if it is permitted. */
   @Nullable AdminResponse findRefusal(HttpRequest request, String path) {
-    if (security == null || PUBLIC_PATHS.contains(path)) {
+    if (security == null || AdminApi.isHealthCheck(path)) {
       return null;
     }
     User user = findUser(security, request.headers().get(HttpHeaderNames.AUTHORIZATION, ""));
@@ -68,7 +66,7 @@ final class AdminAuthentication {
           "expected the name and password of a user with the role admin or monitor");
     }
     boolean monitoring =
-        request.method().equals(HttpMethod.GET)
+        AdminApi.isQuery(request.method())
             && (!path.startsWith("/v1/") || MONITOR_API_PATHS.contains(path));
     return monitoring || user.role() == Role.ADMIN
         ? null

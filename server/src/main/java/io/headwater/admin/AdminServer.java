@@ -134,13 +134,14 @@ public final class AdminServer implements AutoCloseable {
     if (!request.decoderResult().isSuccess()) {
       return rejectRequest(HttpResponseStatus.BAD_REQUEST, "malformed HTTP request");
     }
-    String path = new QueryStringDecoder(request.uri()).rawPath();
+    var uri = new QueryStringDecoder(request.uri());
+    String path = uri.rawPath();
     // This check is first, because other errors describe the API.
     AdminResponse refusal = authentication.findRefusal(request, path);
     if (refusal != null) {
       return CompletableFuture.completedFuture(refusal);
     }
-    String violation = guard.findViolation(request.headers());
+    String violation = guard.findViolation(request, path);
     if (violation != null) {
       return rejectRequest(HttpResponseStatus.FORBIDDEN, violation);
     }
@@ -149,7 +150,7 @@ public final class AdminServer implements AutoCloseable {
           HttpResponseStatus.TOO_MANY_REQUESTS,
           "more than " + MAX_RUNNING_REQUESTS + " requests are running on this node");
     }
-    return api.handleRequest(request.method(), path, ByteBufUtil.getBytes(request.content()));
+    return api.handleRequest(request.method(), uri, ByteBufUtil.getBytes(request.content()));
   }
 
   private static CompletableFuture<AdminResponse> rejectRequest(

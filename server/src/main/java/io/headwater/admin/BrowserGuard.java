@@ -2,6 +2,7 @@ package io.headwater.admin;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.NetUtil;
 import java.util.List;
 import java.util.Locale;
@@ -22,8 +23,13 @@ final class BrowserGuard {
     this.hostNames = hostNames;
   }
 
-  /** Returns why a request with {@code headers} must be rejected, or null. */
-  @Nullable String findViolation(HttpHeaders headers) {
+  /** Returns why {@code request} for {@code path} must be rejected, or null. */
+  @Nullable String findViolation(HttpRequest request, String path) {
+    if (AdminApi.isHealthCheck(path)) {
+      // A load balancer sends its own host name, and the response holds no data.
+      return null;
+    }
+    HttpHeaders headers = request.headers();
     String authority = headers.get(HttpHeaderNames.HOST, "localhost").toLowerCase(Locale.ROOT);
     String host = authority.replaceFirst(":[0-9]*$", "");
     if (!host.equals("localhost")
@@ -37,6 +43,9 @@ final class BrowserGuard {
     boolean sameOrigin =
         (origin == null || origin.equalsIgnoreCase(scheme + "://" + authority))
             && (fetchSite.equals("none") || fetchSite.equals("same-origin"));
-    return sameOrigin ? null : "cross-origin requests are not allowed";
+    // A page that links to the dashboard cannot read it. A frame has another destination.
+    boolean followedLink =
+        path.equals("/") && headers.contains("Sec-Fetch-Dest", "document", /* ignoreCase= */ true);
+    return sameOrigin || followedLink ? null : "cross-origin requests are not allowed";
   }
 }

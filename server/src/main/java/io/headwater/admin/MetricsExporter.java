@@ -156,6 +156,11 @@ final class MetricsExporter {
         "Partitions whose leader did not answer",
         labels,
         status.unavailablePartitions().size());
+    samples.addGauge(
+        "refusing_nodes",
+        "Nodes that refuse the connections of this node",
+        labels,
+        (double) status.nodes().stream().filter(node -> node.refusal() != null).count());
     samples.addGauge("unreachable_nodes", "Nodes that did not answer", labels, (double) downCount);
   }
 
@@ -213,6 +218,8 @@ final class MetricsExporter {
   }
 
   private static void addNode(Samples samples, Labels labels, SiteStatus.NodeReport report) {
+    samples.addFlag(
+        "node_version", "The node's release", labels.add("version", report.version()), true);
     samples.addGauge(
         "node_leaders", "Partitions that the node leads", labels, report.leaderCount());
     samples.addGauge("node_replicas", "Replicas on the node", labels, report.replicaCount());

@@ -2,6 +2,8 @@ package io.headwater.admin;
 
 import io.headwater.cluster.SiteOperations;
 import io.headwater.cluster.SiteStatus;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -22,17 +24,25 @@ final class StatusHistory {
       Map<String, Long> sentBitsPerSecond,
       Map<String, Long> receivedBitsPerSecond) {}
 
-  /** The response to {@code /v1/history}, oldest sample first. */
-  record Samples(List<Sample> samples) {}
+  /**
+   * The response to {@code /v1/history}.
+   *
+   * @param startMillis identifies the history, which a restart of the node replaces
+   * @param nextIndex the value of {@code from} that selects only later samples
+   * @param samples oldest first
+   */
+  record Samples(long startMillis, long nextIndex, List<Sample> samples) {}
 
   private record LinkId(String node, String remoteSite) {}
 
   private static final long SAMPLE_PERIOD_SECONDS = 2;
   private static final int MAX_SAMPLES = 900;
 
+  private final long startMillis = System.currentTimeMillis();
   private final Deque<Sample> samples = new ArrayDeque<>();
   private Map<LinkId, SiteStatus.Link> previousLinks = Map.of();
   private long previousNanos;
+  private long nextIndex;
 
   /** Samples until {@code scheduler} stops. A request that fails leaves a gap. */
   void startSampling(SiteOperations operations, ScheduledExecutorService scheduler) {
@@ -51,8 +61,16 @@ final class StatusHistory {
             TimeUnit.SECONDS);
   }
 
-  synchronized Samples getSamples() {
-    return new Samples(List.copyOf(samples));
+  /** Returns the samples from the index in the parameter {@code from} of {@code uri}, or all. */
+  synchronized AdminResponse answerQuery(QueryStringDecoder uri) {
+    String fromIndex = uri.parameters().getOrDefault("from", List.of("0")).getFirst();
+    if (!fromIndex.matches("[0-9]{1,18}")) {
+      return AdminResponse.createError(
+          HttpResponseStatus.BAD_REQUEST, "from must be the next_index of an earlier response");
+    }
+    long skippedCount = Math.max(0, Long.parseLong(fromIndex) - (nextIndex - samples.size()));
+    return AdminResponse.createJson(
+        new Samples(startMillis, nextIndex, samples.stream().skip(skippedCount).toList()));
   }
 
   private synchronized void addSample(SiteStatus status, long timeMillis, long nanos) {
@@ -72,6 +90,7 @@ final class StatusHistory {
     previousLinks = links;
     previousNanos = nanos;
     samples.add(sample);
+    nextIndex++;
     if (samples.size() > MAX_SAMPLES) {
       samples.remove();
     }

@@ -10,6 +10,7 @@ import io.headwater.replication.ReplicationControl.NotLeaderException;
 import io.headwater.replication.ReplicationControl.VerifyResult;
 import io.headwater.replication.ReplicationStatus;
 import io.headwater.replication.TakeoverStatus;
+import io.headwater.runtime.Release;
 import io.headwater.storage.StoreStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +118,7 @@ final class Procedures {
         node.getReplicas().values().stream().map(HostedReplica::getRaftGroup).toList();
     StoreStatus store = node.getStoreStatus();
     return new NodeReport(
+        Release.VERSION,
         (int) groups.stream().filter(this::isLocalLeader).count(),
         groups.size(),
         (int) groups.stream().filter(group -> group.getStatus().recovering()).count(),

@@ -1,6 +1,7 @@
 package io.headwater.cluster;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.headwater.link.LinkFailure;
 import io.headwater.link.TrafficTotals;
 import io.headwater.replication.ReplicationStatus.State;
 import io.headwater.replication.UnresolvedWrite;
@@ -131,13 +132,16 @@ public record SiteStatus(
   /**
    * One node of the site.
    *
+   * @param refusal why the node refuses the connections of the node that was asked, or null
    * @param report null if the node did not answer
    */
   public record Node(
       String name,
       String zone,
       String clientAddress,
+      String adminAddress,
       boolean reachable,
+      @Nullable String refusal,
       @JsonUnwrapped @Nullable NodeReport report) {}
 
   /**
@@ -151,6 +155,7 @@ public record SiteStatus(
    *     io.headwater.storage.StoreStatus}
    */
   public record NodeReport(
+      String version,
       int leaderCount,
       int replicaCount,
       int recoveringReplicaCount,
@@ -168,12 +173,14 @@ public record SiteStatus(
   /**
    * One node's connection to another site. The counters start with the node's process.
    *
+   * @param failure why the node cannot connect, if it knows
    * @param saturated whether the link's capacity or the configured cap holds data back
    * @param relay the site that relays this node's packets, or null if they go direct
    */
   public record Link(
       String site,
       boolean connected,
+      @Nullable LinkFailure failure,
       long bytesSent,
       long bytesReceived,
       long queuedBytes,

@@ -156,12 +156,15 @@ final class StatusCollector {
     List<SiteStatus.Node> nodes = new ArrayList<>();
     for (Topology.Node node : directory.getTopology().nodes()) {
       NodeReport report = nodeResults.values().get(node.nodeId());
+      Member member = document.members().get(nodes.size());
       nodes.add(
           new SiteStatus.Node(
               node.name(),
-              document.members().get(nodes.size()).zone(),
+              member.zone(),
               new Address(node.clientHost(), node.clientPort()).toString(),
+              context.resolveAddresses(member).admin().toString(),
               report != null,
+              report == null ? context.network().findRefusal(node.nodeId()) : null,
               report));
     }
     lastStatus =

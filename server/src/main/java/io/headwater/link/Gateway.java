@@ -3,8 +3,8 @@ package io.headwater.link;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.link.LinkProtocol.Handshake;
-import io.headwater.transport.LogText;
 import io.headwater.transport.Network;
+import io.headwater.transport.Refusals;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +89,7 @@ final class Gateway {
         inbound = new InboundConnection(node, site, dispatcher, connection, handshake);
         inbound.reportRelayCredits();
       } catch (MalformedDataException exception) {
-        sendHandshakeReply(LogText.escape(String.valueOf(exception.getMessage())));
+        sendHandshakeReply(Refusals.explainRefusal(String.valueOf(exception.getMessage())));
         close();
       }
     }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
  * This node's traffic with one other site. Counters start at zero with the process. Received
  * traffic is what this node handled as a gateway.
  *
+ * @param failure null while connected, and until an attempt to connect has failed
  * @param gatewayAddress the node that this node sends to; empty while disconnected
  * @param relaySite the site that relays this node's packets, or null if they go direct; the
  *     gateway, queue, delays and rate are then those of the connection to that site
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record LinkStatistics(
     boolean connected,
+    @Nullable LinkFailure failure,
     String gatewayAddress,
     @Nullable String relaySite,
     long bytesSent,

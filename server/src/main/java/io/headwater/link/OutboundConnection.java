@@ -3,8 +3,8 @@ package io.headwater.link;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.link.LinkProtocol.Status;
-import io.headwater.transport.LogText;
 import io.headwater.transport.Network;
+import io.headwater.transport.Refusals;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -216,7 +216,7 @@ final class OutboundConnection implements Network.Listener {
   private void handleHandshakeReply(String refusal) {
     if (!refusal.isEmpty()) {
       close();
-      owner.onFailed(this, LogText.escape(refusal), /* refused= */ true);
+      owner.onFailed(this, Refusals.explainRefusal(refusal), /* refused= */ true);
       return;
     }
     accepted = true;

@@ -3,7 +3,10 @@ package io.headwater.link;
 import io.headwater.codec.FrameEncoder;
 import io.headwater.link.SiteLink.Traffic;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -47,12 +50,14 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
   private volatile PathState pathState = PathState.DISCONNECTED;
   private volatile Map<String, RelayCredit> relayCredits = Map.of();
   private volatile boolean relayAccepted;
+  private volatile @Nullable LinkFailure failure;
   private volatile double bytesPerSecond;
   private @Nullable FramePump pump;
 
   /** A connection to a better gateway, which takes over once {@link #pump} is flushed. */
   private @Nullable OutboundConnection successor;
 
+  private final Map<String, LinkFailure> failuresByAddress = new TreeMap<>();
   private String lastRefusal = "";
   private long ratePeriodStartNanos;
   private long ratePeriodStartBytes;
@@ -125,6 +130,11 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
 
   long getQueuedBytes() {
     return queue.getBytes();
+  }
+
+  /** Returns the failure of the gateway that answered best, or null while connected. */
+  @Nullable LinkFailure getFailure() {
+    return failure;
   }
 
   PathState getPathState() {
@@ -239,6 +249,8 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
   @Override
   public void onAccepted(OutboundConnection connection) {
     dialer.cancelAttempts(connection);
+    failuresByAddress.clear();
+    failure = null;
     lastRefusal = "";
     if (pump == null) {
       activateConnection(connection);
@@ -265,6 +277,12 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
   @Override
   public void onFailed(OutboundConnection connection, String cause, boolean refused) {
     dialer.removeAttempt(connection);
+    if (pump == null) {
+      failuresByAddress.keySet().retainAll(site.getAddresses());
+      failuresByAddress.put(connection.getAddress(), LinkFailure.classifyFailure(cause, refused));
+      failure =
+          Collections.max(failuresByAddress.values(), Comparator.comparing(LinkFailure::kind));
+    }
     if (refused && lastRefusal.isEmpty()) {
       lastRefusal = cause;
       LOGGER.warn("{} refused the link connection: {}", connection.getAddress(), cause);

@@ -88,6 +88,7 @@ final class RoutedLink implements SiteLink {
     long nowNanos = node.clock().getNanoTime();
     return new LinkStatistics(
         link.isConnected(),
+        link.getFailure(),
         state.gatewayAddress(),
         link.equals(direct) ? null : link.getSiteName(),
         site.sent().linkBytes.get(),

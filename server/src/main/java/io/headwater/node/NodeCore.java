@@ -236,6 +236,7 @@ public final class NodeCore implements KeyValueService {
     return new SiteStatus.Link(
         remoteSite,
         statistics.connected(),
+        statistics.failure(),
         statistics.bytesSent(),
         statistics.bytesReceived(),
         statistics.queuedBytes(),

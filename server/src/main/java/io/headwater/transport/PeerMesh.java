@@ -50,6 +50,7 @@ public final class PeerMesh implements PeerNetwork {
   private final Map<Channel, AtomicLong> submittedBytes = new EnumMap<>(Channel.class);
   private final Map<Integer, Peer> peers = new LinkedHashMap<>();
   private final Set<InboundConnection> inboundConnections = new LinkedHashSet<>();
+  private final Map<Integer, String> refusals = new ConcurrentHashMap<>();
   private final SiteGuard siteGuard = new SiteGuard();
   private volatile Supplier<byte[]> queryResponder = () -> new byte[0];
   private volatile int highestRefusedNodeId = -1;
@@ -91,6 +92,12 @@ public final class PeerMesh implements PeerNetwork {
   /** Returns the highest identifier of a node that connected without being a peer, or -1. */
   public int getHighestRefusedNodeId() {
     return highestRefusedNodeId;
+  }
+
+  /** Returns why {@code nodeId} refused the last connection of this node, or null if it did not. */
+  public @Nullable String findRefusal(int nodeId) {
+    String refusal = refusals.getOrDefault(nodeId, "");
+    return refusal.isEmpty() ? null : refusal;
   }
 
   public SiteGuard getSiteGuard() {
@@ -176,7 +183,8 @@ public final class PeerMesh implements PeerNetwork {
               () ->
                   new PeerHandshake(siteName, localNodeId, nodeId, channel, siteGuard.getSiteId()),
               MAX_QUEUED_BYTES,
-              () -> siblings.forEach(PeerSender::closeIfIdle));
+              () -> siblings.forEach(PeerSender::closeIfIdle),
+              refusal -> refusals.put(nodeId, refusal));
       peer.senders.put(channel, sender);
     }
     sender.send(message);
@@ -190,6 +198,7 @@ public final class PeerMesh implements PeerNetwork {
   }
 
   private void closePeer(int nodeId) {
+    refusals.remove(nodeId);
     Peer peer = peers.remove(nodeId);
     if (peer != null) {
       peer.senders.values().forEach(PeerSender::close);
@@ -246,7 +255,7 @@ public final class PeerMesh implements PeerNetwork {
           deliverMessage(accepted.senderNodeId(), accepted.channel(), message);
         }
       } catch (MalformedDataException exception) {
-        String cause = LogText.escape(String.valueOf(exception.getMessage()));
+        String cause = Refusals.explainRefusal(String.valueOf(exception.getMessage()));
         if (accepted == null) {
           // The other node logs the refusal once; it retries too often to log it here.
           connection.send(new ByteWriter().writeString(cause).toByteArray());

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class PeerQuery implements Network.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerQuery.class);
   private static final int MAGIC = 0x48575051;
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final String address;
@@ -93,7 +93,7 @@ final class PeerQuery implements Network.Listener {
       LOGGER.warn(
           "the query to {} failed: {}",
           address,
-          LogText.escape(String.valueOf(exception.getMessage())));
+          Refusals.explainRefusal(String.valueOf(exception.getMessage())));
       // The timeout ends the query, which limits the rate of these warnings.
       connection.close();
     }

@@ -6,6 +6,7 @@ import io.headwater.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +40,10 @@ final class PeerSender implements Network.Listener {
   private final Supplier<PeerHandshake> handshake;
   private final long maxQueuedBytes;
   private final Runnable onConnectionLost;
+
+  /** Gets the outcome of each attempt: its refusal, or an empty string. */
+  private final Consumer<String> refusalListener;
+
   private final List<byte[]> waitingMessages = new ArrayList<>();
   private Network.@Nullable Connection connection;
   private long waitingBytes;
@@ -57,7 +62,9 @@ final class PeerSender implements Network.Listener {
       String address,
       Supplier<PeerHandshake> handshake,
       long maxQueuedBytes,
-      Runnable onConnectionLost) {
+      Runnable onConnectionLost,
+      Consumer<String> refusalListener) {
+    this.refusalListener = refusalListener;
     this.onConnectionLost = onConnectionLost;
     this.network = network;
     this.scheduler = scheduler;
@@ -121,7 +128,8 @@ final class PeerSender implements Network.Listener {
           largestUnacknowledgedBytes = 0;
         }
       } else if (connection != null) {
-        handleHandshakeReply(connection, new ByteReader(message).readString());
+        handleHandshakeReply(
+            connection, Refusals.explainRefusal(new ByteReader(message).readString()));
       }
     } catch (MalformedDataException exception) {
       onClose("malformed reply: " + exception.getMessage());
@@ -139,6 +147,11 @@ final class PeerSender implements Network.Listener {
           cause);
       onConnectionLost.run();
     }
+    refusalListener.accept("");
+    closeAndRetry();
+  }
+
+  private void closeAndRetry() {
     close();
     backingOff = true;
     scheduler.schedule(
@@ -170,11 +183,12 @@ final class PeerSender implements Network.Listener {
       waitingBytes = 0;
     } else {
       if (!refusal.equals(lastRefusal)) {
-        LOGGER.warn("{} refused the peer connection: {}", address, LogText.escape(refusal));
+        LOGGER.warn("{} refused the peer connection: {}", address, refusal);
       }
-      onClose(refusal);
+      closeAndRetry();
     }
     lastRefusal = refusal;
+    refusalListener.accept(refusal);
   }
 
   private void transmit(Network.Connection connection, byte[] message) {

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
+import io.headwater.runtime.Release;
 import io.headwater.transport.LoopbackAddresses;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -135,6 +136,26 @@ class NodeTest {
         .contains("\"role\":\"source\"", "\"epoch\":1");
     assertThat(sendHttp("GET /metrics", "Host: 127.0.0.1", ""))
         .contains("headwater_node_leaders{node=\"a-1\",site=\"a\"} 4.0", "jvm_memory_used_bytes");
+  }
+
+  @Test
+  void adminApiAnswersLoadBalancersAndFollowedLinks() throws IOException {
+    startReadyNode();
+    String crossSite = "Host: localhost\r\nSec-Fetch-Site: cross-site\r\nSec-Fetch-Dest: ";
+
+    for (String path : List.of("/healthz", "/readyz")) {
+      assertThat(sendHttp("GET " + path, "Host: balancer.example", "")).contains(" 200 ");
+      assertThat(sendHttp("HEAD " + path, "Host: balancer.example", ""))
+          .contains(" 200 ")
+          .endsWith("\r\n\r\n");
+    }
+    assertThat(sendHttp("GET /", crossSite + "document", "")).startsWith("HTTP/1.1 200 ");
+    assertThat(sendHttp("GET /", crossSite + "iframe", "")).contains(" 403 ");
+    assertThat(sendHttp("GET /v1/status", crossSite + "document", "")).contains(" 403 ");
+    assertThat(sendHttp("HEAD /v1/promote", "Host: localhost", "")).contains(" 405 ");
+    assertThat(sendHttp("GET /v1/history?from=x", "Host: localhost", "")).contains(" 400 ");
+    assertThat(sendHttp("GET /metrics", "Host: localhost", ""))
+        .contains("headwater_node_version{node=\"a-1\",site=\"a\",version=\"" + Release.VERSION);
   }
 
   @Test

@@ -1,0 +1,125 @@
+package io.headwater.node;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.cluster.SiteStatus;
+import io.headwater.config.Addresses;
+import io.headwater.config.NodeConfig;
+import io.headwater.runtime.Release;
+import io.headwater.runtime.Scheduler;
+import io.headwater.simulation.SimulatedProcess;
+import io.headwater.transport.Network;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** The other end behaves as release 0.1.0, whose handshakes have version 1. */
+class IncompatibleReleaseTest {
+  private static final String OUTBOUND_REFUSAL =
+      "Headwater " + Release.VERSION + " cannot connect to a node of Headwater 0.1.0";
+
+  private final CoreDeployment deployment = CoreDeployment.startThreeSites(1);
+
+  @Test
+  void refusesConnectionsOfTheEarlierRelease() {
+    var addresses = getAddresses("a-1");
+
+    assertThat(
+            List.of(
+                sendHandshake(addresses.peer().toString(), "HWPR"),
+                sendHandshake(addresses.peer().toString(), "HWPQ"),
+                sendHandshake(addresses.link().toString(), "HWLK")))
+        .allSatisfy(
+            refusal ->
+                assertThat(refusal)
+                    .contains(
+                        "Headwater 0.1.0 cannot connect to a node of Headwater "
+                            + Release.VERSION));
+  }
+
+  @Test
+  void statusNamesNodeOfTheEarlierReleaseUntilItIsUpgraded() {
+    SimulatedProcess earlierNode = startEarlierRelease("a-2");
+
+    SiteStatus status =
+        deployment.waitForStatus("a-1", current -> current.nodes().get(1).refusal() != null);
+    assertThat(status.nodes().get(1).refusal()).contains(OUTBOUND_REFUSAL);
+
+    earlierNode.crash();
+    deployment.waitForStatus("a-1", current -> current.nodes().get(1).refusal() == null);
+    deployment.startNode("a-2");
+    status = deployment.waitForStatus("a-1", current -> current.nodes().get(1).reachable());
+    assertThat(status.nodes().get(1).report().version()).isEqualTo(Release.VERSION);
+  }
+
+  @Test
+  void statusNamesSiteOfTheEarlierRelease() {
+    deployment.configs.getNodeNames("b").forEach(this::startEarlierRelease);
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+
+    SiteStatus status = deployment.getStatus("a-1");
+    assertThat(status.nodes().getFirst().report().links().getFirst().failure().cause())
+        .contains(OUTBOUND_REFUSAL);
+  }
+
+  private Addresses getAddresses(String node) {
+    return NodeConfig.parse(deployment.getConfigText(node), Path.of("/node.toml"))
+        .getLocalNode()
+        .addresses();
+  }
+
+  private SimulatedProcess startEarlierRelease(String node) {
+    deployment.crashNode(node);
+    var process = new SimulatedProcess(deployment.simulator, node);
+    Network network = deployment.network.attach(process);
+    network.listen(
+        getAddresses(node).peer().toString(),
+        process.createScheduler(),
+        connection -> refuseHandshake(connection, "peer"));
+    network.listen(
+        getAddresses(node).link().toString(),
+        process.createScheduler(),
+        connection -> refuseHandshake(connection, "link"));
+    return process;
+  }
+
+  private static Network.Listener refuseHandshake(Network.Connection connection, String protocol) {
+    return new MessageListener(
+        handshake -> {
+          String refusal =
+              "%s handshake has format version %d; expected 1".formatted(protocol, handshake[4]);
+          connection.send(new ByteWriter().writeString(refusal).toByteArray());
+        });
+  }
+
+  private String sendHandshake(String address, String magic) {
+    var process = new SimulatedProcess(deployment.simulator, magic);
+    Scheduler scheduler = process.createScheduler();
+    var refusal = new CompletableFuture<String>();
+    var listener =
+        new MessageListener(reply -> refusal.complete(new ByteReader(reply).readString()));
+    Network network = deployment.network.attach(process);
+    scheduler.execute(
+        () ->
+            network
+                .connect(address, scheduler, listener)
+                .send((magic + "\1").getBytes(ISO_8859_1)));
+    return deployment.awaitResult(refusal);
+  }
+
+  private record MessageListener(Consumer<byte[]> receiver) implements Network.Listener {
+    @Override
+    public void onMessage(byte[] message) {
+      receiver.accept(message);
+    }
+
+    @Override
+    public void onClose(String cause) {}
+  }
+}
