@@ -45,12 +45,6 @@ public final class StagedView implements PartitionView {
   }
 
   @Override
-  public byte @Nullable [] getRecord(Key key) {
-    KeyState state = getState(key);
-    return state == null ? null : state.record();
-  }
-
-  @Override
   public @Nullable KeyMetadata getMetadata(Key key) {
     StagedChange change = findChange(key);
     return change == null ? snapshot.getMetadata(key) : change.metadata();

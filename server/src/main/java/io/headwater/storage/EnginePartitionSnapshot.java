@@ -27,12 +27,6 @@ final class EnginePartitionSnapshot extends AbstractPartitionView implements Par
   }
 
   @Override
-  public byte @Nullable [] getRecord(Key key) {
-    KeyState state = getState(key);
-    return state == null ? null : state.record();
-  }
-
-  @Override
   public @Nullable KeyMetadata getMetadata(Key key) {
     return snapshot.view.getMetadata(key);
   }

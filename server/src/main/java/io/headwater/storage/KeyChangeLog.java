@@ -79,6 +79,7 @@ final class KeyChangeLog {
       writer.writeBytes(record);
     }
     checkpointBytes += earlier == null ? MUTATION_BYTES + key.getBytes().length : 0;
+    checkpointBytes += patch != null ? patch.length : record != null ? record.length : 0;
     index.putAddress(key.getHash(), arena.appendBytes(writer));
   }
 

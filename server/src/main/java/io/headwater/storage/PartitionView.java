@@ -47,7 +47,10 @@ public interface PartitionView {
   /**
    * Returns the record of {@code key}, or null. Unlike {@link #getState}, it seeks no tombstone.
    */
-  byte @Nullable [] getRecord(Key key);
+  default byte @Nullable [] getRecord(Key key) {
+    KeyState state = getState(key);
+    return state == null ? null : state.record();
+  }
 
   @Nullable KeyMetadata getMetadata(Key key);
 

@@ -127,13 +127,12 @@ final class WriteBuffer implements EngineView {
   /** Returns the size of the active and the frozen changes. */
   long getHeapBytes() {
     Frozen frozen = state.frozen;
-    long rowBytes = indexRows.getHeapBytes() + queueRows.getHeapBytes();
-    return keyLog.getHeapBytes() + rowBytes + (frozen == null ? 0 : frozen.heapBytes);
+    return keyLog.getHeapBytes() + getRowBytes() + (frozen == null ? 0 : frozen.heapBytes);
   }
 
   /** Returns about how much heap the checkpoint of the active changes needs beside them. */
   long getCheckpointBytes() {
-    return keyLog.getCheckpointBytes();
+    return keyLog.getCheckpointBytes() + getRowBytes();
   }
 
   byte @Nullable [] getHeader() {
@@ -195,6 +194,10 @@ final class WriteBuffer implements EngineView {
     SharedSnapshot stored =
         current.frozen == null ? new SharedSnapshot(engine) : current.frozen.stored.addReference();
     return new Snapshot(current, createView(current, stored.snapshot), stored);
+  }
+
+  private long getRowBytes() {
+    return indexRows.getHeapBytes() + queueRows.getHeapBytes();
   }
 
   private BufferedView createView(State source, EngineView stored) {

@@ -101,7 +101,8 @@ class WriteBufferTest {
       writeRecord(store, createKey(index), index + 1, createRecord(index, PAYLOAD_BYTES));
       long writtenCount =
           writtenMutations.stream().filter(mutation -> mutation.family() == Family.RECORDS).count();
-      assertThat((index + 1 - writtenCount) * PAYLOAD_BYTES).isLessThan(2 * BUFFER_BYTES);
+      assertThat((index + 1 - writtenCount) * PAYLOAD_BYTES)
+          .isLessThan(2 * scheduler.getCheckpointBytes());
     }
     assertThat(backgroundTasks).hasSize(1);
   }
