@@ -12,7 +12,9 @@ written once) and about 3 µs (copying and hashing 3 KB, and one index update).
 
 ## Method
 
-`StorageBenchmark` (in the test tree) applies `GameWorkload` as a follower does: read, apply the delta,
+[write-back.md](write-back.md) later replaced the write-through cache and leveled compaction.
+
+`StorageBenchmark` (in the test tree of 442d25f) applies `GameWorkload` as a follower does: read, apply the delta,
 hash, write the key and a queue row, trim the queue, purge tombstones. Batches hold 2 keys. Unless
 stated, it runs a quarter of a benchmark node: 500,000 keys (1.3 GB), 75,000 of them active, 1,280 MiB
 for storage, and 3 million writes, of which the last 2 million count. CPU is the writing thread plus
