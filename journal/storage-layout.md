@@ -119,7 +119,9 @@ compaction bytes, and uncached reads to dominate.
   request and did not resume while any was queued. Flushes now wait for the disk. `FullDiskTest` covers
   both.
 
-## Known limit
+## Corrupt files in a shared database
+
+This section describes store format 1. [storage-unit.md](storage-unit.md) replaces it, and the recovery from a full disk above.
 
 A corrupt block fails only the reads that touch it, and that replica is replaced. But the file stays.
 Once the site is healthy, the node restarts itself, sets the database aside and refills every

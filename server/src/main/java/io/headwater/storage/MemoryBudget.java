@@ -8,6 +8,9 @@ package io.headwater.storage;
 record MemoryBudget(long totalBytes) {
   static final long MIN_BYTES = 32L << 20;
 
+  /** What an open database needs without any cached data (journal/storage-unit.md). */
+  private static final long DATABASE_BYTES = 700 << 10;
+
   /**
    * The allocator keeps the peak of the memtables beyond this budget (journal/cpu-assignment.md).
    */
@@ -18,6 +21,12 @@ record MemoryBudget(long totalBytes) {
       throw new IllegalArgumentException(
           "storage memoryBytes=%d must be at least %d".formatted(totalBytes, MIN_BYTES));
     }
+  }
+
+  /** Returns the budget without the fixed cost of {@code replicaCount} databases. */
+  MemoryBudget subtractDatabases(int replicaCount) {
+    return new MemoryBudget(
+        Math.max(MIN_BYTES, totalBytes - Math.min(totalBytes / 2, replicaCount * DATABASE_BYTES)));
   }
 
   /** Returns the size of RocksDB's cache, which indexes and filters are charged to. */

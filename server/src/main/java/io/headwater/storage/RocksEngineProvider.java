@@ -77,7 +77,7 @@ public final class RocksEngineProvider implements EngineProvider {
    */
   RocksEngineProvider(Config config, RocksOptions.Adjuster adjuster) {
     this.config = config;
-    budget = new MemoryBudget(config.memoryBytes);
+    budget = new MemoryBudget(config.memoryBytes).subtractDatabases(config.replicaCount);
     RocksFiles.runOnDirectory(
         config.directory,
         () -> {

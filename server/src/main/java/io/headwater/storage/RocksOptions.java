@@ -21,6 +21,7 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -87,6 +88,7 @@ final class RocksOptions implements AutoCloseable {
   /** While deleted files exceed this share of the live ones, further files are removed at once. */
   private static final double MAX_TRASH_RATIO = 1;
 
+  private static final long MIN_ARENA_BLOCK_BYTES = 8 << 10;
   private static final long MIN_BASE_LEVEL_BYTES = 4L << 20;
 
   /** Between the two values of the allocator's {@code mmap_threshold} in {@code NodeJvmOptions}. */
@@ -134,6 +136,7 @@ final class RocksOptions implements AutoCloseable {
             .setEnableWriteThreadAdaptiveYield(false)
             .setAvoidUnnecessaryBlockingIO(true)
             .setAllowFAllocate(false)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setStatsDumpPeriodSec(0)
             .setStatsPersistPeriodSec(0)
             .setMaxManifestFileSize(4 << 20)
@@ -208,7 +211,10 @@ final class RocksOptions implements AutoCloseable {
     ColumnFamilyOptions options =
         addResource(new ColumnFamilyOptions())
             .setWriteBufferSize(memtableBytes)
-            .setArenaBlockSize(Math.min(memtableBytes / 16, ARENA_BLOCK_BYTES))
+            // Each memtable of each partition wastes part of a block.
+            .setArenaBlockSize(
+                Math.clamp(
+                    memtableBytes / replicaCount / 8, MIN_ARENA_BLOCK_BYTES, ARENA_BLOCK_BYTES))
             // With more, RocksDB would delay writes before it stops them.
             .setMaxWriteBufferNumber(3)
             // About the size of the flushes that one compaction of level 0 merges.
