@@ -40,12 +40,10 @@ final class OfferReader {
     this.state = ReplicationState.decodeState(context.getReplica().getAppliedReplicationState());
     this.sourceHistory = sourceHistory;
     this.commonPrefix = state.history.findCommonPrefix(sourceHistory);
-    // An unfinished reset leaves data that the operator has discarded, perhaps another
-    // deployment's.
-    boolean resetting = state.resetId != 0 && !state.seeded;
+    // The partial data of a first fullsync or a reset is not offered while no client can read it.
     boolean mayOffer =
         !state.history.isEmpty()
-            && !resetting
+            && (state.seeded || context.getReplica().isServing())
             && !state.restorePending
             && state.history.getLastEpoch() != sourceHistory.getLastEpoch();
     PartitionState applied = context.getAppliedState();
