@@ -52,12 +52,17 @@ public final class NodeJvmOptions {
   public static List<String> createOptions(NodeConfig config) {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
     // The rest of node.memory is for RocksDB, network buffers and the JVM itself.
-    options.add("-Xmx" + ((config.node().memoryBytes() / 3) >> 20) + "m");
+    options.add("-Xmx" + (config.node().getHeapBytes() >> 20) + "m");
     // Pauses stay below a millisecond, and the read latency target is 10 ms at p99.
     options.add("-XX:+UseZGC");
     options.add("-XX:+UseCompactObjectHeaders");
-    // Request threads would take the page faults when the heap grows again.
-    options.add("-XX:-ZUncommit");
+    // Request threads would take the page faults when the heap grows again, so only a node whose
+    // heap
+    // can exceed its share of node.memory returns pages.
+    options.add(
+        config.node().getHeapBytes() > config.node().memoryBytes() / 3
+            ? "-XX:ZUncommitDelay=10"
+            : "-XX:-ZUncommit");
 
     // Collects early, so that a burst of allocation, as at the start of a catch-up, does not stall.
     options.add("-XX:SoftMaxHeapSize=" + ((config.node().memoryBytes() / 5) >> 20) + "m");

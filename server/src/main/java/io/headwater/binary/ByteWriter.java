@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A growable output buffer. Fixed-width integers are big-endian; varints are LEB128. */
 public final class ByteWriter {
+  private static final int MAX_DOUBLED_BYTES = 1 << 20;
+
   static final VarHandle INT_VIEW =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   static final VarHandle LONG_VIEW =
@@ -141,7 +143,10 @@ public final class ByteWriter {
 
   private void reserveCapacity(int count) {
     if (count > buffer.length - length) {
-      buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(length, count), 2 * buffer.length));
+      int required = Math.addExact(length, count);
+      // A few bytes after a large record must not double the buffer.
+      int capacity = required > MAX_DOUBLED_BYTES ? required + required / 4 : 2 * buffer.length;
+      buffer = Arrays.copyOf(buffer, Math.max(required, capacity));
     }
   }
 }

@@ -12,6 +12,13 @@ import java.util.List;
  */
 public record Packet(
     int partition, long sessionId, long offset, byte[] control, List<Statement> statements) {
+  /** The objects of a {@link Statement} and its key. */
+  private static final long HEAP_BYTES_PER_STATEMENT = 200;
+
+  public long estimateHeapBytes() {
+    return estimateBytes() + HEAP_BYTES_PER_STATEMENT * (1 + statements.size());
+  }
+
   /** Returns the approximate uncompressed size, for flow control. */
   public long estimateBytes() {
     long bytes = 16L + control.length;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.headwater.binary.ByteWriter;
+import io.headwater.runtime.LargeAllocations;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplyWriter {
   public static final int MAX_REPLY_BYTES = 64 << 20;
 
+  private static final int INITIAL_BYTES = 24;
   private static final int MIN_REFERENCED_BYTES = 256;
 
   /** Receives the encoded reply in pieces. */
@@ -27,7 +29,7 @@ public final class ReplyWriter {
   private record Reference(int bufferOffset, byte[] source, int offset, int length) {}
 
   private final boolean resp3;
-  private final ByteWriter buffer = new ByteWriter(24);
+  private ByteWriter buffer = new ByteWriter(INITIAL_BYTES);
   private @Nullable List<Reference> references;
   private int referencedBytes;
 
@@ -43,12 +45,19 @@ public final class ReplyWriter {
     return buffer.getLength() + referencedBytes;
   }
 
+  /** Returns the length plus the unused capacity. */
+  public int getHeapBytes() {
+    return buffer.getBuffer().length + referencedBytes;
+  }
+
   public boolean isError() {
     return buffer.getLength() > 0 && buffer.getBuffer()[0] == '-';
   }
 
   public void clear() {
-    buffer.clear();
+    if (buffer.getLength() > 0) {
+      buffer = new ByteWriter(INITIAL_BYTES);
+    }
     references = null;
     referencedBytes = 0;
   }
@@ -68,7 +77,7 @@ public final class ReplyWriter {
   /** Appends all of {@code reply} as an element of an aggregate. */
   public void writeReply(ReplyWriter reply) {
     requireCapacity(reply.getLength());
-    reply.copyTo(buffer::writeBytes);
+    reply.copyTo(this::copyBytes);
   }
 
   public void writeOk() {
@@ -134,7 +143,7 @@ public final class ReplyWriter {
       references.add(new Reference(buffer.getLength(), source, offset, length));
       referencedBytes += length;
     } else {
-      buffer.writeBytes(source, offset, length);
+      copyBytes(source, offset, length);
     }
     writeLineEnd();
   }
@@ -175,6 +184,13 @@ public final class ReplyWriter {
     if (length > MAX_REPLY_BYTES - getLength()) {
       throw CommandException.createSizeError("reply", (long) getLength() + length, MAX_REPLY_BYTES);
     }
+  }
+
+  private void copyBytes(byte[] source, int offset, int length) {
+    if (buffer.getLength() + length > buffer.getBuffer().length) {
+      LargeAllocations.announceBytes((long) buffer.getLength() + length);
+    }
+    buffer.writeBytes(source, offset, length);
   }
 
   private void writeHeader(char type, long value) {

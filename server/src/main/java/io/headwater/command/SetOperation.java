@@ -1,6 +1,6 @@
 package io.headwater.command;
 
-import io.headwater.keyspace.KeyValueService;
+import io.headwater.runtime.LargeAllocations;
 import java.util.NavigableMap;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.IntFunction;
@@ -87,9 +87,9 @@ enum SetOperation {
   }
 
   static void requireWorkingSetSize(long byteCount) {
-    if (byteCount > KeyValueService.MAX_OPERATION_BYTES) {
-      throw CommandException.createSizeError(
-          "working set", byteCount, KeyValueService.MAX_OPERATION_BYTES);
+    if (byteCount > ReplyWriter.MAX_REPLY_BYTES) {
+      throw CommandException.createSizeError("working set", byteCount, ReplyWriter.MAX_REPLY_BYTES);
     }
+    LargeAllocations.announceBytes(byteCount);
   }
 }

@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 public final class StagedKeyspace implements Keyspace {
   private static final byte[] DELETED = new byte[0];
 
-  /** What a change adds to a log entry beside its key and record. */
-  private static final int CHANGE_OVERHEAD_BYTES = 32;
-
   private final Keyspace parent;
   private @Nullable Map<Key, byte[]> changes;
   private long changedBytes;
@@ -27,6 +24,10 @@ public final class StagedKeyspace implements Keyspace {
   /** Returns the size of the keys and records that {@link #commitChanges} would write. */
   public long getChangedBytes() {
     return changedBytes;
+  }
+
+  public int getChangedKeyCount() {
+    return changes == null ? 0 : changes.size();
   }
 
   public void commitChanges() {
@@ -68,9 +69,11 @@ public final class StagedKeyspace implements Keyspace {
       changes = LinkedHashMap.newLinkedHashMap(1);
     }
     byte[] previous = changes.put(key, record);
-    changedBytes +=
-        record.length
-            + (previous == null ? CHANGE_OVERHEAD_BYTES + key.getBytes().length : -previous.length);
+    changedBytes += record.length + (previous == null ? key.getBytes().length : -previous.length);
+    if (changes.size() > KeyValueService.MAX_OPERATION_KEYS) {
+      throw new CommandException(
+          "ERR write exceeds the limit of " + KeyValueService.MAX_OPERATION_KEYS + " keys");
+    }
     if (changedBytes > KeyValueService.MAX_OPERATION_BYTES) {
       throw CommandException.createSizeError(
           "write", changedBytes, KeyValueService.MAX_OPERATION_BYTES);

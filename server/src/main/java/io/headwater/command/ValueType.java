@@ -1,6 +1,7 @@
 package io.headwater.command;
 
 import io.headwater.record.Records;
+import io.headwater.runtime.LargeAllocations;
 
 /** The types of values. The codes are stored in records; a new encoding needs a new code. */
 enum ValueType {
@@ -41,5 +42,6 @@ enum ValueType {
     if (length > Records.MAX_PAYLOAD_BYTES) {
       throw CommandException.createSizeError("value", length, Records.MAX_PAYLOAD_BYTES);
     }
+    LargeAllocations.announceBytes(length);
   }
 }

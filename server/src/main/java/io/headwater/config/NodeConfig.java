@@ -3,6 +3,7 @@ package io.headwater.config;
 import io.headwater.replication.ReplicationConfig.CatchUp;
 import io.headwater.resp.ClientLimits;
 import io.headwater.runtime.CpuAssignment;
+import io.headwater.runtime.LargeAllocations;
 import io.headwater.security.SecurityFiles;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -40,7 +41,15 @@ public record NodeConfig(
       long memoryBytes,
       int cores,
       @Nullable CpuAssignment cpus,
-      Addresses listenAddresses) {}
+      Addresses listenAddresses) {
+    /**
+     * Returns the limit of the Java heap. It has a minimum, because every node must apply every
+     * write.
+     */
+    public long getHeapBytes() {
+      return Math.max(memoryBytes / 3, LargeAllocations.MIN_HEAP_BYTES);
+    }
+  }
 
   /**
    * The {@code [cluster]} table. In a new site, a node's identifier is its index in {@code nodes}.

@@ -13,7 +13,7 @@ public enum Failure {
   /** A write was sent to a sink. */
   READ_ONLY,
   DISK_FULL,
-  /** The operation writes more than {@link KeyValueService#MAX_OPERATION_BYTES}. */
+  /** The operation exceeds a limit of {@link KeyValueService}. */
   TOO_LARGE,
   /** The node lost its leadership after it had proposed the write. */
   UNKNOWN_OUTCOME

@@ -5,7 +5,10 @@ import java.util.List;
 /** Runs operations on the partitions of this node. Methods are thread-safe and do not block. */
 public interface KeyValueService {
   /** The limit on the keys and records that one operation writes. */
-  int MAX_OPERATION_BYTES = 64 << 20;
+  int MAX_OPERATION_BYTES = 20 << 20;
+
+  /** The limit on the keys that one operation writes or deletes. Each takes about 1 KiB of heap. */
+  int MAX_OPERATION_KEYS = 20_000;
 
   /**
    * Runs linearizable reads. They are not ordered with each other or with unfinished writes. One

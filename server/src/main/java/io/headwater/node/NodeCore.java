@@ -26,7 +26,9 @@ import io.headwater.replication.RepairCache;
 import io.headwater.replication.ReplicatedPartition;
 import io.headwater.replication.ReplicationConfig;
 import io.headwater.replication.ReplicationContext;
+import io.headwater.replication.SessionBudgets;
 import io.headwater.runtime.Clock;
+import io.headwater.runtime.HeapBudget;
 import io.headwater.storage.StoreStatus;
 import io.headwater.transport.PeerMesh;
 import java.util.List;
@@ -44,6 +46,9 @@ import org.jspecify.annotations.Nullable;
 public final class NodeCore implements KeyValueService {
   /** Marks the packets of the control plane; sessions have random identifiers, announcements 0. */
   private static final long SITE_MESSAGE_SESSION_ID = -1;
+
+  /** Gives the pool of a {@link HeapBudget} 32 MiB of the smallest heap. */
+  private static final int HEAP_BUDGET_DIVISOR = 20;
 
   private final LongAdder operationCount = new LongAdder();
   private final NodeConfig config;
@@ -112,6 +117,8 @@ public final class NodeCore implements KeyValueService {
               }
             });
     replicationConfig = createReplicationConfig(config, config.cluster().partitionCount());
+    long poolBytes = config.node().getHeapBytes() / HEAP_BUDGET_DIVISOR;
+    long shareBytes = poolBytes / config.cluster().partitionCount();
     replicas =
         new HostedReplicas(
             config.cluster().partitionCount(),
@@ -122,6 +129,7 @@ public final class NodeCore implements KeyValueService {
                 resources.random(),
                 resources.readExecutor(),
                 resources.backgroundExecutor(),
+                new HeapBudget(poolBytes, shareBytes),
                 this::isDiskFull),
             new ReplicationContext(
                 () -> replicationConfig,
@@ -130,6 +138,7 @@ public final class NodeCore implements KeyValueService {
                 controlPlane::observeEpoch,
                 controlPlane::observeClaim,
                 new ReadAdmission(),
+                new SessionBudgets(poolBytes, shareBytes),
                 new RepairCache(config.node().memoryBytes() / 64)));
     mesh.listen(config.node().listenAddresses().peer().toString());
     links.listen(config.node().listenAddresses().link().toString());

@@ -5,6 +5,7 @@ import io.headwater.config.NodeConfig;
 import io.headwater.resp.ClientMetrics;
 import io.headwater.runtime.CoreAffinity;
 import io.headwater.runtime.CpuAssignment;
+import io.headwater.runtime.LargeAllocations;
 import io.headwater.runtime.NativeHeapTrimmer;
 import io.headwater.runtime.Scheduler;
 import io.headwater.runtime.ThreadScheduler;
@@ -188,6 +189,6 @@ final class NodeThreads implements AutoCloseable {
             new ThreadPoolExecutor.DiscardPolicy());
     pool.prestartAllCoreThreads();
     stopSteps.add(pool::close);
-    return pool;
+    return task -> pool.execute(() -> LargeAllocations.runTask(task));
   }
 }

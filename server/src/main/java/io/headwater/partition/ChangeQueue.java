@@ -3,7 +3,9 @@ package io.headwater.partition;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
+import io.headwater.keyspace.KeyValueService;
 import io.headwater.record.Version;
+import io.headwater.runtime.LargeAllocations;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionView;
 import io.headwater.storage.StoreBatch;
@@ -27,8 +29,18 @@ public final class ChangeQueue {
   /** Covers what current sinks have not confirmed, so that streaming opens no store cursor. */
   private static final long MAX_RECENT_BYTES = 128 << 10;
 
+  /** The objects of a decoded {@link Change}. */
+  private static final long HEAP_BYTES_PER_CHANGE = 200;
+
+  private static final long MIN_LARGE_ROW_HEAP_BYTES = 512 << 10;
+  private static final int MIN_CHANGE_BYTES = 12;
+
   /** The changes of one log entry, which a sink applies atomically. */
   public record Row(QueueCursor start, List<Change> changes, int byteCount) {
+    public long estimateHeapBytes() {
+      return byteCount + HEAP_BYTES_PER_CHANGE * changes.size();
+    }
+
     public Version getEndPosition() {
       return changes.getLast().version();
     }
@@ -41,6 +53,15 @@ public final class ChangeQueue {
 
   private long recentBytes;
 
+  /**
+   * The heap sizes of the large rows from {@link #observedStart} to {@link #observedEnd}, by
+   * position.
+   */
+  private final NavigableMap<Version, Long> largeRows = new TreeMap<>();
+
+  private Version observedStart = Version.ZERO;
+  private Version observedEnd = Version.ZERO;
+
   ChangeQueue(PartitionView store) {
     this.store = store;
   }
@@ -51,6 +72,7 @@ public final class ChangeQueue {
 
   /** Adds the queue changes of {@code entry}, which follows {@code before}, to {@code batch}. */
   void applyEntry(PartitionState before, LogEntry entry, StoreBatch batch, boolean leading) {
+    observeRowSize(before, entry);
     if (entry.queued()) {
       byte[] value =
           new ByteWriter(entry.changes().length + 10)
@@ -71,6 +93,39 @@ public final class ChangeQueue {
         && (recentBytes > MAX_RECENT_BYTES || start.position().isAfter(recentRows.firstKey()))) {
       recentBytes -= computeRowBytes(recentRows.pollFirstEntry().getValue());
     }
+  }
+
+  private void observeRowSize(PartitionState before, LogEntry entry) {
+    if (!before.position().equals(observedEnd)) {
+      observedStart = before.position(); // The replica has restarted, or has installed a snapshot.
+    }
+    observedEnd = entry.state().position();
+    long heapBytes =
+        entry.changes().length
+            + HEAP_BYTES_PER_CHANGE * new ByteReader(entry.changes()).readVarint();
+    if (entry.queued() && heapBytes >= MIN_LARGE_ROW_HEAP_BYTES) {
+      largeRows.put(before.position(), heapBytes);
+    }
+    if (!largeRows.isEmpty()) {
+      largeRows.headMap(entry.state().queueStart().position()).clear();
+    }
+  }
+
+  /**
+   * Returns the heap size of the large row that a read of {@code maxBytes} at {@code position} may
+   * include, or 0.
+   */
+  public long estimateLargeRowBytes(Version position, long maxBytes, PartitionState applied) {
+    if (observedStart.isAfter(position) || !observedEnd.equals(applied.position())) {
+      return Math.min(
+          applied.queueEndOffset() - applied.queueStart().byteOffset(),
+          KeyValueService.MAX_OPERATION_BYTES);
+    }
+    Map.Entry<Version, Long> row = largeRows.ceilingEntry(position);
+    return row != null
+            && row.getKey().sequence() - position.sequence() <= maxBytes / MIN_CHANGE_BYTES
+        ? row.getValue()
+        : 0;
   }
 
   /** Called when the replica stops leading. */
@@ -119,6 +174,7 @@ public final class ChangeQueue {
     if (!position.isAfter(applied.queueStart().position())) {
       return applied.queueStart();
     }
+    LargeAllocations.announceBytes(estimateLargeRowBytes(position, 0, applied));
     List<Row> rows = applied.position().isAfter(position) ? readRows(position, 0) : List.of();
     return rows.isEmpty() ? applied.getQueueEnd() : rows.getFirst().start();
   }

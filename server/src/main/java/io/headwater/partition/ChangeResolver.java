@@ -30,6 +30,8 @@ final class ChangeResolver {
   List<Mutation> resolveChanges(LogEntry entry) {
     List<Change> changes = entry.decodeChanges();
     Iterator<Optional<KeyMetadata>> replacedMetadata = entry.replacedMetadata().iterator();
+    EntryReservation.announceChanges(
+        changes.size(), changes.stream().mapToLong(Change::recordBytes).sum());
     prefetchBases(changes);
     List<Mutation> mutations = new ArrayList<>(changes.size());
     for (Change change : changes) {

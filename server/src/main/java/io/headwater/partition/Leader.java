@@ -5,6 +5,7 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
+import io.headwater.runtime.HeapBudget;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.KeyReads;
 import io.headwater.storage.PartitionSnapshot;
@@ -33,9 +34,11 @@ public final class Leader {
       LogEntry entry,
       UnappliedChanges.PendingEntry pendingEntry,
       List<Mutation> mutations,
+      long heapBytes,
       Runnable onApplied) {}
 
   private final Replica replica;
+  private final HeapBudget.Account memory;
   private final long term;
   private final Deque<Proposal> proposals = new ArrayDeque<>();
   private final UnappliedChanges unappliedChanges = new UnappliedChanges();
@@ -52,6 +55,7 @@ public final class Leader {
 
   Leader(Replica replica, long term) {
     this.replica = replica;
+    this.memory = replica.getContext().proposalBudget().openAccount();
     this.term = term;
     this.loadedStates = new LoadedStates(replica.getStore());
     this.state = replica.getAppliedState();
@@ -171,6 +175,14 @@ public final class Leader {
     return entryBytes;
   }
 
+  boolean fitsShare(long heapBytes) {
+    return memory.fitsShare(getEntryHeapBytes() + heapBytes);
+  }
+
+  long getEntryHeapBytes() {
+    return EntryReservation.estimateHeapBytes(mutations.size() + rows.size(), entryBytes);
+  }
+
   /**
    * Proposes what was collected. {@code onApplied} runs once it is applied, unless leadership ends
    * first.
@@ -196,7 +208,9 @@ public final class Leader {
     UnappliedChanges.PendingEntry proposed = pendingEntry;
     proposed.role = state.role();
     pendingEntry = new UnappliedChanges.PendingEntry();
-    proposals.add(new Proposal(entry, proposed, mutations, onApplied));
+    long heapBytes = getEntryHeapBytes();
+    memory.chargeBytes(heapBytes);
+    proposals.add(new Proposal(entry, proposed, mutations, heapBytes, onApplied));
     replica.getRaftGroup().propose(term, entry.encodeEntry(), index -> proposed.index = index);
     mutations = new ArrayList<>();
     rows = new ArrayList<>();
@@ -287,11 +301,13 @@ public final class Leader {
 
   /** Forgets the mutations of {@code proposal}, which the store now holds. */
   void releaseProposal(Proposal proposal) {
+    memory.releaseBytes(proposal.heapBytes());
     unappliedChanges.removeMutations(proposal.mutations(), proposal.pendingEntry());
     loadedStates.clear();
   }
 
   void stopLeading() {
     stopped = true;
+    memory.closeAccount();
   }
 }

@@ -6,6 +6,7 @@ import io.headwater.raft.LogPosition;
 import io.headwater.raft.Membership;
 import io.headwater.raft.RaftGroup;
 import io.headwater.raft.StateMachine;
+import io.headwater.runtime.LargeAllocations;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionStore;
@@ -283,6 +284,7 @@ public final class Replica {
             "partition=%d leads in term=%d but applies %s"
                 .formatted(partition, current.leader.getTerm(), raftEntry.position()));
       }
+      LargeAllocations.announceBytes(raftEntry.payload().length);
       LogEntry entry;
       if (current != null) {
         proposals.add(current.leader.takeProposal());
@@ -294,6 +296,7 @@ public final class Replica {
         retainedSnapshot.prepareCommit(header.state(), entry.state());
         batchBytes += addMutations(resolver.resolveChanges(entry), batch);
       }
+      batchBytes += raftEntry.payload().length;
       entry.rows().forEach(row -> row.addToBatch(batch));
       queue.applyEntry(next.state(), entry, batch, current != null);
       if (entry.state().role() != next.state().role()) {
@@ -339,6 +342,7 @@ public final class Replica {
       try {
         for (Iterator<Entry> remaining = entries.iterator(); valid && remaining.hasNext(); ) {
           applyBatch(remaining);
+          LargeAllocations.releaseBytes();
         }
       } catch (DamagedDataException damage) {
         handleDamage(damage);

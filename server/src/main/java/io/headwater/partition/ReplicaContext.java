@@ -3,6 +3,7 @@ package io.headwater.partition;
 import io.headwater.raft.Consensus;
 import io.headwater.runtime.BackgroundExecutor;
 import io.headwater.runtime.Clock;
+import io.headwater.runtime.HeapBudget;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -13,6 +14,7 @@ import java.util.random.RandomGenerator;
  * @param random thread-safe
  * @param readExecutor runs client reads, which may block on the disk
  * @param diskFull whether operations that store records must be refused
+ * @param proposalBudget bounds the entries that leaders have evaluated and not applied
  */
 public record ReplicaContext(
     Consensus consensus,
@@ -20,4 +22,5 @@ public record ReplicaContext(
     RandomGenerator random,
     Executor readExecutor,
     BackgroundExecutor backgroundExecutor,
+    HeapBudget proposalBudget,
     BooleanSupplier diskFull) {}

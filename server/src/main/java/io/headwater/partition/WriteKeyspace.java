@@ -10,6 +10,7 @@ import io.headwater.record.Records;
 import io.headwater.record.Version;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -106,19 +107,28 @@ final class WriteKeyspace implements Keyspace {
     return timeMillis;
   }
 
-  /** Returns why the staged changes cannot be stored, or null if they can. */
-  @Nullable Failure checkLimits() {
+  int getChangeCount() {
+    return stagedRecords.size();
+  }
+
+  /** Returns the size of the staged keys and records. */
+  long countBytes() {
     long byteCount = 0;
-    boolean storesRecord = false;
     for (Map.Entry<Key, byte @Nullable []> staged : stagedRecords.entrySet()) {
       byte[] record = staged.getValue();
       byteCount += staged.getKey().getBytes().length + (record == null ? 0 : record.length);
-      storesRecord |= record != null;
     }
-    if (byteCount > KeyValueService.MAX_OPERATION_BYTES) {
+    return byteCount;
+  }
+
+  /** Returns why the staged changes cannot be stored, or null if they can. */
+  @Nullable Failure checkLimits() {
+    if (countBytes() > KeyValueService.MAX_OPERATION_BYTES
+        || getChangeCount() > KeyValueService.MAX_OPERATION_KEYS) {
       return Failure.TOO_LARGE;
     }
-    return storesRecord && leader.getReplica().getContext().diskFull().getAsBoolean()
+    return leader.getReplica().getContext().diskFull().getAsBoolean()
+            && stagedRecords.values().stream().anyMatch(Objects::nonNull)
         ? Failure.DISK_FULL
         : null;
   }

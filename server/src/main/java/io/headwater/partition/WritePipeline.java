@@ -29,15 +29,17 @@ final class WritePipeline {
 
   private static final int MIN_PIPELINED_OPERATIONS = 8;
   private static final int MAX_ENTRY_OPERATIONS = 64;
-  private static final long MAX_ENTRY_BYTES = 1 << 20;
+  private static final long MAX_ENTRY_HEAP_BYTES = 3 << 20;
   private static final int MAX_WAITING_OPERATIONS = 1 << 15;
   private static final Duration EXPIRY_INTERVAL = Duration.ofMillis(100);
 
   private final Leader leader;
   private final LeaderListener listener;
+  private final EntryReservation memory;
   private final Deque<Operation> waitingOperations = new ArrayDeque<>();
   private final Deque<List<Operation>> proposedOperations = new ArrayDeque<>();
   private boolean proposalScheduled;
+  private boolean waitingForMemory;
   private boolean expiring;
   private boolean closing;
   private @Nullable Runnable onDrained;
@@ -45,6 +47,7 @@ final class WritePipeline {
   WritePipeline(Leader leader, LeaderListener listener) {
     this.leader = leader;
     this.listener = listener;
+    this.memory = new EntryReservation(leader, this::resumeProposals);
     leader.scheduleRepeatedly(EXPIRY_INTERVAL, this::deleteExpiredKeys);
   }
 
@@ -66,6 +69,7 @@ final class WritePipeline {
 
   /** Fails every unfinished operation, because the leadership has ended. */
   void abortOperations() {
+    memory.closeReservation();
     proposedOperations.forEach(operations -> failOperations(operations, Failure.UNKNOWN_OUTCOME));
     proposedOperations.clear();
     failOperations(waitingOperations, Failure.NOT_LEADER);
@@ -93,11 +97,15 @@ final class WritePipeline {
     if (refusal != null) {
       failOperations(waitingOperations, refusal);
       waitingOperations.clear();
+      memory.cancelReservation();
     }
     int maxEntryCount =
         waitingOperations.size() < MIN_PIPELINED_OPERATIONS
             ? MAX_SMALL_ENTRIES_IN_FLIGHT
             : MAX_ENTRIES_IN_FLIGHT;
+    if (waitingForMemory) {
+      return;
+    }
     if (!waitingOperations.isEmpty() && proposedOperations.size() < maxEntryCount) {
       proposeEntry();
       scheduleProposal();
@@ -105,6 +113,14 @@ final class WritePipeline {
       onDrained.run();
       onDrained = null;
     }
+  }
+
+  private void resumeProposals() {
+    waitingForMemory = false;
+    if (waitingOperations.isEmpty()) {
+      memory.cancelReservation();
+    }
+    scheduleProposal();
   }
 
   private void proposeEntry() {
@@ -119,13 +135,19 @@ final class WritePipeline {
     proposedOperations.add(accepted);
     while (!waitingOperations.isEmpty()
         && accepted.size() < MAX_ENTRY_OPERATIONS
-        && leader.getEntryBytes() < MAX_ENTRY_BYTES) {
-      Failure failure = executeOperation(waitingOperations.element(), timeMillis);
-      Operation operation = waitingOperations.remove();
-      if (failure == null) {
-        accepted.add(operation);
+        && leader.getEntryHeapBytes() < MAX_ENTRY_HEAP_BYTES) {
+      Operation operation = waitingOperations.element();
+      WriteKeyspace keyspace = new WriteKeyspace(leader, listener, timeMillis);
+      Failure failure = executeOperation(operation, keyspace);
+      if (failure != null) {
+        waitingOperations.remove().onFailure(failure);
+      } else if (memory.tryReserve(keyspace.getChangeCount(), keyspace.countBytes())) {
+        keyspace.writeChanges(listener.isEveryDeleteRecorded(), operation.isAtomic());
+        accepted.add(waitingOperations.remove());
       } else {
-        operation.onFailure(failure);
+        // The result is dropped, and the operation runs again.
+        waitingForMemory = true;
+        break;
       }
     }
     // An entry without changes still proves that this replica led when the operations read.
@@ -134,10 +156,12 @@ final class WritePipeline {
           proposedOperations.remove().forEach(Operation::onSuccess);
           scheduleProposal();
         });
+    if (!waitingForMemory) {
+      memory.cancelReservation();
+    }
   }
 
-  private @Nullable Failure executeOperation(Operation operation, long timeMillis) {
-    WriteKeyspace keyspace = new WriteKeyspace(leader, listener, timeMillis);
+  private static @Nullable Failure executeOperation(Operation operation, WriteKeyspace keyspace) {
     try {
       operation.execute(keyspace);
     } catch (DamagedDataException exception) {
@@ -147,11 +171,7 @@ final class WritePipeline {
       LOGGER.error("a write operation failed and changed nothing", exception);
       return Failure.UNAVAILABLE;
     }
-    Failure failure = keyspace.checkLimits();
-    if (failure == null) {
-      keyspace.writeChanges(listener.isEveryDeleteRecorded(), operation.isAtomic());
-    }
-    return failure;
+    return keyspace.checkLimits();
   }
 
   private void deleteExpiredKeys() {

@@ -3,6 +3,7 @@ package io.headwater.raft;
 import io.headwater.raft.Message.Append;
 import io.headwater.raft.Message.AppendResponse;
 import io.headwater.raft.Message.Commit;
+import io.headwater.runtime.HeapBudget;
 import io.headwater.wal.GroupLog;
 import io.headwater.wal.LogEntry;
 import java.util.ArrayDeque;
@@ -15,12 +16,13 @@ import java.util.List;
 final class FollowerProgress {
   private static final long MAX_APPEND_BYTES = 1 << 20;
 
-  private record SentAppend(long lastIndex, long byteCount) {}
+  private record SentAppend(long lastIndex, long byteCount, long excessBytes) {}
 
   final int nodeId;
   private final GroupReplica replica;
   private final Leader leader;
   private final GroupLog log;
+  private final HeapBudget.Account memory;
   private final ArrayDeque<SentAppend> sentAppends = new ArrayDeque<>();
 
   /** A learner gets the entries before this index at the snapshot rate, and later ones at once. */
@@ -51,6 +53,7 @@ final class FollowerProgress {
     this.replica = replica;
     this.leader = leader;
     this.log = replica.log;
+    this.memory = replica.context.getAppendBudget(nodeId).openAccount();
     this.nodeId = nodeId;
     this.nextIndex = nextIndex;
     this.initialNextIndex = nextIndex;
@@ -86,6 +89,7 @@ final class FollowerProgress {
     } else if (!response.accepted() && response.attempt() == attempt) {
       attempt++;
       probing = true;
+      sentAppends.forEach(sent -> memory.releaseBytes(sent.excessBytes()));
       sentAppends.clear();
       sentBytes = 0;
       nextIndex = log.findLastIndex(position.index(), position.term()) + 1;
@@ -98,6 +102,7 @@ final class FollowerProgress {
   private void acknowledgeEntries(long durableIndex) {
     matchIndex = Math.max(matchIndex, durableIndex);
     while (!sentAppends.isEmpty() && sentAppends.getFirst().lastIndex() <= matchIndex) {
+      memory.releaseBytes(sentAppends.getFirst().excessBytes());
       sentBytes -= sentAppends.removeFirst().byteCount();
     }
   }
@@ -111,6 +116,10 @@ final class FollowerProgress {
         && sentBytes < windowBytes
         && nextIndex > log.getBaseIndex()
         && nextIndex <= log.getLastIndex()) {
+      if (!replica.tryReserveBatch(
+          memory, log.getBatchBytes(nextIndex, log.getLastIndex(), maxBytes))) {
+        return;
+      }
       List<LogEntry> entries = log.getCachedEntries(nextIndex, log.getLastIndex(), maxBytes);
       if (entries != null) {
         sendAppend(entries);
@@ -119,6 +128,14 @@ final class FollowerProgress {
         log.readEntries(nextIndex, log.getLastIndex(), maxBytes, this::sendEntriesFromDisk);
       }
     }
+    if (!reading) {
+      memory.cancelReservation();
+    }
+  }
+
+  /** Called when the leadership or the follower's membership ends. */
+  void releaseMemory() {
+    memory.closeAccount();
   }
 
   private void sendEntriesFromDisk(List<LogEntry> entries) {
@@ -144,9 +161,12 @@ final class FollowerProgress {
         nodeId,
         new Append(attempt, previous, sentCommitIndex, recovered ? recoveryId : 0, entries));
     if (!entries.isEmpty()) {
+      long byteCount = log.getEntryBytes(nextIndex, entries.getLast().index());
       var sent =
           new SentAppend(
-              entries.getLast().index(), log.getEntryBytes(nextIndex, entries.getLast().index()));
+              entries.getLast().index(), byteCount, replica.context.getExcessBytes(byteCount));
+      memory.chargeBytes(sent.excessBytes());
+      memory.cancelReservation();
       sentAppends.add(sent);
       sentBytes += sent.byteCount();
       nextIndex = sent.lastIndex() + 1;

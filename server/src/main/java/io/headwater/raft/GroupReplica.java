@@ -12,6 +12,7 @@ import io.headwater.raft.Message.SnapshotOffer;
 import io.headwater.raft.Message.TimeoutNow;
 import io.headwater.raft.Message.VoteRequest;
 import io.headwater.raft.Message.VoteResponse;
+import io.headwater.runtime.HeapBudget;
 import io.headwater.runtime.Scheduler;
 import io.headwater.wal.GroupLog;
 import io.headwater.wal.Integrity;
@@ -178,6 +179,15 @@ final class GroupReplica {
         context.log.isCacheFull()
             ? Long.MAX_VALUE
             : Math.min(neededIndex, machine.getDispatchedIndex()));
+  }
+
+  /**
+   * Returns whether a batch of entries may be loaded now. If not, this replica runs again once it
+   * may.
+   */
+  boolean tryReserveBatch(HeapBudget.Account memory, long batchBytes) {
+    return memory.tryReserve(
+        context.getExcessBytes(batchBytes), () -> context.scheduler.execute(this::markChanged));
   }
 
   void enterTerm(long term, int votedFor) {

@@ -1,6 +1,7 @@
 package io.headwater.raft;
 
 import io.headwater.runtime.Clock;
+import io.headwater.runtime.HeapBudget;
 import io.headwater.runtime.Scheduler;
 import io.headwater.transport.PeerNetwork;
 import io.headwater.transport.PeerNetwork.Channel;
@@ -8,6 +9,8 @@ import io.headwater.wal.LogEnvironment;
 import io.headwater.wal.WriteAheadLog;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.random.RandomGenerator;
@@ -41,6 +44,10 @@ final class HostContext {
 
   final Semaphore incomingSnapshotPermits = new Semaphore(MAX_SNAPSHOT_TRANSFERS);
 
+  /** Bounds the {@link #getExcessBytes} of the batches that wait for all state machines. */
+  final HeapBudget applyBudget;
+
+  private final Map<Integer, HeapBudget> appendBudgets = new HashMap<>();
   private final Outbox raftOutbox;
   private final Outbox snapshotOutbox;
   private final ArrayDeque<GroupReplica> changedReplicas = new ArrayDeque<>();
@@ -56,6 +63,7 @@ final class HostContext {
   HostContext(
       RaftConfig config, LogEnvironment environment, PeerNetwork network, RandomGenerator random) {
     this.config = config;
+    this.applyBudget = new HeapBudget(config.windowBytes(), 0);
     this.localNodeId = network.getLocalNodeId();
     this.random = random;
     this.clock = environment.clock();
@@ -80,6 +88,16 @@ final class HostContext {
   /** Returns one group's share of {@link RaftConfig#windowBytes}. */
   long getGroupWindowBytes() {
     return groupWindowBytes;
+  }
+
+  /** Returns by how much a batch that ends in a large entry exceeds two windows of its group. */
+  long getExcessBytes(long batchBytes) {
+    return Math.max(0, batchBytes - 2 * groupWindowBytes);
+  }
+
+  /** Returns the bound on the {@link #getExcessBytes} of all unacknowledged appends to a peer. */
+  HeapBudget getAppendBudget(int nodeId) {
+    return appendBudgets.computeIfAbsent(nodeId, _ -> new HeapBudget(config.windowBytes(), 0));
   }
 
   /**

@@ -258,6 +258,7 @@ final class Leader implements Role {
 
   /** Ends the state machine's leadership and any snapshot transfer. */
   void close() {
+    followers.forEach(FollowerProgress::releaseMemory);
     if (serving) {
       serving = false;
       replica.machine.runOnMachine(StateMachine::onLeadershipLost);
@@ -297,7 +298,10 @@ final class Leader implements Role {
 
   private void updateFollowers() {
     SortedSet<Integer> members = Memberships.getMembers(replica.getMembership());
-    followers.removeIf(follower -> !members.contains(follower.nodeId));
+    List<FollowerProgress> removed =
+        followers.stream().filter(follower -> !members.contains(follower.nodeId)).toList();
+    removed.forEach(FollowerProgress::releaseMemory);
+    followers.removeAll(removed);
     for (int nodeId : members) {
       if (nodeId != localNodeId && findFollower(nodeId) == null) {
         followers.add(new FollowerProgress(replica, this, nodeId, log.getLastIndex() + 1));

@@ -1,5 +1,6 @@
 package io.headwater.raft;
 
+import io.headwater.runtime.HeapBudget;
 import io.headwater.runtime.Scheduler;
 import io.headwater.wal.GroupLog;
 import io.headwater.wal.LogEntry;
@@ -34,6 +35,7 @@ final class MachineDriver {
   private final StateMachine machine;
   private final Scheduler machineScheduler;
   private final LogPosition initialPosition;
+  private final HeapBudget.Account memory;
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicBoolean awaitingWindow = new AtomicBoolean();
   private final ReplayTracker replay = new ReplayTracker();
@@ -52,6 +54,7 @@ final class MachineDriver {
   MachineDriver(GroupReplica replica, GroupReplica.Definition definition) {
     this.replica = replica;
     this.log = replica.log;
+    this.memory = replica.context.applyBudget.openAccount();
     this.machine = definition.machine();
     this.machineScheduler = definition.machineScheduler();
     this.initialPosition = definition.appliedPosition();
@@ -64,6 +67,7 @@ final class MachineDriver {
 
   void stop() {
     stopped = true;
+    memory.closeAccount();
     generation++;
   }
 
@@ -176,6 +180,10 @@ final class MachineDriver {
         && dispatchedIndex < commitIndex
         && !isDeferringEntries()
         && hasRoom(windowBytes)) {
+      if (!replica.tryReserveBatch(
+          memory, log.getBatchBytes(dispatchedIndex + 1, commitIndex, windowBytes))) {
+        return;
+      }
       List<LogEntry> entries = log.getCachedEntries(dispatchedIndex + 1, commitIndex, windowBytes);
       if (entries != null) {
         dispatchEntries(entries);
@@ -185,6 +193,9 @@ final class MachineDriver {
         log.readEntries(
             dispatchedIndex + 1, commitIndex, windowBytes, this::dispatchEntriesFromDisk);
       }
+    }
+    if (!reading) {
+      memory.cancelReservation();
     }
   }
 
@@ -213,7 +224,14 @@ final class MachineDriver {
     dispatchedIndex = lastIndex;
     log.markApplied(lastIndex);
     queuedBytes.addAndGet(byteCount);
-    machineScheduler.execute(() -> applyOnMachine(entries, byteCount));
+    long excessBytes = replica.context.getExcessBytes(byteCount);
+    memory.chargeBytes(excessBytes);
+    memory.cancelReservation();
+    machineScheduler.execute(
+        () -> {
+          applyOnMachine(entries, byteCount);
+          memory.releaseBytes(excessBytes);
+        });
     if (replica.getRole() instanceof Leader leader) {
       leader.noteEntriesDispatched(lastIndex);
     }

@@ -3,10 +3,12 @@ package io.headwater.replication;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.codec.Packet;
 import io.headwater.codec.Statement;
+import io.headwater.partition.EntryReservation;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
+import io.headwater.runtime.HeapBudget;
 import io.headwater.storage.KeyReads;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -46,6 +48,8 @@ final class InboundSession {
   private final SinkRole role;
   private final SessionChannel channel;
   private final SessionScope scope;
+  private final HeapBudget.Account inboxMemory;
+  private final EntryReservation entryMemory;
   private final InboundBatches batches;
   private final InboundHandshake handshake;
   private final StagingArea staging;
@@ -71,11 +75,22 @@ final class InboundSession {
   /** Set when the sink has a gap that the source does not know of. The next session tells it. */
   private boolean failed;
 
+  /**
+   * Set after a lost packet. The earlier ones are still applied, so a sink that lacks memory
+   * advances.
+   */
+  private boolean packetLost;
+
+  /** The size of the next packet's records, if the source has announced it. */
+  private long announcedBytes;
+
   InboundSession(LeaderContext context, SinkRole role, SessionChannel channel, boolean reset) {
     this.context = context;
     this.role = role;
     this.channel = channel;
     this.scope = new SessionScope(context);
+    this.inboxMemory = scope.openAccount(context.site().budgets().getReceiveBudget());
+    this.entryMemory = new EntryReservation(context.leader(), this::scheduleInbox);
     this.batches = new InboundBatches(scope);
     this.handshake = new InboundHandshake(context, role, channel, scope, batches, reset);
     this.staging = new StagingArea(context, batches);
@@ -104,6 +119,7 @@ final class InboundSession {
 
   void closeSession() {
     scope.closeScope();
+    entryMemory.closeReservation();
     if (restore != null) {
       restore.failRestore("the session with the source has ended");
     }
@@ -124,10 +140,12 @@ final class InboundSession {
     if (handshake.isStarted()) {
       liveness.recordPacket();
     }
-    if (channel.acceptPacket(packet)) {
+    packetLost |= !channel.acceptPacket(packet);
+    if (!packetLost) {
+      inboxMemory.chargeBytes(packet.estimateHeapBytes());
       inbox.add(new Received(packet, message));
       processInbox();
-    } else {
+    } else if (inbox.isEmpty()) {
       resetSession();
     }
   }
@@ -148,13 +166,15 @@ final class InboundSession {
 
   /** Evaluates at most one batch, so that the partition's other tasks wait for no more. */
   private void processInbox() {
-    if (!isBatchAllowed() || !admitNextPacket()) {
+    if (!isBatchAllowed() || !admitNextPacket() || !tryReserveMemory()) {
       return;
     }
+    boolean continuing;
     do {
       evaluatePacket(inbox.remove());
-    } while (admitNextPacket() && context.leader().getEntryBytes() < MAX_ENTRY_BYTES);
-    if (failed) {
+      continuing = admitNextPacket() && context.leader().getEntryBytes() < MAX_ENTRY_BYTES;
+    } while (continuing && tryReserveMemory());
+    if (failed || (packetLost && inbox.isEmpty())) {
       batches.runAfterCommit(this::resetSession);
     } else {
       Supplier<SinkMessage.Ack> ack =
@@ -163,7 +183,17 @@ final class InboundSession {
       batches.runAfterCommit(this::scheduleInbox);
     }
     batches.commitBatch();
+    if (!continuing) {
+      entryMemory.cancelReservation();
+    }
     scheduleInbox();
+  }
+
+  private boolean tryReserveMemory() {
+    Received next = inbox.element();
+    return !next.hasChanges()
+        || entryMemory.tryReserve(
+            next.packet.statements().size(), Math.max(announcedBytes, next.packet.estimateBytes()));
   }
 
   private void scheduleInbox() {
@@ -231,6 +261,8 @@ final class InboundSession {
   }
 
   private void evaluatePacket(Received received) {
+    inboxMemory.releaseBytes(received.packet.estimateHeapBytes());
+    announcedBytes = 0;
     try {
       evaluateMessage(received);
     } catch (MalformedDataException exception) {
@@ -262,9 +294,11 @@ final class InboundSession {
       case SourceMessage.Start start -> handshake.evaluateStart(start);
       case SourceMessage.Stream stream ->
           failed = !streamReceiver.evaluateStream(stream, statements);
+      case SourceMessage.Reserve reserve -> announcedBytes = reserve.recordBytes();
       case SourceMessage.Skip skip -> streamReceiver.evaluateSkip(skip.position());
       case SourceMessage.Check check -> {
         if (!fullsyncReceiver.evaluateCheck(check)) {
+          inboxMemory.chargeBytes(received.packet.estimateHeapBytes());
           inbox.addFirst(received);
         }
       }

@@ -48,7 +48,10 @@ final class OutboundSession {
     this.sink = sink;
     this.resetId = resetId;
     this.window =
-        new SendWindow(context, context.createChannel(sink.getName(), context.createRandomId()));
+        new SendWindow(
+            context,
+            context.createChannel(sink.getName(), context.createRandomId()),
+            sink.getName());
     this.connectionNumber = window.getLink().getConnectionNumber();
     this.openNanos = context.getNanoTime();
     this.liveness = new StreamLiveness(context, window.getLink());

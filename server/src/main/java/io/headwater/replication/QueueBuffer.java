@@ -1,8 +1,11 @@
 package io.headwater.replication;
 
+import io.headwater.link.SiteLink;
 import io.headwater.partition.ChangeQueue;
 import io.headwater.partition.PartitionState;
 import io.headwater.record.Version;
+import io.headwater.runtime.HeapBudget;
+import io.headwater.runtime.LargeAllocations;
 import io.headwater.storage.DamagedDataException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -22,6 +25,7 @@ final class QueueBuffer {
 
   private final LeaderContext context;
   private final SessionScope scope;
+  private final HeapBudget.Account memory;
   private final SinkRecord record;
   private final Runnable onRowsRead;
   private final Deque<ChangeQueue.Row> rows = new ArrayDeque<>();
@@ -29,17 +33,20 @@ final class QueueBuffer {
   private long byteCount;
   private long minBacklogChanges;
   private long unchargedBytes;
+  private long removedHeapBytes;
   private boolean reading;
+  private boolean waitingForMemory;
 
   /** {@code onRowsRead} runs after each background read. */
   QueueBuffer(
       LeaderContext context,
-      SessionScope scope,
+      SendWindow window,
       SinkRecord record,
       Version start,
       Runnable onRowsRead) {
     this.context = context;
-    this.scope = scope;
+    this.scope = window.getScope();
+    this.memory = window.getMemory(SiteLink.Traffic.STREAM);
     this.record = record;
     this.onRowsRead = onRowsRead;
     this.readPosition = start;
@@ -55,12 +62,19 @@ final class QueueBuffer {
   }
 
   boolean isReading() {
-    return reading;
+    return reading || waitingForMemory;
   }
 
   ChangeQueue.Row removeRow() {
     byteCount -= rows.element().byteCount();
+    removedHeapBytes += rows.element().estimateHeapBytes();
     return rows.remove();
+  }
+
+  /** Call this once the packet that holds the removed rows is charged instead. */
+  void releaseRemovedRows() {
+    memory.releaseBytes(removedHeapBytes);
+    removedHeapBytes = 0;
   }
 
   /** Moves an empty buffer to {@code position}, which ends a replay. */
@@ -87,7 +101,7 @@ final class QueueBuffer {
   void requestRows() {
     if (!isReplaying()) {
       readRows(READ_BYTES);
-    } else if (!reading && needsRows()) {
+    } else if (!reading && needsRows() && tryReserveMemory(READ_BYTES)) {
       reading = true;
       Version position = readPosition;
       scope.readInBackground(
@@ -98,6 +112,7 @@ final class QueueBuffer {
             if (position.equals(readPosition)) {
               addRows(readRows);
             }
+            memory.cancelReservation();
             onRowsRead.run();
           });
       unchargedBytes = 0;
@@ -125,9 +140,36 @@ final class QueueBuffer {
   }
 
   private void readRows(long maxBytes) {
-    if (needsRows()) {
+    if (needsRows() && tryReserveMemory(maxBytes)) {
+      LargeAllocations.announceBytes(estimateReadBytes(maxBytes));
       addRows(context.getReplica().getQueue().readRows(readPosition, maxBytes));
+      memory.cancelReservation();
     }
+  }
+
+  private long estimateReadBytes(long maxBytes) {
+    return maxBytes
+        + context
+            .getReplica()
+            .getQueue()
+            .estimateLargeRowBytes(readPosition, maxBytes, context.getAppliedState());
+  }
+
+  private boolean tryReserveMemory(long maxBytes) {
+    waitingForMemory =
+        waitingForMemory
+            || !memory.tryReserve(
+                estimateReadBytes(maxBytes), () -> scope.executeTask(this::resumeReading));
+    return !waitingForMemory;
+  }
+
+  private void resumeReading() {
+    waitingForMemory = false;
+    requestRows();
+    if (!isReading()) {
+      memory.cancelReservation();
+    }
+    onRowsRead.run();
   }
 
   private void addRows(List<ChangeQueue.Row> newRows) {
@@ -141,6 +183,7 @@ final class QueueBuffer {
                 .formatted(row.start().position(), readPosition));
       }
       rows.add(row);
+      memory.chargeBytes(row.estimateHeapBytes());
       byteCount += row.byteCount();
       readPosition = row.getEndPosition();
     }

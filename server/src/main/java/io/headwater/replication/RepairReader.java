@@ -42,8 +42,14 @@ record RepairReader(
    */
   private static final int MAX_REPAIR_BYTES = 4 << 20;
 
-  /** Returns the repairs of {@code keys}, by index, for a sink that holds {@code keyVersions}. */
-  SortedMap<Integer, Statement> readRepairs(List<Key> keys, List<SinkKeyVersion> keyVersions) {
+  /**
+   * The {@code statements} by the index of their key, and the size of the records that they
+   * produce.
+   */
+  record Repairs(SortedMap<Integer, Statement> statements, long recordBytes) {}
+
+  /** Returns the repairs of {@code keys} for a sink that holds {@code keyVersions}. */
+  Repairs readRepairs(List<Key> keys, List<SinkKeyVersion> keyVersions) {
     Map<Key, @Nullable KeyState> states = new HashMap<>();
     view.loadStates(
         keys.stream().filter(key -> !hasCachedDelta(key)).toList(), states, MAX_REPAIR_BYTES);
@@ -68,7 +74,7 @@ record RepairReader(
                 .withTransactional(transactional.test(metadata)));
       }
     }
-    return repairs;
+    return new Repairs(repairs, recordBytes);
   }
 
   private boolean hasCachedDelta(Key key) {

@@ -10,6 +10,7 @@ import io.headwater.record.Version;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
+import io.headwater.runtime.HeapBudget;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -87,6 +88,7 @@ final class RepairSender {
 
   private final LeaderContext context;
   private final SendWindow window;
+  private final HeapBudget.Account memory;
   private final StreamSender stream;
   private final FullsyncRequests requests;
   private final Runnable onProgress;
@@ -106,6 +108,7 @@ final class RepairSender {
       Runnable onProgress) {
     this.context = context;
     this.window = window;
+    this.memory = window.getMemory(SiteLink.Traffic.REPAIR);
     this.stream = stream;
     this.requests = requests;
     this.onProgress = onProgress;
@@ -215,7 +218,9 @@ final class RepairSender {
     if (!loading
         && request != null
         && request.keyVersions != null
-        && window.hasCapacity(SiteLink.Traffic.REPAIR)) {
+        && window.hasCapacity(SiteLink.Traffic.REPAIR)
+        && memory.tryReserve(
+            getChunkBytes(request.chunk), () -> window.getScope().executeTask(onProgress))) {
       loading = true;
       List<SinkMessage.SinkKeyVersion> keyVersions = request.keyVersions;
       window
@@ -281,16 +286,22 @@ final class RepairSender {
                     .readRepairs(keys, keyVersions);
               }
             },
-            repairs ->
-                insertion.setAction(
-                    () -> {
-                      if (!keys.isEmpty()) {
-                        sendRepairs(request, keys, repairs);
-                      }
-                      chunk.onSent.run();
-                      loading = false;
-                      onProgress.run();
-                    }));
+            repairs -> {
+              // The records may have grown since they were listed.
+              memory.chargeBytes(repairs.recordBytes());
+              memory.cancelReservation();
+              insertion.setAction(
+                  () -> {
+                    if (!keys.isEmpty()) {
+                      window.announceRecords(repairs.recordBytes());
+                      sendRepairs(request, keys, repairs.statements());
+                    }
+                    memory.releaseBytes(repairs.recordBytes());
+                    chunk.onSent.run();
+                    loading = false;
+                    onProgress.run();
+                  });
+            });
   }
 
   private void sendRepairs(Request request, List<Key> keys, SortedMap<Integer, Statement> repairs) {

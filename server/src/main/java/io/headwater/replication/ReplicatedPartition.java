@@ -5,6 +5,7 @@ import io.headwater.partition.Replica;
 import io.headwater.partition.ReplicaContext;
 import io.headwater.raft.Membership;
 import io.headwater.record.Key;
+import io.headwater.runtime.HeapBudget;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.PartitionStore;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicatedPartition implements ReplicationControl {
   private final Replica replica;
+  private final HeapBudget.Account packetMemory;
   private @Nullable PartitionReplicator replicator;
 
   /** Opens the replica and starts its Raft group. */
@@ -27,6 +29,7 @@ public final class ReplicatedPartition implements ReplicationControl {
       Scheduler scheduler,
       ReplicaContext replicaContext,
       ReplicationContext replicationContext) {
+    packetMemory = replicationContext.budgets().getReceiveBudget().openAccount();
     replica =
         new Replica(
             partition,
@@ -64,8 +67,15 @@ public final class ReplicatedPartition implements ReplicationControl {
     replica.transferLeadership(nodeId);
   }
 
-  /** Hands over a packet from {@code remoteSite}. It is dropped unless this replica leads. */
+  /**
+   * Hands over a packet from {@code remoteSite}. It is dropped unless this replica leads and the
+   * node has memory for it.
+   */
   public void onPacket(String remoteSite, Packet packet) {
+    long heapBytes = packet.estimateHeapBytes();
+    if (!packetMemory.tryCharge(heapBytes)) {
+      return;
+    }
     replica
         .getScheduler()
         .execute(
@@ -73,6 +83,7 @@ public final class ReplicatedPartition implements ReplicationControl {
               if (replicator != null) {
                 replicator.receivePacket(remoteSite, packet);
               }
+              packetMemory.releaseBytes(heapBytes);
             });
   }
 

@@ -21,6 +21,7 @@ public record ReplicationContext(
     EpochListener epochListener,
     Consumer<EpochClaim> claimListener,
     ReadAdmission readAdmission,
+    SessionBudgets budgets,
     RepairCache repairCache) {
   /** Learns of epochs above that of the directive. */
   public interface EpochListener {

@@ -49,7 +49,8 @@ final class RestorePage {
     lastRow = row;
     groupRowCount++;
     groupBytes += row.content().getByteCount();
-    if (groupBytes <= KeyValueService.MAX_OPERATION_BYTES
+    if (groupRowCount <= KeyValueService.MAX_OPERATION_KEYS
+        && groupBytes <= KeyValueService.MAX_OPERATION_BYTES
         && !(incomplete && row.content().marked())) {
       openGroup.add(row);
     }

@@ -5,6 +5,7 @@ import io.headwater.codec.Statement;
 import io.headwater.link.SiteLink;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.runtime.HeapBudget;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -21,11 +22,17 @@ final class SendWindow {
   /** Lower, so that the stream has room and waits behind little work at the sink. */
   private static final long MAX_REPAIR_BYTES = 2 << 20;
 
-  private record SentPacket(long offset, long byteCount) {}
+  /** A packet whose records are smaller needs no {@link SourceMessage.Reserve}. */
+  private static final long MIN_RESERVED_BYTES = 384 << 10;
+
+  private record SentPacket(
+      long offset, long byteCount, HeapBudget.Account memory, long heapBytes) {}
 
   private final LeaderContext context;
   private final SessionChannel channel;
   private final SessionScope scope;
+  private final HeapBudget.Account streamMemory;
+  private final HeapBudget.Account repairMemory;
   private final Deque<SentPacket> unconfirmedPackets = new ArrayDeque<>();
   private long unconfirmedBytes;
   private long lastSendNanos;
@@ -38,10 +45,25 @@ final class SendWindow {
   private long timedSendMillis;
   private long confirmedSendMillis;
 
-  SendWindow(LeaderContext context, SessionChannel channel) {
+  SendWindow(LeaderContext context, SessionChannel channel, String sink) {
     this.context = context;
     this.channel = channel;
     this.scope = new SessionScope(context);
+    SessionBudgets budgets = context.site().budgets();
+    streamMemory = scope.openAccount(budgets.getSendBudget(sink, SiteLink.Traffic.STREAM));
+    repairMemory = scope.openAccount(budgets.getSendBudget(sink, SiteLink.Traffic.REPAIR));
+  }
+
+  /** Returns the account to which unconfirmed packets of {@code traffic} are charged. */
+  HeapBudget.Account getMemory(SiteLink.Traffic traffic) {
+    return traffic == SiteLink.Traffic.STREAM ? streamMemory : repairMemory;
+  }
+
+  /** Call this before sending statements whose results have {@code recordBytes}. */
+  void announceRecords(long recordBytes) {
+    if (recordBytes >= MIN_RESERVED_BYTES) {
+      sendMessage(new SourceMessage.Reserve(Math.toIntExact(recordBytes)));
+    }
   }
 
   SessionChannel getChannel() {
@@ -77,7 +99,13 @@ final class SendWindow {
   /** Sends a packet regardless of capacity. The session must be open. */
   Packet sendPacket(SourceMessage message, List<Statement> statements, SiteLink.Traffic traffic) {
     Packet packet = transmitPacket(message, statements, traffic);
-    unconfirmedPackets.add(new SentPacket(packet.offset(), packet.estimateBytes()));
+    unconfirmedPackets.add(
+        new SentPacket(
+            packet.offset(),
+            packet.estimateBytes(),
+            getMemory(traffic),
+            packet.estimateHeapBytes()));
+    getMemory(traffic).chargeBytes(unconfirmedPackets.getLast().heapBytes);
     unconfirmedBytes += unconfirmedPackets.getLast().byteCount;
     return packet;
   }
@@ -104,7 +132,9 @@ final class SendWindow {
       confirmedSendMillis = timedSendMillis;
     }
     while (!unconfirmedPackets.isEmpty() && unconfirmedPackets.element().offset < endOffset) {
-      unconfirmedBytes -= unconfirmedPackets.remove().byteCount;
+      SentPacket confirmed = unconfirmedPackets.remove();
+      unconfirmedBytes -= confirmed.byteCount;
+      confirmed.memory.releaseBytes(confirmed.heapBytes);
     }
   }
 }

@@ -1,13 +1,17 @@
 package io.headwater.replication;
 
 import io.headwater.partition.Leader;
+import io.headwater.runtime.HeapBudget;
 import io.headwater.storage.PartitionView;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The lifetime of one end of a session. Continuations do not run once it is closed. */
 final class SessionScope {
   private final LeaderContext context;
+  private final List<HeapBudget.Account> accounts = new ArrayList<>();
   private boolean closed;
   private double readPriority;
 
@@ -21,6 +25,13 @@ final class SessionScope {
 
   void closeScope() {
     closed = true;
+    accounts.forEach(HeapBudget.Account::closeAccount);
+  }
+
+  /** Returns an account of {@code budget} that is closed with this scope. */
+  HeapBudget.Account openAccount(HeapBudget budget) {
+    accounts.add(budget.openAccount());
+    return accounts.getLast();
   }
 
   /** See {@link LeaderContext#commitState}. */

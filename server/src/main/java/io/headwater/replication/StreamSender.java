@@ -81,7 +81,7 @@ final class StreamSender {
     this.gaps = gaps;
     this.record = record;
     this.sentPosition = start;
-    this.buffer = new QueueBuffer(context, window.getScope(), record, start, this::resumeStream);
+    this.buffer = new QueueBuffer(context, window, record, start, this::resumeStream);
     record.streamPosition = start;
     record.backlogDropped = false;
     this.lastBatchNanos = context.getNanoTime() - BATCH_INTERVAL.toNanos();
@@ -213,7 +213,9 @@ final class StreamSender {
             hasGap ? OptionalInt.empty() : OptionalInt.of(checksum),
             takeMark(),
             buffer.recordSentRows(sentPosition, rowBytes));
+    window.announceRecords(recordBytes);
     window.sendPacket(message, statements, SiteLink.Traffic.STREAM);
+    buffer.releaseRemovedRows();
   }
 
   /** With a gap, the sink must be able to accept or reject each statement by itself. */

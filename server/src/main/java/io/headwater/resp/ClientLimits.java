@@ -1,7 +1,6 @@
 package io.headwater.resp;
 
 import io.headwater.command.ReplyWriter;
-import io.headwater.keyspace.KeyValueService;
 import java.time.Duration;
 
 /**
@@ -32,7 +31,7 @@ public record ClientLimits(
   public static ClientLimits createDefault() {
     return new ClientLimits(
         10_000,
-        KeyValueService.MAX_OPERATION_BYTES,
+        64 << 20,
         1 << 20,
         4096,
         64 << 20,

@@ -53,6 +53,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable Request barrier;
 
   private @Nullable Runnable barrierAction;
+  private int submittedBatchCount;
   private long memoryWaitMillis;
   private boolean memoryRetryScheduled;
   private boolean paused;
@@ -117,11 +118,25 @@ final class Connection extends ChannelInboundHandlerAdapter {
     closed = true;
     stallCheck.cancel(false);
     server.sessions.remove(session);
-    memory.closeAccount();
+    closeAccountIfUnused();
     admissionShare.releaseAllBytes();
     pendingRequests.clear();
     input.release();
     setInput(Unpooled.EMPTY_BUFFER);
+  }
+
+  void addSubmittedBatches(int count) {
+    submittedBatchCount += count;
+    closeAccountIfUnused();
+  }
+
+  /**
+   * A submitted batch holds its requests, and builds their replies, after the socket has closed.
+   */
+  private void closeAccountIfUnused() {
+    if (closed && submittedBatchCount == 0) {
+      memory.closeAccount();
+    }
   }
 
   boolean isOpen() {

@@ -20,6 +20,9 @@ final class RequestBatch implements Operation {
   /** The same for a batch on one key, of which only the last record is hashed and stored. */
   private static final int MAX_SINGLE_KEY_WRITE_BYTES = 32 << 20;
 
+  /** Limits a batch of several tasks to 1,024 keys. */
+  private static final long KEY_OVERHEAD_BYTES = 1 << 10;
+
   final SlotQueue queue;
   final int partition;
   final List<RoutedTask> tasks;
@@ -101,13 +104,13 @@ final class RequestBatch implements Operation {
       }
       Request request = routed.request;
       StagedKeyspace changes = routed.task.evaluateTask(keyspace, request.reply);
-      writtenBytes += changes.getChangedBytes();
+      writtenBytes += changes.getChangedBytes() + KEY_OVERHEAD_BYTES * changes.getChangedKeyCount();
       if (executedCount > 0 && writtenBytes > maxBytes) {
         request.dropReply();
         return;
       }
-      if (!request.tryChargeReply(queue.connection.memory, request.reply.getLength(), false)) {
-        request.requiredReplyBytes = request.reply.getLength();
+      if (!request.tryChargeReply(queue.connection.memory, request.reply.getHeapBytes(), false)) {
+        request.requiredReplyBytes = request.reply.getHeapBytes();
         request.dropReply();
         return;
       }

@@ -73,7 +73,8 @@ final class Routing {
       case READ_ONLY -> READ_ONLY_ERROR;
       case DISK_FULL -> "ERR disk full: the write was refused";
       case TOO_LARGE ->
-          "ERR write exceeds the limit of " + KeyValueService.MAX_OPERATION_BYTES + " bytes";
+          "ERR write exceeds the limit of %d bytes or %d keys"
+              .formatted(KeyValueService.MAX_OPERATION_BYTES, KeyValueService.MAX_OPERATION_KEYS);
       case UNKNOWN_OUTCOME ->
           "ERR unknown outcome: the leader changed, and the write may or may not take effect";
     };

@@ -62,6 +62,7 @@ final class SlotQueue {
       RequestBatch batch = firstBatch;
       firstBatch = batch.successor;
       finishBatch(batch);
+      connection.addSubmittedBatches(-1);
     }
     if (firstBatch == null) {
       lastBatch = null;
@@ -165,6 +166,7 @@ final class SlotQueue {
       lastBatch.successor = batch;
     }
     lastBatch = batch;
+    connection.addSubmittedBatches(1);
     connection.dispatcher.addBatch(batch, followerAllowed);
   }
 

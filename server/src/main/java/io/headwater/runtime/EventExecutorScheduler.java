@@ -62,11 +62,15 @@ public class EventExecutorScheduler implements Scheduler, AutoCloseable {
       return;
     }
     try {
-      task.run();
+      runTask(task);
     } catch (Throwable failure) {
       stopped = true;
       fatalErrorHandler.accept(failure);
     }
+  }
+
+  protected void runTask(Runnable task) {
+    task.run();
   }
 
   /** Drops all queued tasks and, unless a task calls it, waits for the running one to finish. */

@@ -15,4 +15,9 @@ public final class ThreadScheduler extends EventExecutorScheduler {
         new DefaultEventExecutor(Thread.ofPlatform().name(threadName).daemon().factory()),
         fatalErrorHandler);
   }
+
+  @Override
+  protected void runTask(Runnable task) {
+    LargeAllocations.runTask(task);
+  }
 }

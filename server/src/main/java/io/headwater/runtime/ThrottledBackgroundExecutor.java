@@ -93,7 +93,7 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
       long delayNanos = limiter.getDelayNanos();
       if (delayNanos <= 0) {
         try {
-          limiter.chargeBytes(task.getAsLong());
+          LargeAllocations.runTask(() -> limiter.chargeBytes(task.getAsLong()));
         } catch (Throwable failure) {
           fatalErrorHandler.accept(failure);
         }

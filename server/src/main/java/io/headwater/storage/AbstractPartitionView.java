@@ -6,12 +6,14 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Records;
+import io.headwater.runtime.LargeAllocations;
 import io.headwater.storage.RowKeys.Section;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -50,10 +52,14 @@ abstract class AbstractPartitionView implements PartitionView {
     return this.<KeyMetadata>readKeys(keys, _ -> null, this::getMetadata);
   }
 
-  /** Calls {@code reader}, possibly in parallel, for the keys that {@code cache} lacks. */
+  /**
+   * Calls {@code reader}, possibly in parallel, for the keys that {@code cache} lacks. The result
+   * ends with the first large record that it reads.
+   */
   final <T> List<@Nullable T> readKeys(
       List<Key> keys, Function<Key, @Nullable T> cache, Function<Key, @Nullable T> reader) {
     List<@Nullable T> results = new ArrayList<>(keys.size());
+    var firstLargeIndex = new AtomicInteger(keys.size());
     IntList missedIndexes = new IntArrayList();
     for (Key key : keys) {
       T result = cache.apply(key);
@@ -67,10 +73,18 @@ abstract class AbstractPartitionView implements PartitionView {
           missedIndexes.size(),
           miss -> {
             int index = missedIndexes.getInt(miss);
-            results.set(index, reader.apply(keys.get(index)));
+            if (!LargeAllocations.tryRunSmallRead(
+                () -> results.set(index, reader.apply(keys.get(index))))) {
+              firstLargeIndex.accumulateAndGet(index, Math::min);
+            }
           });
     }
-    return results;
+    int index = firstLargeIndex.get();
+    if (index == keys.size()) {
+      return results;
+    }
+    results.set(index, reader.apply(keys.get(index)));
+    return results.subList(0, index + 1);
   }
 
   @Override

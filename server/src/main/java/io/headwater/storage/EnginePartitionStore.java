@@ -6,6 +6,7 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
+import io.headwater.runtime.LargeAllocations;
 import io.headwater.storage.RowKeys.Section;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,7 +115,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     List<Runnable> loads = keyRows.createLoads(reads);
     // The read that follows meets the same failure, and reports it.
     return engine
-        .startReads(loads.size(), index -> loads.get(index).run())
+        .startReads(loads.size(), index -> LargeAllocations.tryRunSmallRead(loads.get(index)))
         .exceptionally(_ -> null);
   }
 

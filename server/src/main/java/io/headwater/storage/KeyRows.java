@@ -4,6 +4,7 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Records;
+import io.headwater.runtime.LargeAllocations;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -164,6 +165,7 @@ final class KeyRows {
     if (cachedRecord != null) {
       return new KeyState(metadata, cachedRecord);
     }
+    LargeAllocations.announceBytes(metadata.recordBytes());
     boolean hasRecordRow = MetadataRow.hasRecordRow(metadata);
     KeyState state =
         row.assembleState(key, hasRecordRow ? view.getValue(Family.RECORDS, rowKey) : null);

@@ -19,7 +19,10 @@ public interface PartitionView {
   /** Returns the record or tombstone of {@code key}, or null if it has neither. */
   @Nullable KeyState getState(Key key);
 
-  /** Returns {@link #getState} for each of {@code keys}. */
+  /**
+   * Returns {@link #getState} of {@code keys}, read in parallel. The list ends with the first large
+   * record that was not cached.
+   */
   List<@Nullable KeyState> getStates(List<Key> keys);
 
   /**
@@ -34,12 +37,12 @@ public interface PartitionView {
       // seen.
       List<Key> group = keys.subList(start, Math.min(keys.size(), 4 + 4 * start));
       List<@Nullable KeyState> loaded = getStates(group);
-      for (int index = 0; index < group.size(); index++) {
+      for (int index = 0; index < loaded.size(); index++) {
         KeyState state = loaded.get(index);
         states.put(group.get(index), state);
         byteCount += state == null ? 0 : state.metadata().recordBytes();
       }
-      start += group.size();
+      start += loaded.size();
     }
     return byteCount;
   }

@@ -173,6 +173,11 @@ public final class GroupLog {
     return entryIndex.sumFrameSizes(firstIndex - 1, lastIndex);
   }
 
+  /** Returns the size on disk of the entries that {@link #getCachedEntries} selects. */
+  public long getBatchBytes(long firstIndex, long lastIndex, long maxBytes) {
+    return getEntryBytes(firstIndex, limitRange(firstIndex, lastIndex, maxBytes));
+  }
+
   /** Records that the state machine has applied the entries up to {@code index}. */
   public void markApplied(long index) {
     if (index > appliedIndex) {

@@ -94,19 +94,16 @@ class LimitsTest {
     assertThat(client.callCommands("DBSIZE")).containsExactly(":0");
   }
 
-  /** Without their overhead, a million small keys would make the log entry exceed its limit. */
-  @Test
-  void countsTheOverheadOfEachKeyTowardTheWriteLimit() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"20000, +OK, :20000", "20001, -ERR write exceeds the limit of 20000 keys, :0"})
+  void limitsTheKeysOfOneWrite(int keyCount, String reply, String size) throws IOException {
     startServer(ClientLimits.createDefault());
-    client.callCommand("MULTI");
-    for (int index = 0; index < 4; index++) {
-      client.callCommand("SETRANGE {a}" + index + " 16000000 x");
-    }
-    client.callCommand(
-        IntStream.range(4, 100_000)
+    String command =
+        IntStream.range(0, keyCount)
             .mapToObj(index -> " {a}" + index + " x")
-            .collect(Collectors.joining("", "MSET", "")));
-    assertThat(client.callCommand("EXEC").text()).startsWith("ERR write of");
+            .collect(Collectors.joining("", "MSET", ""));
+
+    assertThat(client.callCommands(command, "DBSIZE")).containsExactly(reply, size);
   }
 
   @Test

@@ -36,7 +36,8 @@ public sealed interface Message permits SourceMessage, SinkMessage {
     CHECK_REPLY,
     SKETCH_REPLY,
     VERSION_REPLY,
-    RESTORE
+    RESTORE,
+    RESERVE
   }
 
   void writeTo(ByteWriter writer);
@@ -69,6 +70,7 @@ public sealed interface Message permits SourceMessage, SinkMessage {
               reader.readVarint(), reader.readBitSet(), Version.readFrom(reader));
       case RESTORE_REPLY ->
           new SourceMessage.RestoreReply(reader.readBoolean(), reader.readBitSet());
+      case RESERVE -> new SourceMessage.Reserve(reader.readVarintAsInt());
       case ANNOUNCE -> SinkMessage.Announce.readFrom(reader);
       case REFUSE -> new SinkMessage.Refuse(reader.readString(), reader.readLong());
       case RESET -> new SinkMessage.Reset();

@@ -197,4 +197,14 @@ public sealed interface SourceMessage extends Message {
       writer.writeEnum(Type.RESTORE_REPLY).writeBoolean(accepted).writeBitSet(appliedGroups);
     }
   }
+
+  /**
+   * Precedes a packet whose statements produce {@code recordBytes}, which a delta does not show.
+   */
+  record Reserve(int recordBytes) implements SourceMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeEnum(Type.RESERVE).writeVarint(recordBytes);
+    }
+  }
 }
