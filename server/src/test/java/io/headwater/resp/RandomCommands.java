@@ -40,21 +40,21 @@ final class RandomCommands {
               hset H MEMBER VALUE [MEMBER VALUE]; hmset H MEMBER VALUE; hsetnx H MEMBER VALUE
               hget H MEMBER; hmget H MEMBER [MEMBER]; hgetall H; hkeys H; hvals H; hlen H
               hexists H MEMBER; hstrlen H MEMBER; hdel H MEMBER [MEMBER]; hincrby H MEMBER INT
-              hincrbyfloat FLOATHASH MEMBER DECIMAL; hscan H 0 [match GLOB] [novalues]; hrandfield H 100 [withvalues]
+              hincrbyfloat FLOATHASH MEMBER DECIMAL; hscan H 0 count 100 [match GLOB] [novalues]; hrandfield H 100 [withvalues]
               lpush L MEMBER [MEMBER]; rpush L MEMBER MEMBER [MEMBER]; lpushx L MEMBER; rpushx L MEMBER
               lpop L [INT]; rpop L [INT]; llen L; lrange L INT INT; lindex L INT; lset L INDEX MEMBER
               linsert L WHERE MEMBER MEMBER; lrem L INT MEMBER; ltrim L INT INT; rpoplpush L L
               lmove L L SIDE SIDE; lpos L MEMBER [LPOSOPT INT]
               sadd T MEMBER MEMBER [MEMBER]; sadd T MEMBER; srem T MEMBER [MEMBER]; scard T; smembers T
               sismember T MEMBER; smismember T MEMBER [MEMBER]; smove T T MEMBER; spop T 100; spop T 0
-              srandmember T 100; sscan T 0 [match GLOB] [count 100]; sunion T [T]; sinter T [T]
+              srandmember T 100; sscan T 0 count 1000 [match GLOB] [count 100]; sunion T [T]; sinter T [T]
               sdiff T [T]; sunionstore T T [T]; sinterstore T T [T]; sdiffstore T T [T]
               sintercard 2 T T [limit INT]; sintercard SMALL T T
               zadd Z SCORE MEMBER [SCORE MEMBER]; zadd Z [ZADDOPT] [ZADDOPT] SCORE MEMBER [SCORE MEMBER]
               zadd Z SCORE MEMBER SCORE MEMBER; zincrby Z SCORE MEMBER; zrem Z MEMBER [MEMBER]; zcard Z
               zscore Z MEMBER; zmscore Z MEMBER [MEMBER]; zrank Z MEMBER [withscore]
               zrevrank Z MEMBER [withscore]; zpopmin Z [INT]; zpopmax Z [INT]; zrandmember Z 100 [withscores]
-              zscan Z 0 [match GLOB] [noscores]; zrange Z INT INT [rev] [withscores]; zrange Z 0 -1 limit OFFSET INT
+              zscan Z 0 count 100 [match GLOB] [noscores]; zrange Z INT INT [rev] [withscores]; zrange Z 0 -1 limit OFFSET INT
               zrevrange Z INT INT [withscores]; zrange Z BOUND BOUND byscore [rev] [withscores] [limit OFFSET INT]
               zrangebyscore Z BOUND BOUND [withscores] [limit OFFSET INT]; zcount Z BOUND BOUND
               zrevrangebyscore Z BOUND BOUND [withscores] [limit OFFSET INT]; zremrangebyrank Z INT INT
