@@ -38,7 +38,7 @@ public final class RespServer implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4096;
 
   /** Excess connections that get an error reply at one time. Further ones are only closed. */
-  private static final int MAX_REFUSAL_COUNT = 1024;
+  private static final int MAX_REFUSAL_COUNT = 256;
 
   private static final byte[] PLAINTEXT_REPLY =
       "-ERR this port requires TLS\r\n".getBytes(StandardCharsets.US_ASCII);

@@ -16,6 +16,9 @@ public record DescriptorBudget(int limit) {
   /** Jar files, three descriptors per event loop, and the files of the log. */
   private static final int RUNTIME_COUNT = 160;
 
+  /** The store gets up to half of the limit to reach this, and otherwise a quarter. */
+  private static final int PREFERRED_STORE_COUNT = 4096;
+
   private static final int MAX_LIMIT = 1 << 22;
   private static final int MAX_NODE_CONNECTION_COUNT = 2048;
   private static final int MAX_ADMIN_CONNECTION_COUNT = 256;
@@ -31,7 +34,7 @@ public record DescriptorBudget(int limit) {
 
   /** Returns the descriptors of all storage engines together. */
   public int getStoreCount() {
-    return limit / 2;
+    return Math.max(limit / 4, Math.min(limit / 2, PREFERRED_STORE_COUNT));
   }
 
   /** Returns the peer and link connections that the node accepts. It may open as many itself. */
