@@ -1,6 +1,7 @@
 package io.headwater.local;
 
 import io.headwater.config.NodeConfig;
+import io.headwater.runtime.LargeAllocations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,14 @@ public final class NodeJvmOptions {
   /** A smaller node has no reserve for freed memory. */
   private static final long MIN_REUSING_MEMORY_BYTES = 4L << 30;
 
+  /** Below this, the garbage that ZGC may keep up to the heap's limit would exceed node.memory. */
+  private static final long MIN_ZGC_MEMORY_BYTES = 1L << 30;
+
+  /** The largest write may be in transit from and to each peer, and to each other site. */
+  private static final long HEAP_BYTES_PER_PEER = 64L << 20;
+
+  private static final long HEAP_BYTES_PER_SITE = 32L << 20;
+
   private NodeJvmOptions() {}
 
   /** Returns the variables to add to the environment of a node with {@code config}. */
@@ -51,21 +60,8 @@ public final class NodeJvmOptions {
   /** Returns the options for a node with {@code config}. */
   public static List<String> createOptions(NodeConfig config) {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
-    // The rest of node.memory is for RocksDB, network buffers and the JVM itself.
-    options.add("-Xmx" + (config.node().getHeapBytes() >> 20) + "m");
-    // Pauses stay below a millisecond, and the read latency target is 10 ms at p99.
-    options.add("-XX:+UseZGC");
+    options.addAll(createHeapOptions(config));
     options.add("-XX:+UseCompactObjectHeaders");
-    // Request threads would take the page faults when the heap grows again, so only a node whose
-    // heap
-    // can exceed its share of node.memory returns pages.
-    options.add(
-        config.node().getHeapBytes() > config.node().memoryBytes() / 3
-            ? "-XX:ZUncommitDelay=10"
-            : "-XX:-ZUncommit");
-
-    // Collects early, so that a burst of allocation, as at the start of a catch-up, does not stall.
-    options.add("-XX:SoftMaxHeapSize=" + ((config.node().memoryBytes() / 5) >> 20) + "m");
     // A catch-up takes branches that steady load never took. These options compile such branches
     // too (journal/latency.md).
     options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
@@ -80,5 +76,36 @@ public final class NodeJvmOptions {
       options.addAll(List.of(extraOptions.strip().split("\\s+")));
     }
     return options;
+  }
+
+  /** The heap's target is a fifth of node.memory; its limit also holds the largest writes. */
+  private static List<String> createHeapOptions(NodeConfig config) {
+    long memoryBytes = config.node().memoryBytes();
+    long requiredBytes =
+        LargeAllocations.MIN_HEAP_BYTES
+            + HEAP_BYTES_PER_PEER * (config.cluster().nodes().size() - 1)
+            + HEAP_BYTES_PER_SITE * config.replication().sites().size();
+    String limit = formatSize("-Xmx", Math.max(config.node().getHeapBytes(), requiredBytes));
+    if (memoryBytes < MIN_ZGC_MEMORY_BYTES) {
+      // With these options the heap grows for live data, not to make collections rarer.
+      return List.of(
+          limit,
+          "-XX:+UseG1GC",
+          formatSize("-Xms", memoryBytes / 5),
+          formatSize("-XX:MaxNewSize=", memoryBytes / 12),
+          "-XX:GCTimeRatio=1");
+    }
+    return List.of(
+        limit,
+        // Pauses stay below a millisecond, and the read latency target is 10 ms at p99.
+        "-XX:+UseZGC",
+        // Request threads would take the page faults when the heap grows again.
+        "-XX:-ZUncommit",
+        // Collects early, so that a burst of allocation, as in a catch-up, does not stall.
+        formatSize("-XX:SoftMaxHeapSize=", memoryBytes / 5));
+  }
+
+  private static String formatSize(String option, long bytes) {
+    return option + (bytes >> 20) + "m";
   }
 }

@@ -40,7 +40,7 @@ class DeploymentConfigTest {
     assertThat(config.node().dataDirectory()).isEqualTo(DIRECTORY.resolve("site-a-1/data"));
     assertThat(config.cluster().partitionCount()).isEqualTo(24);
     assertThat(NodeJvmOptions.createOptions(config))
-        .contains("-Xmx455m", "-XX:ActiveProcessorCount=1");
+        .contains("-Xmx832m", "-XX:SoftMaxHeapSize=273m", "-XX:ActiveProcessorCount=1");
   }
 
   @Test

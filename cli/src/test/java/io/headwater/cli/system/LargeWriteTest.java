@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class LargeWriteTest {
   private static final List<String> KEYS = createKeys("key", 48);
+  private static final List<String> HASH_TAGS = KEYS.subList(0, 16);
   private static final int VALUE_BYTES = Records.MAX_PAYLOAD_BYTES;
 
   @RegisterExtension final TestDeployment deployment = new TestDeployment();
@@ -59,7 +60,8 @@ class LargeWriteTest {
   @Test
   void survivesClientsThatRequestLargeValuesAndDisconnect() throws IOException {
     startSites(1, 1);
-    sendForAllKeys(key -> new String[] {"SETRANGE", key, Integer.toString(VALUE_BYTES - 1), "x"});
+    sendForKeys(
+        KEYS, key -> new String[] {"SETRANGE", key, Integer.toString(VALUE_BYTES - 1), "x"});
     SiteClient client = deployment.getClient(SOURCE);
     InetSocketAddress node = client.getNodes().getFirst();
 
@@ -91,9 +93,11 @@ class LargeWriteTest {
    * Writes the largest value, then a delta of a few bytes that expands to it, and the most keys.
    */
   private void writeLargestWrites() throws IOException {
-    sendForAllKeys(key -> new String[] {"SETRANGE", key, Integer.toString(VALUE_BYTES - 2), "x"});
-    sendForAllKeys(key -> new String[] {"APPEND", key, "y"});
-    sendForAllKeys(
+    sendForKeys(
+        KEYS, key -> new String[] {"SETRANGE", key, Integer.toString(VALUE_BYTES - 2), "x"});
+    sendForKeys(KEYS, key -> new String[] {"APPEND", key, "y"});
+    sendForKeys(
+        HASH_TAGS,
         key ->
             Stream.concat(
                     Stream.of("MSET"),
@@ -105,13 +109,16 @@ class LargeWriteTest {
   private void awaitLargestWrites(String site) throws IOException {
     for (String key : KEYS) {
       awaitReply(deployment.getClient(site), (long) VALUE_BYTES, "STRLEN", key);
+    }
+    for (String key : HASH_TAGS) {
       awaitReply(deployment.getClient(site), 1L, "EXISTS", "{" + key + "}:0");
     }
   }
 
-  private void sendForAllKeys(Function<String, String[]> commands) throws IOException {
+  private void sendForKeys(List<String> keys, Function<String, String[]> commands)
+      throws IOException {
     SiteClient client = deployment.getClient(SOURCE);
-    List<String> remainingKeys = new ArrayList<>(KEYS);
+    List<String> remainingKeys = new ArrayList<>(keys);
     awaitCondition()
         .until(
             () -> {

@@ -94,6 +94,8 @@ class RestrictedHostTest {
             .start();
 
     awaitCondition()
+        .untilAsserted(() -> assertThat(getLogFile()).content().contains("admin API on"));
+    awaitCondition()
         .until(
             () -> deployment.getClient(SOURCE).sendCommand("GET", "key").join().error().isEmpty());
     return node;
