@@ -67,6 +67,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} partitions of {{ $labels.site }} have no leader that answers."
+      - alert: HeadwaterPartitionsLoading
+        expr: min by (site) (headwater_loading_partitions) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} partitions of {{ $labels.site }} lack their data and answer no client."
       - alert: HeadwaterNodesUnreachable
         expr: min by (site) (headwater_unreachable_nodes) > 0
         for: 2m

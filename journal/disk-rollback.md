@@ -76,7 +76,7 @@ a replica wins an election, all logs have lost entries, and it continues from it
 - Restoring a virtual machine's memory together with its disk restores the mark, and is not detected.
 - The mark belongs to the log directory's path. Running a node from a second path, and then from an
   older copy at the first path within one boot, is not detected.
-- If a majority is emptied or rolled back while all nodes return, the best remaining log wins without
-  an override. That cannot be told from a deliberate restore.
+- If a majority is rolled back and rebooted, the best remaining log wins without an override.
+  [site-creation.md](site-creation.md) covers that case and emptied majorities.
 - A replica that joins an existing group must start with an empty initial membership. Otherwise empty
   replicas on all the initial voters could elect a second, empty group.

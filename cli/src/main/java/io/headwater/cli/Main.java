@@ -51,6 +51,7 @@ public final class Main {
           CheckCommand.class,
           InitCommand.class,
           ServerCommand.class,
+          CreateCommand.class,
           StatusCommand.class,
           FullsyncCommand.class,
           VerifyCommand.class,

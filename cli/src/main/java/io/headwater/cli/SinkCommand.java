@@ -79,9 +79,23 @@ final class SinkCommand {
     @Option(names = "--yes", description = "Accept that the sink's own records are lost.")
     boolean confirmed;
 
+    @Option(
+        names = "--force",
+        description = "Reset a sink that may hold more keys than the source.")
+    boolean force;
+
     @Override
     public Integer call() throws IOException {
-      return changeSink(createOptions().put("yes", confirmed), "will be overwritten");
+      ObjectNode options =
+          createOptions().put("sink", sink).put("yes", confirmed).put("force", force);
+      return printResult(
+          runOperation("/v1/sink/reset", options),
+          report ->
+              "%s, which holds %s keys, will be overwritten with the source's %d keys."
+                  .formatted(
+                      sink,
+                      report.path("sink_key_count").asText("an unknown number of"),
+                      report.path("source_key_count").asLong()));
     }
   }
 }

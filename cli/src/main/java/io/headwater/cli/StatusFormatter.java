@@ -33,6 +33,11 @@ final class StatusFormatter {
     }
     text.append(formatUnresolvedKeys(status, "lost_write_count", "lost writes"));
     text.append(formatUnresolvedKeys(status, "conflict_count", "conflicts"));
+    for (JsonNode outage : status.path("outages")) {
+      text.append(
+          "%d partitions answer no client: %s.\n"
+              .formatted(outage.path("partitions").size(), outage.path("cause").asText()));
+    }
     if (status.has("state")) {
       text.append('\n').append(formatUpstream(status));
     } else if (!status.path("sinks").isEmpty()) {

@@ -36,13 +36,15 @@ final class DeploymentStarter {
     Files.createDirectories(directory);
     boolean ready;
     ReadinessCheck check;
-    Duration timeout;
+    long startNanos = System.nanoTime();
     try {
       StateFiles.runLocked(directory, () -> launchDeployment(options));
-      timeout = options.getTimeout(DeploymentSettings.load(directory).layout());
+      Duration timeout = options.getTimeout(DeploymentSettings.load(directory).layout());
       check = new ReadinessCheck(directory, previousSettings == null);
       options.getProgressListener().accept("Waiting for partition leaders and replication");
-      ready = waitUntil(timeout, () -> check.findUnmetCondition().isEmpty());
+      ready =
+          waitUntil(timeout, () -> check.findUnmetCondition().isEmpty() || check.isStalled())
+              && !check.isStalled();
     } catch (IOException | RuntimeException e) {
       undoStart();
       throw e;
@@ -52,7 +54,7 @@ final class DeploymentStarter {
       throw new IOException(
           "the deployment is not ready after %d s: %s; its processes are still running, see %s"
               .formatted(
-                  timeout.toSeconds(),
+                  Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
                   check.findUnmetCondition().orElse("it became ready after the timeout"),
                   directory));
     }

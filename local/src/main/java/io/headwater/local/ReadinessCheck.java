@@ -1,6 +1,7 @@
 package io.headwater.local;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.headwater.client.AdminClient;
 import io.headwater.local.emulator.LinkConditions.Cut;
 import java.io.IOException;
@@ -12,17 +13,27 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** Determines whether {@code local up} may return. Paused and isolated nodes are ignored. */
+/**
+ * Determines whether {@code local up} may return, and creates the source of a new deployment once
+ * its nodes answer. Paused and isolated nodes are ignored.
+ */
 final class ReadinessCheck {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration CREATION_TIMEOUT = Duration.ofMinutes(1);
+
+  /** Long enough for a source to reach a site that believes itself to be the source. */
+  private static final Duration SOURCE_TIMEOUT = Duration.ofSeconds(10);
 
   private final Path directory;
   private final List<String> acceptedStates;
   private final Set<LocalNode> readyNodes = new HashSet<>();
+  private boolean creationPending;
+  private long lastProgressNanos = System.nanoTime();
 
   /** A new deployment is ready only after its first fullsync, which has no data to transfer. */
   ReadinessCheck(Path directory, boolean newDeployment) {
     this.directory = directory;
+    creationPending = newDeployment;
     acceptedStates =
         newDeployment ? List.of("streaming") : List.of("streaming", "fullsync", "paused");
   }
@@ -36,12 +47,27 @@ final class ReadinessCheck {
         nodes.add(node);
       }
     }
+    if (creationPending) {
+      lastProgressNanos = System.nanoTime();
+      try {
+        new AdminClient(settings.layout().getNodes(directory).getFirst().getAdminAddress())
+            .postJson("/v1/create", Map.of(), CREATION_TIMEOUT);
+        creationPending = false;
+      } catch (IOException e) {
+        return Optional.of("`create` has not succeeded: " + e.getMessage());
+      }
+    }
     for (LocalNode node : nodes) {
-      if (!readyNodes.contains(node) && !createClient(node).isReady()) {
-        return Optional.of(node.name() + " does not report a serving leader for every partition");
+      Optional<String> condition =
+          readyNodes.contains(node) || createClient(node).isReady()
+              ? Optional.empty()
+              : explainUnreadyNode(node, nodes, settings);
+      if (condition.isPresent()) {
+        return condition;
       }
       readyNodes.add(node);
     }
+    lastProgressNanos = System.nanoTime();
     List<String> sites = nodes.stream().map(LocalNode::site).distinct().toList();
     for (String site : sites) {
       LocalNode node = nodes.stream().filter(n -> n.site().equals(site)).findFirst().orElseThrow();
@@ -51,6 +77,53 @@ final class ReadinessCheck {
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns whether a site lacks its data and no site can supply it, which needs an operator. */
+  boolean isStalled() {
+    return System.nanoTime() - lastProgressNanos > SOURCE_TIMEOUT.toNanos();
+  }
+
+  /** Returns empty for a node of a sink that is cut off from the source that must fill it. */
+  private Optional<String> explainUnreadyNode(
+      LocalNode node, List<LocalNode> nodes, DeploymentSettings settings) {
+    JsonNode status = readStatus(node);
+    boolean loading =
+        !status.path("loading_partitions").isEmpty()
+            && status.path("unavailable_partitions").isEmpty();
+    if (loading && isCut(node.site(), status.path("source").asText(), settings)) {
+      return Optional.empty();
+    }
+    if (!loading
+        || nodes.stream().map(ReadinessCheck::readStatus).anyMatch(ReadinessCheck::maySupplyData)) {
+      lastProgressNanos = System.nanoTime();
+    }
+    return Optional.of(
+        "%s is not ready: %s"
+            .formatted(
+                node.name(),
+                status.path("outages").path(0).path("cause").asText("it is starting")));
+  }
+
+  private static boolean maySupplyData(JsonNode status) {
+    return !status.path("role").asText().equals("sink")
+        && status.path("loading_partitions").isEmpty();
+  }
+
+  private static JsonNode readStatus(LocalNode node) {
+    try {
+      return createClient(node).getStatus();
+    } catch (IOException _) {
+      return MissingNode.getInstance();
+    }
+  }
+
+  private static boolean isCut(String site, String otherSite, DeploymentSettings settings) {
+    DeploymentLayout layout = settings.layout();
+    return !site.equals(otherSite)
+        && layout.getSiteNames().contains(otherSite)
+        && settings.link().getCut(layout.findSiteIndex(site), layout.findSiteIndex(otherSite))
+            != Cut.NONE;
   }
 
   /** Checks the links of the site of {@code node}, as that site reports them. */
@@ -63,16 +136,12 @@ final class ReadinessCheck {
       return Optional.of(node.name() + " does not report its status: " + e.getMessage());
     }
     boolean source = status.path("role").asText().equals("source");
-    DeploymentLayout layout = settings.layout();
     for (JsonNode link : source ? status.path("sinks") : List.of(status)) {
       String otherSite = link.path(source ? "name" : "source").asText();
       String state = link.path("state").asText();
       if (reachableSites.contains(otherSite)
           && !acceptedStates.contains(state)
-          && settings
-                  .link()
-                  .getCut(layout.findSiteIndex(node.site()), layout.findSiteIndex(otherSite))
-              == Cut.NONE) {
+          && !isCut(node.site(), otherSite, settings)) {
         return Optional.of(
             "%s reports state '%s' for its link to %s".formatted(node.site(), state, otherSite));
       }

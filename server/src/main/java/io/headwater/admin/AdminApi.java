@@ -119,6 +119,10 @@ final class AdminApi {
 
   private void addRoleOperations(SiteOperations operations) {
     addOperation(
+        "/v1/create",
+        List.of("force"),
+        options -> operations.getCreation().createSite(options.getFlag("force")));
+    addOperation(
         "/v1/promote",
         List.of("yes", "dry_run", "above_epoch", "force"),
         options -> {
@@ -152,11 +156,10 @@ final class AdminApi {
         options -> operations.setSinkPaused(options.requireString("sink"), false));
     addOperation(
         "/v1/sink/reset",
-        List.of("sink", "yes"),
-        options -> {
-          options.requireConfirmation("a reset overwrites the sink's data with this site's");
-          return operations.resetSink(options.requireString("sink"));
-        });
+        List.of("sink", "yes", "force"),
+        options ->
+            operations.resetSink(
+                options.requireString("sink"), options.getFlag("yes"), options.getFlag("force")));
   }
 
   private void addMembershipOperations(MembershipOperations membership) {
@@ -271,7 +274,7 @@ final class AdminApi {
         ? AdminResponse.createText("ready\n")
         : AdminResponse.createError(
             HttpResponseStatus.SERVICE_UNAVAILABLE,
-            "this node cannot apply writes, does not yet know a serving leader for every partition, or its site was created twice");
+            "this node is starting or cannot apply writes, a partition lacks its leader or its data, or the site was created twice; see `headwater status`");
   }
 
   private void addQuery(String path, Supplier<CompletableFuture<AdminResponse>> query) {

@@ -161,6 +161,11 @@ final class MetricsExporter {
         "Nodes that refuse the connections of this node",
         labels,
         (double) status.nodes().stream().filter(node -> node.refusal() != null).count());
+    samples.addGauge(
+        "loading_partitions",
+        "Partitions that lack their data",
+        labels,
+        status.loadingPartitions().size());
     samples.addGauge("unreachable_nodes", "Nodes that did not answer", labels, (double) downCount);
   }
 

@@ -54,6 +54,7 @@ public final class ControlPlane {
   private final StatusCollector collector;
   private final EpochArbiter arbiter;
   private final DrainMessages drainMessages;
+  private final RemoteKeyCounts keyCounts;
   private final LocalNode node;
   private final MetadataDiscovery discovery;
   private final ReplicaReconciler replicas;
@@ -66,6 +67,7 @@ public final class ControlPlane {
   private boolean publicationScheduled;
   private long balanceDeadlineNanos;
   private volatile boolean initiallyBalanced;
+  private volatile boolean loading = true;
 
   /**
    * @param stored the content of {@code store}
@@ -117,6 +119,8 @@ public final class ControlPlane {
     server.registerProcedure(
         DrainMessages.SEND_REQUEST,
         (_, request) -> CompletableFuture.completedFuture(drainMessages.sendRequest(request)));
+    keyCounts = new RemoteKeyCounts(context, calls, collector, node);
+    keyCounts.registerHandlers(server);
     reconciler =
         new MetadataReconciler(
             context,
@@ -143,6 +147,7 @@ public final class ControlPlane {
             metadataClient,
             collector,
             calls,
+            keyCounts,
             new MembershipOperations(context, metadata, metadataClient, directory),
             dataOperations);
   }
@@ -205,6 +210,11 @@ public final class ControlPlane {
     return initiallyBalanced && hasServingLeaders() && !hasSiteConflict();
   }
 
+  /** Returns whether this node is empty, or knows of a partition that lacks its data. */
+  public boolean isLoading() {
+    return loading;
+  }
+
   /**
    * Returns whether a member of another site with this site's name is trying to connect. That site
    * may have the acknowledged writes, so this node must not answer clients.
@@ -259,7 +269,11 @@ public final class ControlPlane {
                   .toList());
     }
 
-    node.applySettings(new LocalNode.Settings(linkAddresses, layout.getMaxReplicasPerNode()));
+    node.applySettings(
+        new LocalNode.Settings(
+            linkAddresses,
+            layout.getMaxReplicasPerNode(),
+            !document.sourceSite().equals(context.getSiteName())));
     directory.publishChanges();
     context.scheduler().execute(replicas::reconcileReplicas);
     schedulePublication();
@@ -317,6 +331,8 @@ public final class ControlPlane {
         case GOSSIP -> gossip.handleMessage(remoteSite, reader);
         case DRAIN_REQUEST -> drainMessages.handleRequest(remoteSite, reader);
         case DRAIN_REPLY -> drainMessages.handleReply(reader);
+        case KEY_COUNT_REQUEST -> keyCounts.handleRequest(remoteSite, reader);
+        case KEY_COUNT_REPLY -> keyCounts.handleReply(reader);
         case LAG_REPORT -> lagReports.handleMessage(remoteSite, reader);
       }
     } catch (MalformedDataException e) {
@@ -355,6 +371,12 @@ public final class ControlPlane {
     moves.handleTick();
     gossip.handleTick();
     reconciler.reconcileDocument();
+    loading =
+        !replicas.hasStoredDocument()
+            || directory.hasLoadingLeader()
+            || metadata.findMajorityLoss() != null
+            || node.getReplicas().values().stream()
+                .anyMatch(replica -> replica.getRaftGroup().getStatus().findMajorityLoss() != null);
     if (!initiallyBalanced) {
       if (leadership.isReplaying()
           || getPlacement().getPartitions().stream().noneMatch(directory::hasServingLeader)) {

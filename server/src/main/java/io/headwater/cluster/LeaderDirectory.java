@@ -61,6 +61,10 @@ final class LeaderDirectory {
     return leaders.getOrDefault(groupId, NO_LEADER).serving();
   }
 
+  boolean hasLoadingLeader() {
+    return !leaders.values().stream().allMatch(Leader::serving);
+  }
+
   boolean isReachable(int nodeId) {
     return livePeers.containsKey(nodeId);
   }

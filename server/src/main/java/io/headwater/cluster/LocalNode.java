@@ -51,8 +51,10 @@ public interface LocalNode {
    * What the data plane takes from the site's metadata.
    *
    * @param linkAddresses for each other site; empty for a removed one
+   * @param sink whether this site is a sink, whose source can replace lost data
    */
-  record Settings(SortedMap<String, List<String>> linkAddresses, int maxReplicasPerNode) {}
+  record Settings(
+      SortedMap<String, List<String>> linkAddresses, int maxReplicasPerNode, boolean sink) {}
 
   void applySettings(Settings settings);
 

@@ -15,9 +15,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fetches the document from other nodes without Raft. A node without one learns whether its site
- * exists, and creates it only if all configured nodes answer that they have neither a document nor
- * a {@link SiteMarker}, and no node that was added later connects. A node that knows no metadata
- * leader learns of the members that joined or left while it was cut off.
+ * exists, and bootstraps an empty one, which answers no client, only if all configured nodes answer
+ * that they have neither a document nor a {@link SiteMarker}, and no node that was added later
+ * connects. A node that knows no metadata leader learns of the members that joined or left while it
+ * was cut off.
  */
 final class MetadataDiscovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataDiscovery.class);
@@ -26,7 +27,7 @@ final class MetadataDiscovery {
   private static final Duration LOG_PERIOD = Duration.ofSeconds(10);
 
   /** A running member connects to each unreachable member at least every 2 s. */
-  private static final Duration CREATION_DELAY = Duration.ofMillis(2500);
+  private static final Duration BOOTSTRAP_DELAY = Duration.ofMillis(2500);
 
   private final ControlContext context;
   private final MetadataGroup metadata;
@@ -35,7 +36,7 @@ final class MetadataDiscovery {
   private final List<String> configuredAddresses = new ArrayList<>();
   private final Set<String> emptyNodeAddresses = new HashSet<>();
   private final Set<String> queriedAddresses = new HashSet<>();
-  private long creationNanos;
+  private long bootstrapNanos;
   private long nextQueryNanos;
   private long nextLogNanos;
   private int refreshCount;
@@ -79,7 +80,7 @@ final class MetadataDiscovery {
 
   /** Call this once the node listens on its peer address. */
   void startDiscovery() {
-    creationNanos = context.computeDeadline(CREATION_DELAY);
+    bootstrapNanos = context.computeDeadline(BOOTSTRAP_DELAY);
     handleTick();
   }
 
@@ -96,7 +97,7 @@ final class MetadataDiscovery {
     }
   }
 
-  private boolean mayCreateSite() {
+  private boolean mayBootstrapSite() {
     return context.config().node().id().isEmpty()
         && !context.siteMarker().isPresent()
         && !hasUnlistedMember();
@@ -109,10 +110,10 @@ final class MetadataDiscovery {
   private void searchForSite() {
     List<String> addresses =
         configuredAddresses.stream()
-            .filter(address -> !mayCreateSite() || !emptyNodeAddresses.contains(address))
+            .filter(address -> !mayBootstrapSite() || !emptyNodeAddresses.contains(address))
             .toList();
     addresses.forEach(this::queryNode);
-    createSiteIfAbsent();
+    bootstrapSiteIfAbsent();
     if (context.hasPassed(nextLogNanos)) {
       nextLogNanos = context.computeDeadline(LOG_PERIOD);
       logWaitCause(addresses);
@@ -120,7 +121,7 @@ final class MetadataDiscovery {
   }
 
   private void logWaitCause(List<String> addresses) {
-    if (mayCreateSite()) {
+    if (mayBootstrapSite()) {
       LOGGER.info("waiting for the nodes at {} to create or rejoin the site", addresses);
     } else if (context.config().node().id().isPresent()) {
       LOGGER.info(
@@ -140,12 +141,12 @@ final class MetadataDiscovery {
     }
   }
 
-  private void createSiteIfAbsent() {
+  private void bootstrapSiteIfAbsent() {
     if (!metadata.hasJoined()
-        && mayCreateSite()
-        && context.hasPassed(creationNanos)
+        && mayBootstrapSite()
+        && context.hasPassed(bootstrapNanos)
         && emptyNodeAddresses.containsAll(configuredAddresses)) {
-      metadata.createSite();
+      metadata.bootstrapSite();
     }
   }
 
@@ -178,7 +179,7 @@ final class MetadataDiscovery {
     }
     if (response.get().length == 0) {
       emptyNodeAddresses.add(address);
-      createSiteIfAbsent();
+      bootstrapSiteIfAbsent();
       return;
     }
     try {

@@ -2,6 +2,7 @@ package io.headwater.cluster;
 
 import io.headwater.config.ConfigException;
 import io.headwater.raft.Consensus;
+import io.headwater.raft.ElectionFailure;
 import io.headwater.raft.RaftGroup;
 import io.headwater.record.Epochs;
 import io.headwater.record.Slots;
@@ -73,12 +74,12 @@ final class MetadataGroup {
   }
 
   /** Starts the replica as one of the first members of a new site. */
-  void createSite() {
+  void bootstrapSite() {
     startGroup();
     changeListener.run();
   }
 
-  /** Returns whether this node has found or created its site. Until then it has no peers. */
+  /** Returns whether this node has found or bootstrapped its site. Until then it has no peers. */
   boolean hasJoined() {
     return raftGroup != null;
   }
@@ -119,6 +120,11 @@ final class MetadataGroup {
 
   RaftGroup getRaftGroup() {
     return Objects.requireNonNull(raftGroup);
+  }
+
+  /** Returns the last election if it failed because most voters have lost their data. */
+  @Nullable ElectionFailure findMajorityLoss() {
+    return raftGroup == null ? null : raftGroup.getStatus().findMajorityLoss();
   }
 
   boolean isLeader() {

@@ -10,9 +10,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes the metadata changes that no operator requests. Any node records a higher epoch that one of
- * its partitions has seen. The metadata leader also commits the first document, creates epoch 1 at
- * the initial source, adds newly configured sites, and ends abandoned drains. Each node keeps its
- * own addresses current, and applies the {@code steps} of other classes.
+ * its partitions has seen. The metadata leader also commits the first document, adds newly
+ * configured sites, and ends abandoned drains. Each node keeps its own addresses current, and
+ * applies the {@code steps} of other classes.
  */
 final class MetadataReconciler {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataReconciler.class);
@@ -21,7 +21,7 @@ final class MetadataReconciler {
   private final MetadataGroup group;
   private final MetadataClient client;
   private final LeaderDirectory directory;
-  private final long firstEpoch;
+
   private final List<UnaryOperator<SiteMetadata>> steps;
   private long observedEpoch = Epochs.NONE;
   private String observedSource = "";
@@ -40,7 +40,6 @@ final class MetadataReconciler {
     this.group = group;
     this.client = client;
     this.directory = directory;
-    firstEpoch = Epochs.createSuccessor(Epochs.NONE, context.random());
   }
 
   void observeEpoch(long epoch, String sourceSite) {
@@ -97,9 +96,7 @@ final class MetadataReconciler {
     if (!group.isLeader()) {
       return next;
     }
-    if (next.epoch() == Epochs.NONE && next.sourceSite().equals(context.getSiteName())) {
-      next = next.raiseEpoch(firstEpoch, context.getSiteName());
-    }
+
     SiteMetadata.Drain drain = next.drain();
     if (drain != null
         && drain.drainId() == timedDrainId

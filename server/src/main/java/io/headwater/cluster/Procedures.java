@@ -3,6 +3,7 @@ package io.headwater.cluster;
 import io.headwater.cluster.LocalNode.HostedReplica;
 import io.headwater.cluster.LocalNode.ScrubTotals;
 import io.headwater.cluster.SiteStatus.NodeReport;
+import io.headwater.raft.ElectionFailure;
 import io.headwater.raft.RaftGroup;
 import io.headwater.replication.ReplicationControl;
 import io.headwater.replication.ReplicationControl.FullsyncResult;
@@ -13,6 +14,8 @@ import io.headwater.replication.TakeoverStatus;
 import io.headwater.runtime.Release;
 import io.headwater.storage.StoreStatus;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -70,6 +73,9 @@ final class Procedures {
                 .thenApply(TakeoverRecords.AdoptedKeys::new));
     server.registerProcedure(
         RECORD_DRAIN, (partition, revision) -> getControl(partition).recordDrain(revision));
+    server.registerProcedure(
+        SiteCreation.CREATE_PARTITION,
+        (partition, epoch) -> getControl(partition).createPartition(epoch));
     server.registerProcedure(OVERRIDE_RECOVERY, (_, _) -> node.overrideRecovery());
     server.registerProcedure(SCRUB_REPLICAS, (_, _) -> scrubs.scrubAllReplicas());
   }
@@ -131,6 +137,26 @@ final class Procedures {
         store.compactionDebtBytes(),
         store.writeStallSeconds(),
         metadata.getDocument().revision(),
+        listLeaderlessPartitions(),
         node.getLinks());
+  }
+
+  /** Empty nodes start no partition while the metadata group has lost its majority. */
+  private List<Outage> listLeaderlessPartitions() {
+    ElectionFailure metadataLoss = metadata.findMajorityLoss();
+    SortedMap<Integer, String> causes = new TreeMap<>();
+    node.getReplicas()
+        .forEach(
+            (partition, replica) -> {
+              ElectionFailure failure = replica.getRaftGroup().getStatus().electionFailure();
+              if (failure != null) {
+                causes.put(
+                    partition,
+                    Outage.describeFailure(
+                        metadataLoss != null ? metadataLoss : failure,
+                        metadata.getDocument().layout()));
+              }
+            });
+    return Outage.groupByCause(causes);
   }
 }

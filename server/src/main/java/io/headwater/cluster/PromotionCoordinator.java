@@ -84,7 +84,7 @@ final class PromotionCoordinator {
     if (unseededCount > 0) {
       throw new OperationException(
           REFUSED,
-          "%d of %d partitions of %s have never completed a fullsync, so their data is incomplete"
+          "%d of %d partitions of %s have never completed a fullsync or have lost replicas since, so their data is incomplete"
               .formatted(unseededCount, statuses.size(), context.getSiteName()));
     }
     if (options.dryRun()) {

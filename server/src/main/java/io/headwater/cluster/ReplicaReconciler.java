@@ -61,6 +61,10 @@ final class ReplicaReconciler {
     return removal;
   }
 
+  boolean hasStoredDocument() {
+    return durableDocument != null;
+  }
+
   /** Starts the replicas of the stored document. */
   void startReplicas() {
     if (durableDocument != null) {

@@ -6,6 +6,7 @@ import static io.headwater.cluster.OperationException.Kind.REFUSED;
 import io.headwater.cluster.LocalNode.ScrubTotals;
 import io.headwater.replication.ReplicationControl.FullsyncResult;
 import io.headwater.replication.ReplicationControl.VerifyResult;
+import io.headwater.replication.ReplicationStatus;
 import io.headwater.replication.ReplicationStatus.State;
 import io.headwater.replication.SiteDirective.RemoteSite;
 import java.time.Duration;
@@ -74,6 +75,7 @@ public final class SiteOperations {
   private final TakeoverRecords takeoverRecords;
   private final MembershipOperations membership;
   private final DataOperations dataOperations;
+  private final RemoteKeyCounts keyCounts;
 
   SiteOperations(
       ControlContext context,
@@ -81,6 +83,7 @@ public final class SiteOperations {
       MetadataClient metadata,
       StatusCollector collector,
       CallClient calls,
+      RemoteKeyCounts keyCounts,
       MembershipOperations membership,
       DataOperations dataOperations) {
     this.dataOperations = dataOperations;
@@ -90,6 +93,7 @@ public final class SiteOperations {
     this.metadata = metadata;
     this.collector = collector;
     this.calls = calls;
+    this.keyCounts = keyCounts;
     takeoverRecords = new TakeoverRecords(group, calls);
   }
 
@@ -99,6 +103,10 @@ public final class SiteOperations {
 
   public LostWriteOperations getLostWrites() {
     return new LostWriteOperations(context, group, calls);
+}
+
+  public SiteCreation getCreation() {
+    return new SiteCreation(context, metadata, collector, calls, keyCounts);
   }
 
   public MembershipOperations getMembership() {
@@ -160,24 +168,47 @@ public final class SiteOperations {
         () -> changeSink(sink, site -> new RemoteSite(sink, paused, site.resetId())));
   }
 
-  /** Permits one overwrite of the data of {@code sink}, whatever its history. */
-  public CompletableFuture<SinkReport> resetSink(String sink) {
+  /**
+   * Permits one overwrite of the data of {@code sink}, whatever its history.
+   *
+   * @param confirmed if false, the operation fails with both sides' key counts
+   * @param force whether the sink may hold more keys than this source
+   */
+  public CompletableFuture<SinkResetReport> resetSink(
+      String sink, boolean confirmed, boolean force) {
     return context.runOperation(
         () ->
             metadata
                 .readDocument()
                 .thenCompose(
-                    document -> {
-                      // The revision orders this site's resets; the random bits tell them from
-                      // other sites'.
-                      long resetId =
-                          (document.revision() << 24) + context.random().nextLong(1, 1 << 24);
-                      return changeSink(
-                          sink,
-                          site ->
-                              new RemoteSite(
-                                  sink, site.paused(), Math.max(site.resetId(), resetId)));
-                    }));
+                    document ->
+                        resetSink(
+                            document, selectSinks(document, sink).getFirst(), confirmed, force)));
+  }
+
+  private CompletableFuture<SinkResetReport> resetSink(
+      SiteMetadata document, String sink, boolean confirmed, boolean force) {
+    // The revision orders this site's resets; the random bits tell them from other sites'.
+    long resetId = (document.revision() << 24) + context.random().nextLong(1, 1 << 24);
+    return keyCounts
+        .countKeys(sink)
+        .thenCombine(
+            collector.getConfirmedStatuses(),
+            (sinkCount, statuses) ->
+                new SinkResetReport(
+                    sink,
+                    isPaused(document, sink),
+                    sinkCount.exact() ? sinkCount.value() : null,
+                    statuses.requireAll().stream().mapToLong(ReplicationStatus::keyCount).sum()))
+        .thenCompose(
+            report -> {
+              report.requireConsent(confirmed, force);
+              return changeSink(
+                      sink,
+                      site ->
+                          new RemoteSite(sink, site.paused(), Math.max(site.resetId(), resetId)))
+                  .thenApply(_ -> report);
+            });
   }
 
   /**
@@ -360,12 +391,12 @@ public final class SiteOperations {
                       .map(site -> selected.contains(site.name()) ? change.apply(site) : site)
                       .toList());
             })
-        .thenApply(
-            document ->
-                new SinkReport(
-                    sink,
-                    document.remoteSites().stream()
-                        .anyMatch(site -> site.name().equals(sink) && site.paused())));
+        .thenApply(document -> new SinkReport(sink, isPaused(document, sink)));
+  }
+
+  private static boolean isPaused(SiteMetadata document, String sink) {
+    return document.remoteSites().stream()
+        .anyMatch(site -> site.name().equals(sink) && site.paused());
   }
 
   private static StartReport continueInBackground(String name, CompletableFuture<?> operation) {

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param sinks empty at a sink
  * @param unresolvedWrites those of this site and, at the source, of its sinks
  * @param unavailablePartitions partitions whose leader did not answer; their figures are aged
+ * @param loadingPartitions partitions whose leader reports that they lack their data
+ * @param outages what the unavailable and the loading partitions wait for
  */
 public record SiteStatus(
     String site,
@@ -34,6 +36,8 @@ public record SiteStatus(
     @JsonUnwrapped UnresolvedWrite.Counts unresolvedWrites,
     int partitionCount,
     List<Integer> unavailablePartitions,
+    List<Integer> loadingPartitions,
+    List<Outage> outages,
     List<Node> nodes,
     @Nullable PromotionReport promotion) {
 
@@ -57,6 +61,8 @@ public record SiteStatus(
         unresolvedWrites,
         partitionCount,
         unavailablePartitions,
+        loadingPartitions,
+        outages,
         nodes,
         promotion);
   }
@@ -153,6 +159,7 @@ public record SiteStatus(
    * @param writeFailure why the node cannot apply writes, or null
    * @param corruptFile this and the next three are those of {@link
    *     io.headwater.storage.StoreStatus}
+   * @param outages the node's replicas that know no leader
    */
   public record NodeReport(
       String version,
@@ -168,6 +175,7 @@ public record SiteStatus(
       long compactionDebtBytes,
       double writeStallSeconds,
       long metadataRevision,
+      List<Outage> outages,
       List<Link> links) {}
 
   /**

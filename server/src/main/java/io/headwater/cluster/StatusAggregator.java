@@ -9,6 +9,7 @@ import io.headwater.replication.UnresolvedWrite;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -81,10 +82,13 @@ final class StatusAggregator {
       }
     }
     List<Integer> unavailable = new ArrayList<>();
+    SortedMap<Integer, String> loadingCauses = new TreeMap<>();
     for (int partition = 0; partition < partitionCount; partition++) {
       Sample sample = samples.get(partition);
       if (sample == null || !sample.fresh()) {
         unavailable.add(partition);
+      } else if (sample.status().loadingCause() != null) {
+        loadingCauses.put(partition, sample.status().loadingCause().getDescription());
       }
     }
     boolean isSource = source.equals(siteName);
@@ -113,6 +117,8 @@ final class StatusAggregator {
                 sinks.stream().map(SiteStatus.Sink::unresolvedWrites))),
         partitionCount,
         unavailable,
+        List.copyOf(loadingCauses.keySet()),
+        listOutages(loadingCauses, unavailable),
         nodes,
         // A document that lags the partitions may have missed a later promotion.
         promotion == null && epoch == directive.epoch() ? storedPromotion : promotion);
@@ -120,6 +126,19 @@ final class StatusAggregator {
 
   private static UnresolvedWrite.Counts sumCounts(Stream<UnresolvedWrite.Counts> counts) {
     return counts.reduce(UnresolvedWrite.Counts.ZERO, UnresolvedWrite.Counts::addCounts);
+}
+
+  private List<Outage> listOutages(
+      SortedMap<Integer, String> loadingCauses, List<Integer> unavailable) {
+    SortedMap<Integer, String> causes = new TreeMap<>();
+    for (SiteStatus.Node node : nodes) {
+      for (Outage outage : node.report() == null ? List.<Outage>of() : node.report().outages()) {
+        outage.partitions().forEach(partition -> causes.putIfAbsent(partition, outage.cause()));
+      }
+    }
+    causes.keySet().retainAll(Set.copyOf(unavailable));
+    causes.putAll(loadingCauses);
+    return Outage.groupByCause(causes);
   }
 
   private long sumOverPartitions(ToLongFunction<ReplicationStatus> getter) {
@@ -246,8 +265,7 @@ final class StatusAggregator {
         sample == null || sample.status().epoch() < epoch ? null : getter.apply(sample.status());
     boolean fresh = sample != null && sample.fresh();
     String localCause =
-        "partition %d of %s %s"
-            .formatted(partition, siteName, fresh ? "is changing its role" : "has no leader");
+        "partition %d of %s %s".formatted(partition, siteName, describeLocalState(sample));
     if (sample == null || progress == null) {
       return new ReplicationStatus.Progress(State.DISCONNECTED, localCause, 0, nowMillis, 0);
     }
@@ -258,5 +276,12 @@ final class StatusAggregator {
         progress.completeThroughMillis(),
         progress.lagMillis() + sample.ageMillis(),
         progress.repairedFraction());
+  }
+
+  private static String describeLocalState(@Nullable Sample sample) {
+    if (sample == null || !sample.fresh()) {
+      return "has no leader";
+    }
+    return sample.status().seeded() ? "is changing its role" : "lacks its data";
   }
 }

@@ -8,7 +8,7 @@ public enum Failure {
   UNAVAILABLE,
   /** The partition's queue of operations is full. */
   OVERLOADED,
-  /** The replica or the site is being repaired. */
+  /** The replica or the site lacks its data, or is being repaired. */
   LOADING,
   /** A write was sent to a sink. */
   READ_ONLY,

@@ -21,4 +21,9 @@ public interface KeyValueService {
    * majority has synced its changes. They may also only read.
    */
   void submitWrites(int partition, List<? extends Operation> operations);
+
+  /** Returns whether some partition of the site is known to lack its data. */
+  default boolean isLoading() {
+    return false;
+  }
 }

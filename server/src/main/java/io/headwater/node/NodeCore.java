@@ -164,6 +164,11 @@ public final class NodeCore implements KeyValueService {
     }
   }
 
+  @Override
+  public boolean isLoading() {
+    return controlPlane.isLoading();
+  }
+
   public Topology getTopology() {
     return controlPlane.getTopology();
   }
@@ -282,6 +287,7 @@ public final class NodeCore implements KeyValueService {
     @Override
     public void applySettings(Settings settings) {
       settings.linkAddresses().forEach(links::setLinkAddresses);
+      raftHost.setStateReplaceable(settings.sink());
 
       replicationConfig = createReplicationConfig(config, settings.maxReplicasPerNode());
     }

@@ -39,6 +39,7 @@ public final class Replica {
   private final Scheduler scheduler;
   private final ReplicaContext context;
   private final Function<Leader, LeaderListener> listenerFactory;
+  private final ReplicationStateFormat stateFormat;
   private final ChangeQueue queue;
   private final RetainedSnapshot retainedSnapshot;
   private final RemovedKeys removedKeys = new RemovedKeys();
@@ -63,11 +64,13 @@ public final class Replica {
       Scheduler scheduler,
       ReplicaContext context,
       LongSupplier retainedMaxBytes,
+      ReplicationStateFormat stateFormat,
       Function<Leader, LeaderListener> listenerFactory) {
     this.partition = partition;
     this.store = store;
     this.scheduler = scheduler;
     this.context = context;
+    this.stateFormat = stateFormat;
     this.listenerFactory = listenerFactory;
     this.queue = new ChangeQueue(store);
     this.retainedSnapshot = new RetainedSnapshot(store, retainedMaxBytes);
@@ -163,9 +166,15 @@ public final class Replica {
     scheduler.execute(() -> handleDamage(new DamagedDataException(cause)));
   }
 
-  /** Returns whether the replica has valid state and its role serves reads. Thread-safe. */
+  /**
+   * Returns whether the replica has valid state, the partition's data and a role that serves reads.
+   * Thread-safe.
+   */
   public boolean isServing() {
-    return valid && header.state().role() != Role.REJOINING;
+    StoreHeader current = header;
+    return valid
+        && current.state().role() != Role.REJOINING
+        && stateFormat.hasData(current.replicationState());
   }
 
   /** Thread-safe. */
@@ -277,6 +286,14 @@ public final class Replica {
       StateMachine.Entry raftEntry = entries.next();
       if (raftEntry.payload().length == 0) {
         next = new StoreHeader(raftEntry.position(), next.state(), next.replicationState());
+        continue;
+      }
+      if (raftEntry.isLossMarker()) {
+        next =
+            new StoreHeader(
+                raftEntry.position(),
+                next.state(),
+                stateFormat.markEntriesLost(next.replicationState()));
         continue;
       }
       if (current != null && raftEntry.position().term() != current.leader.getTerm()) {

@@ -17,6 +17,10 @@ import org.slf4j.LoggerFactory;
  * <p>A unanimous election is safe because every earlier majority contains a replica that forgot
  * nothing. That holds only for votes cast after the recovering replicas restarted, so each of those
  * must show the same recovery identifier in the pre-vote and in the election.
+ *
+ * <p>If a majority is known to have lost records, the winner may lack committed entries. It then
+ * needs an operator's override or, where the state is replaceable, starts its term with the {@link
+ * StateMachine.Entry#isLossMarker loss marker}.
  */
 final class Candidate implements Role {
   private static final Logger LOGGER = LoggerFactory.getLogger(Candidate.class);
@@ -53,6 +57,7 @@ final class Candidate implements Role {
   }
 
   private void startElection() {
+    replica.noteVoteFor(replica.log.getLastIndex());
     replica.enterTerm(replica.getTerm() + 1, replica.context.localNodeId);
     replica.setRole(this);
     replica.voter.resetElectionTimer();
@@ -74,6 +79,9 @@ final class Candidate implements Role {
   }
 
   void requestVotes() {
+    if (!responses.isEmpty()) {
+      replica.voter.noteFailedElection(describeFailure());
+    }
     responses.clear();
     int localNodeId = replica.context.localNodeId;
     var request =
@@ -83,9 +91,7 @@ final class Candidate implements Role {
         replica.sendMessage(nodeId, request);
       }
     }
-    boolean damaged = replica.log.getIntegrity() == Integrity.DAMAGED;
-    handleVoteResponse(
-        localNodeId, new VoteResponse(preVote, electionId, true, replica.getRecoveryId(), damaged));
+    handleVoteResponse(localNodeId, replica.voter.createResponse(request, true));
   }
 
   void handleVoteResponse(int voterNodeId, VoteResponse response) {
@@ -112,7 +118,8 @@ final class Candidate implements Role {
     if (unanimous) {
       responses.forEach((nodeId, vote) -> confirmedRecoveryIds.put(nodeId, vote.recoveryId()));
     }
-    Leader.startLeading(replica, confirmedRecoveryIds, targetMembership);
+    Leader.startLeading(
+        replica, confirmedRecoveryIds, targetMembership, unanimous && mayLackCommittedEntries());
   }
 
   private boolean hasWonMajority() {
@@ -128,27 +135,57 @@ final class Candidate implements Role {
 
   private boolean hasWonUnanimously() {
     List<Integer> voters = replica.getMembership().voters();
-    int damagedCount = 0;
+
     for (int nodeId : voters) {
       VoteResponse vote = responses.get(nodeId);
       if (vote == null || !vote.granted() || !hasStableRecoveryId(nodeId, vote)) {
         return false;
       }
-      damagedCount += vote.damaged() ? 1 : 0;
     }
-    if (damagedCount < Memberships.getQuorumSize(voters)) {
+    if (!mayLackCommittedEntries() || replica.context.stateReplaceable) {
       return true;
     }
     if (!damageReported) {
       damageReported = true;
       LOGGER.error(
-          "{} elects no leader: the logs of {} of its {} voters are damaged, so acknowledged writes"
-              + " may be lost. Restore a log, or override recovery.",
-          replica,
-          damagedCount,
-          voters.size());
+          "{} elects no leader: most of its voters have an empty, older or damaged log, so acknowledged writes may be lost",
+          replica);
     }
     return false;
+  }
+
+  private boolean mayLackCommittedEntries() {
+    // Every voter of a candidate with an empty log has an empty log too.
+    boolean newGroup =
+        replica.log.getLastIndex() == 0
+            && responses.values().stream().noneMatch(vote -> vote.integrity() == Integrity.DAMAGED);
+    boolean restoredGroup =
+        responses.values().stream().allMatch(vote -> vote.integrity() == Integrity.REPLACED);
+    return hasLostMajority()
+        && !newGroup
+        && !restoredGroup
+        && responses.values().stream().noneMatch(VoteResponse::lossAccepted);
+  }
+
+  private boolean hasLostMajority() {
+    return Memberships.hasQuorum(
+        replica.getMembership().voters(),
+        nodeId -> {
+          VoteResponse vote = responses.get(nodeId);
+          return vote != null && vote.integrity().hasLostRecords();
+        });
+  }
+
+  private ElectionFailure describeFailure() {
+    return new ElectionFailure(
+        replica.getMembership().voters().stream()
+            .filter(nodeId -> !responses.containsKey(nodeId))
+            .toList(),
+        responses.entrySet().stream()
+            .filter(vote -> vote.getValue().recoveryId() != 0)
+            .map(Map.Entry::getKey)
+            .toList(),
+        hasLostMajority());
   }
 
   private boolean hasStableRecoveryId(int nodeId, VoteResponse vote) {

@@ -18,7 +18,8 @@ final class GroupHandle implements RaftGroup {
   GroupHandle(RequestQueue requests, Membership initialMembership) {
     this.requests = requests;
 
-    this.status = new Status(0, NO_LEADER, initialMembership, false, List.of(), true, false, false);
+    this.status =
+        new Status(0, NO_LEADER, initialMembership, false, List.of(), true, false, false, null);
   }
 
   void setReplica(GroupReplica replica) {

@@ -48,6 +48,7 @@ final class GroupReplica {
   private long membershipIndex;
   private long commitIndex;
   private long recoveryId;
+  private boolean recoveryUnsynced;
   private boolean changed;
   private boolean stopped;
 
@@ -69,6 +70,12 @@ final class GroupReplica {
     log.resolveMissingEntries(applied.term(), applied.index());
     if (applied.term() > getTerm()) {
       log.saveState(applied.term(), GroupLog.NO_VOTE, log.getIntegrity());
+    }
+    if (log.getIntegrity() == Integrity.RECREATED
+        && log.getLastIndex() == 0
+        && applied.index() > 0) {
+      // The state machine proves that this replica had a log.
+      saveIntegrity(Integrity.DAMAGED);
     }
     recoveryId = log.getIntegrity() == Integrity.CURRENT ? 0 : context.createId();
     commitIndex = log.getBaseIndex();
@@ -236,7 +243,7 @@ final class GroupReplica {
   void discardDivergedLog() {
     invalidateState("its committed entries differ from the leader's log");
     resetLog(LogPosition.START, null);
-    log.saveState(getTerm(), log.getVotedFor(), Integrity.UNPROVEN);
+    saveIntegrity(Integrity.RECREATED);
     recoveryId = context.createId();
     setRole(new Role.Leaderless());
   }
@@ -321,9 +328,43 @@ final class GroupReplica {
 
   void finishRecovery(int votedFor) {
     recoveryId = 0;
+    recoveryUnsynced = true;
     log.saveState(getTerm(), votedFor, Integrity.CURRENT);
-    publishStatus();
+    log.runWhenDurable(
+        () -> {
+          recoveryUnsynced = false;
+          publishStatus();
+        });
     markChanged();
+  }
+
+  /** See {@link RaftHost#overrideRecovery}; returns whether it applies to this replica. */
+  boolean overrideRecovery() {
+    // Empty replicas that count toward a majority could outvote and erase the remaining copy.
+    boolean recreated = log.getIntegrity() == Integrity.RECREATED;
+    if (recreated && log.getLastIndex() == 0) {
+      return false;
+    }
+    voter.acceptLoss();
+    if (isRecovering() && !recreated) {
+      finishRecovery(log.getVotedFor());
+      return true;
+    }
+    return voter.getElectionFailure() != null;
+  }
+
+  /**
+   * Called before this replica stores a vote. A candidate with an empty log passes its pre-vote
+   * only in a new group, so this replica's empty log is then no evidence of a loss.
+   */
+  void noteVoteFor(long candidateLastIndex) {
+    if (candidateLastIndex == 0 && log.getIntegrity() == Integrity.RECREATED) {
+      saveIntegrity(Integrity.UNPROVEN);
+    }
+  }
+
+  private void saveIntegrity(Integrity integrity) {
+    log.saveState(getTerm(), log.getVotedFor(), integrity);
   }
 
   boolean isStopped() {
@@ -345,7 +386,7 @@ final class GroupReplica {
         };
     List<Integer> currentNodeIds =
         role instanceof Leader leader ? leader.getCurrentNodeIds() : List.of();
-    boolean recovering = isRecovering() || !machine.isValid();
+    boolean recovering = isRecovering() || recoveryUnsynced || !machine.isValid();
     boolean logMatched =
         role instanceof Leader
             || (role instanceof Follower follower && follower.hasAcceptedAppend());
@@ -358,7 +399,8 @@ final class GroupReplica {
             currentNodeIds,
             recovering,
             machine.isReplaying(),
-            logMatched && !recovering && !machine.isAheadOfLog() && !machine.isReplaying()));
+            logMatched && !recovering && !machine.isAheadOfLog() && !machine.isReplaying(),
+            voter.getElectionFailure()));
   }
 
   @Override

@@ -57,6 +57,9 @@ final class HostContext {
   private long snapshotIdleNanos;
   private long slowStartNanos;
 
+  /** See {@link RaftHost#setStateReplaceable}. */
+  volatile boolean stateReplaceable;
+
   /** The limit on all outgoing snapshots together. */
   volatile double snapshotBytesPerSecond = Double.POSITIVE_INFINITY;
 

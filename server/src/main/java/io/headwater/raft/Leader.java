@@ -61,16 +61,19 @@ final class Leader implements Role {
     this.targetMembership = targetMembership;
   }
 
-  /** {@code confirmedRecoveryIds} holds the voters of a unanimous election, or else is empty. */
+  /**
+   * Makes {@code replica} the leader.
+   *
+   * @param confirmedRecoveryIds the voters of a unanimous election, or else empty
+   * @param entriesLost whether the log may lack committed entries
+   */
   static void startLeading(
       GroupReplica replica,
       Map<Integer, Long> confirmedRecoveryIds,
-      @Nullable Membership targetMembership) {
+      @Nullable Membership targetMembership,
+      boolean entriesLost) {
     LOGGER.info("{} leads in term {}", replica, replica.getTerm());
-    if (replica.isRecovering()) {
-      replica.finishRecovery(replica.context.localNodeId);
-    }
-    replica.voter.noteElectionWon();
+    replica.voter.noteLeaderElected();
     replica.machine.reconcileWithLeaderLog();
     var leader = new Leader(replica, targetMembership);
     leader.updateFollowers();
@@ -79,7 +82,11 @@ final class Leader implements Role {
           confirmedRecoveryIds.getOrDefault(follower.nodeId, 0L), leader.firstIndexOfTerm);
     }
     replica.setRole(leader);
-    leader.appendEmptyEntry();
+    leader.appendEntry(false, entriesLost ? StateMachine.Entry.createLossMarker() : NO_PAYLOAD);
+    // In this order, a crash cannot erase the evidence of a loss without leaving its marker.
+    if (replica.isRecovering()) {
+      replica.finishRecovery(replica.context.localNodeId);
+    }
     if (!replica.canServe()) {
       leader.startHandover(RaftGroup.NO_LEADER);
     }

@@ -1,5 +1,6 @@
 package io.headwater.raft;
 
+import io.headwater.wal.Integrity;
 import io.headwater.wal.LogEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,14 @@ sealed interface Message {
   record VoteRequest(boolean preVote, long electionId, LogPosition lastPosition)
       implements Message {}
 
+  /** A vote; {@code lossAccepted} tells that an operator has overridden the voter's recovery. */
   record VoteResponse(
-      boolean preVote, long electionId, boolean granted, long recoveryId, boolean damaged)
+      boolean preVote,
+      long electionId,
+      boolean granted,
+      long recoveryId,
+      Integrity integrity,
+      boolean lossAccepted)
       implements Message {}
 
   /**

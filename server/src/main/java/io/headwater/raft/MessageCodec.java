@@ -14,6 +14,7 @@ import io.headwater.raft.Message.SnapshotOffer;
 import io.headwater.raft.Message.TimeoutNow;
 import io.headwater.raft.Message.VoteRequest;
 import io.headwater.raft.Message.VoteResponse;
+import io.headwater.wal.Integrity;
 import io.headwater.wal.LogEntry;
 
 /**
@@ -22,7 +23,7 @@ import io.headwater.wal.LogEntry;
  * Integers are varints.
  */
 final class MessageCodec {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   private static final int VOTE_REQUEST = 1;
   private static final int VOTE_RESPONSE = 2;
@@ -53,7 +54,8 @@ final class MessageCodec {
       case VoteResponse response -> {
         writer.writeByte(VOTE_RESPONSE).writeBoolean(response.preVote());
         writer.writeVarint(response.electionId()).writeBoolean(response.granted());
-        writer.writeVarint(response.recoveryId()).writeBoolean(response.damaged());
+        writer.writeVarint(response.recoveryId()).writeEnum(response.integrity());
+        writer.writeBoolean(response.lossAccepted());
       }
       case Append append -> {
         writePosition(writer.writeByte(APPEND).writeVarint(append.attempt()), append.previous());
@@ -115,6 +117,7 @@ final class MessageCodec {
               reader.readVarint(),
               reader.readBoolean(),
               reader.readVarint(),
+              reader.readEnum(Integrity.values()),
               reader.readBoolean());
       case APPEND ->
           new Append(

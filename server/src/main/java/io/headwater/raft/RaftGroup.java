@@ -2,6 +2,7 @@ package io.headwater.raft;
 
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The local replica of one Raft group. All methods are thread-safe and return at once. */
 public interface RaftGroup {
@@ -19,6 +20,7 @@ public interface RaftGroup {
    *     a snapshot before it holds any data
    * @param replaying whether the state machine is far behind the group, as after a restart
    * @param current whether this replica leads, or has caught up with its leader
+   * @param electionFailure null while the group has a leader
    */
   record Status(
       long term,
@@ -28,7 +30,13 @@ public interface RaftGroup {
       List<Integer> currentNodeIds,
       boolean recovering,
       boolean replaying,
-      boolean current) {}
+      boolean current,
+      @Nullable ElectionFailure electionFailure) {
+    /** Returns {@link #electionFailure} if the logs of a majority have lost records. */
+    public @Nullable ElectionFailure findMajorityLoss() {
+      return electionFailure != null && electionFailure.majorityLost() ? electionFailure : null;
+    }
+  }
 
   /**
    * Appends the non-empty {@code payload} if this replica leads in {@code term}. Proposals of one

@@ -98,7 +98,8 @@ public final class RaftHost implements Consensus {
 
   /**
    * The operator's override: declares the logs of all recovering local replicas current, so that
-   * they count toward majorities. If one is not current, acknowledged writes can be lost.
+   * they count toward majorities, and lets groups without a leader continue from their best
+   * remaining log. Logs that were created empty are excepted. Acknowledged writes can be lost.
    *
    * @return the identifiers of the affected groups
    */
@@ -108,14 +109,21 @@ public final class RaftHost implements Consensus {
         () -> {
           List<Integer> groupIds = new ArrayList<>();
           for (GroupReplica replica : replicas.values()) {
-            if (replica.isRecovering()) {
-              replica.finishRecovery(replica.log.getVotedFor());
+            if (replica.overrideRecovery()) {
               groupIds.add(replica.groupId);
             }
           }
           result.complete(groupIds);
         });
     return result;
+  }
+
+  /**
+   * Sets whether the state machines can get lost data from elsewhere. Their groups then continue
+   * without an operator after a majority has lost its logs.
+   */
+  public void setStateReplaceable(boolean replaceable) {
+    context.stateReplaceable = replaceable;
   }
 
   /** Limits the rate at which this node sends snapshots. */

@@ -3,7 +3,6 @@ package io.headwater.raft;
 import io.headwater.raft.Message.VoteRequest;
 import io.headwater.raft.Message.VoteResponse;
 import io.headwater.wal.GroupLog;
-import io.headwater.wal.Integrity;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +17,8 @@ final class Voter {
   private int ticksUntilElection;
   private int ticksSinceLeaderContact;
   private boolean timerResetPending;
+  private boolean lossAccepted;
+  private @Nullable ElectionFailure electionFailure;
 
   /** Elections that timed out since the last leader; slow disks need longer ones. */
   private int timedOutElectionCount;
@@ -35,8 +36,8 @@ final class Voter {
 
   void noteLeaderContact() {
     ticksSinceLeaderContact = 0;
-    timedOutElectionCount = 0;
     timerResetPending = true;
+    noteLeaderElected();
   }
 
   /**
@@ -64,8 +65,10 @@ final class Voter {
     ticksUntilElection *= Math.min(1 + timedOutElectionCount, MAX_TIMEOUT_MULTIPLIER);
   }
 
-  void noteElectionWon() {
+  void noteLeaderElected() {
     timedOutElectionCount = 0;
+    lossAccepted = false;
+    electionFailure = null;
   }
 
   void scheduleElectionRetry() {
@@ -146,17 +149,12 @@ final class Voter {
     } else {
       granted &= log.getVotedFor() == GroupLog.NO_VOTE || log.getVotedFor() == candidateNodeId;
     }
-    var response =
-        new VoteResponse(
-            request.preVote(),
-            request.electionId(),
-            granted,
-            replica.getRecoveryId(),
-            log.getIntegrity() == Integrity.DAMAGED);
+    VoteResponse response = createResponse(request, granted);
     if (request.preVote() || !granted) {
       replica.sendMessage(candidateNodeId, response);
       return;
     }
+    replica.noteVoteFor(request.lastPosition().index());
     log.saveState(term, candidateNodeId, log.getIntegrity());
     if (replica.getRole() instanceof Candidate) {
       replica.setRole(new Role.Leaderless());
@@ -164,6 +162,30 @@ final class Voter {
     resetElectionTimer();
     replica.markChanged();
     log.runWhenDurable(() -> replica.sendMessage(candidateNodeId, response));
+  }
+
+  VoteResponse createResponse(VoteRequest request, boolean granted) {
+    return new VoteResponse(
+        request.preVote(),
+        request.electionId(),
+        granted,
+        replica.getRecoveryId(),
+        replica.log.getIntegrity(),
+        lossAccepted);
+  }
+
+  /** Permits the next election even if the logs of a majority have lost records. */
+  void acceptLoss() {
+    lossAccepted = !hasLiveLeader();
+  }
+
+  void noteFailedElection(ElectionFailure failure) {
+    electionFailure = failure;
+  }
+
+  /** Returns the last failed election since the group had a leader. */
+  @Nullable ElectionFailure getElectionFailure() {
+    return electionFailure;
   }
 
   private boolean hasLiveLeader() {

@@ -70,7 +70,7 @@ public final class BackupReader implements AutoCloseable {
               ReplicationState state =
                   ReplicationState.decodeState(context.getReplica().getAppliedReplicationState());
               if (state.coverage.hasGap()
-                  || applied.role() == Role.REJOINING
+                  || !context.getReplica().isServing()
                   || state.epoch != state.history.getLastEpoch()) {
                 result.completeExceptionally(
                     new RequestRefusedException(

@@ -138,6 +138,7 @@ final class EpochTransitions {
       state.forgetOwnEpochs();
     }
     state.sinks.keySet().forEach(sink -> new OfferTable(context, sink).clearRows());
+    state.entriesLost |= state.isBehindSink();
     state.sinks.clear();
     MissedRemovals.releaseRows(context);
     state.unreachedSites.clear();

@@ -221,10 +221,14 @@ final class OutboundSession {
             && !sink.getRecord().isKnownPosition(received.runId(), received.position());
     sink.setAheadOfSource(aheadOfSource);
     if (aheadOfSource) {
+      if (!sink.getRecord().aheadOfSource) {
+        sink.getRecord().aheadOfSource = true;
+        context.commitState(() -> {});
+      }
       sink.refuseSession(
           "it holds writes through position "
               + received.position()
-              + " that this source has lost; promote it, or discard its data with `sink reset`");
+              + " that this source has lost; promote it");
     } else if (received.hasOffer()) {
       adoption = new Adoption(context, sink, window, received, () -> beginStream(received));
     } else {
@@ -235,6 +239,12 @@ final class OutboundSession {
   private void beginStream(SinkMessage.Hello received) {
     long runId = context.createRandomId();
     sink.getRecord().beginRun(received.runId(), runId);
+    if (context.state().isOwnEpoch(received.position().epoch())) {
+      // A sink that later loses entries may return to a run that is no longer listed.
+      sink.getRecord().streamPosition =
+          Version.max(sink.getRecord().streamPosition, received.position());
+    }
+    sink.getRecord().aheadOfSource = false;
     sink.getRecord().awaitingAdoption = false;
     window
         .getScope()

@@ -69,6 +69,9 @@ final class PartitionReplicator implements LeaderListener {
 
   @Override
   public @Nullable Failure getWriteFailure() {
+    if (!state.hasData()) {
+      return Failure.LOADING;
+    }
     if (context.getDirective().epoch() > state.epoch || state.epoch == Epochs.NONE) {
       return Failure.UNAVAILABLE;
     }
@@ -139,6 +142,18 @@ final class PartitionReplicator implements LeaderListener {
 
   void recordDrain(long revision, CompletableFuture<Boolean> result) {
     state.drainRevision = Math.max(state.drainRevision, revision);
+    context.commitState(() -> result.complete(true));
+  }
+
+  /** See {@link ReplicationControl#createPartition}. */
+  void createPartition(long epoch, CompletableFuture<Boolean> result) {
+    if (restore.isLoading()) {
+      throw new RequestRefusedException(LoadingCause.RESTORING.getDescription());
+    }
+    state.entriesLost = false;
+    if (!state.seeded && epoch > state.epoch) {
+      changeEpoch(epoch, context.getConfig().siteName(), () -> {});
+    }
     context.commitState(() -> result.complete(true));
   }
 
@@ -228,7 +243,8 @@ final class PartitionReplicator implements LeaderListener {
         durable.epoch,
         durable.sourceSite,
         applied.position(),
-        durable.seeded,
+        durable.hasData(),
+        LoadingCause.findCause(context, durable),
         getWriteFailure() == null || writeInProgress,
         context.getStore().getKeyCount(),
         applied.getQueueBytes() + context.getReplica().getRetainedSnapshot().getRetainedBytes(),
@@ -303,13 +319,23 @@ final class PartitionReplicator implements LeaderListener {
     if (exclusiveAdoption.isPending()) {
       stopRole();
       exclusiveAdoption.startAdoption(() -> role = createRole(false));
-    } else if (directive.epoch() > state.epoch && !restore.isLoading()) {
+    } else if (directive.epoch() > state.epoch && !restore.isLoading() && !isSourceWithoutData()) {
       changeEpoch(directive.epoch(), directive.sourceSite(), () -> {});
     } else if (role != null) {
       reportEpoch();
       role.runTick();
       gate.runTick();
     }
+  }
+
+  /**
+   * Returns whether the site is the source although this partition lacks its data. Only an operator
+   * or a later source ends that state. A reset that a promotion has interrupted does not count.
+   */
+  private boolean isSourceWithoutData() {
+    return !state.seeded
+        && state.resetId == 0
+        && context.getDirective().sourceSite().equals(context.getConfig().siteName());
   }
 
   private void reportEpoch() {
@@ -354,12 +380,20 @@ final class PartitionReplicator implements LeaderListener {
             && Epochs.getNumber(epoch) > Epochs.getNumber(state.history.getLastEpoch());
     boolean reset =
         (open.resetId() != 0 && open.resetId() != state.resetId) || (foreign && unwritten);
-    if (foreign && !reset) {
+    SiteDirective directive = context.getDirective();
+    if (isSourceWithoutData() && epoch < directive.epoch()) {
+      // A former source must not fill this partition with its stale data.
+      sendReply(
+          remoteSite,
+          packet,
+          new SinkMessage.Announce(
+              open.history().getRootEpoch(), directive.epoch(), directive.sourceSite()));
+    } else if (foreign && !reset) {
       sendReply(
           remoteSite,
           packet,
           new SinkMessage.Refuse(
-              "it holds the data of another deployment; promote it, or discard its data with `sink reset`",
+              "it holds the data of another deployment, perhaps the only copy; compare the key counts of both sites and see the runbook \"Lost data\"",
               state.epoch));
     } else if (!foreign && epoch < state.epoch) {
       EpochClaim claim = context.findClaim();

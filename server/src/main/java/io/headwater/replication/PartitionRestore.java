@@ -56,6 +56,7 @@ final class PartitionRestore {
     state.history = History.EMPTY;
     state.coverage = new Coverage();
     state.seeded = false;
+    state.entriesLost = false;
     state.completeThroughMillis = 0;
     state.agreementMillis = 0;
     state.runId = 0;

@@ -41,6 +41,7 @@ public final class ReplicatedPartition implements ReplicationControl {
                         || replicaContext.diskFull().getAsBoolean()
                     ? 0
                     : replicationContext.config().get().queueMaxBytes(),
+            ReplicationState.FORMAT,
             leader -> {
               PartitionReplicator created =
                   new PartitionReplicator(leader, replicationContext, () -> replicator = null);
@@ -141,6 +142,11 @@ public final class ReplicatedPartition implements ReplicationControl {
   @Override
   public CompletableFuture<Boolean> recordDrain(long revision) {
     return submitRequest((leading, result) -> leading.recordDrain(revision, result));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> createPartition(long epoch) {
+    return submitRequest((leading, result) -> leading.createPartition(epoch, result));
   }
 
   @Override

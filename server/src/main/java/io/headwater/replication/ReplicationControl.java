@@ -59,6 +59,12 @@ public interface ReplicationControl {
   CompletableFuture<TakeoverStatus> getTakeoverStatus();
 
   /**
+   * Makes a partition that lacks its data serve what it holds. One that never had its data becomes
+   * the source of {@code epoch}, unless that is {@code Epochs.NONE}.
+   */
+  CompletableFuture<Boolean> createPartition(long epoch);
+
+  /**
    * Returns the page after {@code cursor}, which is empty at first. A group's keys are consecutive.
    */
   CompletableFuture<WritePage> listUnresolvedWrites(

@@ -2,6 +2,7 @@ package io.headwater.replication;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.partition.ReplicationStateFormat;
 import io.headwater.record.Epochs;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.RecordHash;
@@ -19,10 +20,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The durable replication state of one partition. Its leader changes the fields and then commits
- * the encoding, which is one version byte and the fields in order.
+ * the encoding, which is one version byte, the result of {@link #hasData} and the fields in order.
  */
 final class ReplicationState {
   private static final int FORMAT_VERSION = 2;
+
+  static final ReplicationStateFormat FORMAT =
+      new ReplicationStateFormat() {
+        @Override
+        public boolean hasData(byte[] state) {
+          return state.length > 0 && (state[0] == 1 ? decodeState(state).hasData() : state[1] != 0);
+        }
+
+        @Override
+        public byte[] markEntriesLost(byte[] state) {
+          ReplicationState marked = decodeState(state);
+          marked.entriesLost = true;
+          return marked.encodeState();
+        }
+      };
 
   /**
    * The highest epoch accepted. It is above that of {@link #history} until its source starts a
@@ -33,7 +49,14 @@ final class ReplicationState {
   String sourceSite = "";
   History history = History.EMPTY;
   Coverage coverage = new Coverage();
+
+  /** Whether the partition was created as a source, was restored, or has completed a fullsync. */
   boolean seeded;
+
+  /**
+   * Whether a sink lost most of its replicas, and so may have shown newer records than it holds.
+   */
+  boolean entriesLost;
 
   /** At a sink, every write acknowledged before this time is present. */
   long completeThroughMillis;
@@ -119,6 +142,10 @@ final class ReplicationState {
     }
     ByteReader reader = new ByteReader(bytes);
     int formatVersion = reader.readFormatVersion("replication state", 1, FORMAT_VERSION);
+    if (formatVersion > 1) {
+      var _ = reader.readBoolean();
+      state.entriesLost = reader.readBoolean();
+    }
     state.epoch = reader.readLong();
     state.sourceSite = reader.readString();
     state.history = History.readFrom(reader);
@@ -165,6 +192,7 @@ final class ReplicationState {
 
   byte[] encodeState() {
     ByteWriter writer = new ByteWriter(256).writeByte(FORMAT_VERSION);
+    writer.writeBoolean(hasData()).writeBoolean(entriesLost);
     history.writeTo(writer.writeLong(epoch).writeString(sourceSite));
     coverage.writeTo(writer);
     inheritedHorizon.writeTo(writer.writeBoolean(seeded).writeVarint(completeThroughMillis));
@@ -191,6 +219,21 @@ final class ReplicationState {
         .writeList(unreachedSites, (site, output) -> output.writeString(site))
         .writeBoolean(handedOver);
     return writer.toByteArray();
+  }
+
+  /** Returns whether nothing shows that the partition lacks data that clients have seen. */
+  boolean hasData() {
+    return seeded && !entriesLost && !isBehindSink();
+  }
+
+  /** Returns whether this source has lost writes that one of its sinks holds. */
+  boolean isBehindSink() {
+    for (SinkRecord sink : sinks.values()) {
+      if (sink.aheadOfSource) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isOwnEpoch(long candidate) {

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch the highest epoch that the partition has accepted
  * @param position the last change that the partition wrote or received
- * @param seeded whether the partition is a source or has completed a first fullsync
+ * @param seeded whether the partition has received its data and has not lost it since
+ * @param loadingCause null if the partition answers clients
  * @param acceptingWrites false at a sink, during a drain once no write is in progress, and while a
  *     promotion pulls from other sinks
  * @param upstream at a sink, its state as seen from here; null at the source
@@ -22,6 +23,7 @@ public record ReplicationStatus(
     String sourceSite,
     Version position,
     boolean seeded,
+    @Nullable LoadingCause loadingCause,
     boolean acceptingWrites,
     long keyCount,
     long queueBytes,

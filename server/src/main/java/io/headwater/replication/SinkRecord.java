@@ -31,6 +31,9 @@ final class SinkRecord {
   /** Whether the sink may have shown changes that this source has not adopted yet. */
   boolean awaitingAdoption;
 
+  /** Whether the sink holds writes of this source that this source has lost. */
+  boolean aheadOfSource;
+
   long overflowCount;
   long fullsyncCount;
   long fullsyncKeysSent;
@@ -61,6 +64,7 @@ final class SinkRecord {
     record.completeThroughMillis = reader.readVarint();
     record.backlogDropped = reader.readBoolean();
     record.awaitingAdoption = reader.readBoolean();
+    record.aheadOfSource = formatVersion > 1 && reader.readBoolean();
     record.overflowCount = reader.readVarint();
     record.fullsyncCount = reader.readVarint();
     record.fullsyncKeysSent = reader.readVarint();
@@ -81,7 +85,8 @@ final class SinkRecord {
     writer
         .writeVarint(completeThroughMillis)
         .writeBoolean(backlogDropped)
-        .writeBoolean(awaitingAdoption);
+        .writeBoolean(awaitingAdoption)
+        .writeBoolean(aheadOfSource);
     writer.writeVarint(overflowCount).writeVarint(fullsyncCount).writeVarint(fullsyncKeysSent);
     writer.writeVarint(lastFullsyncMillis).writeVarint(resetId);
     writer.writeList(runs, (run, output) -> run.end.writeTo(output.writeLong(run.id)));

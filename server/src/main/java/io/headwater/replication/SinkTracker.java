@@ -116,6 +116,7 @@ final class SinkTracker {
     EpochClaim claim = session == null ? context.findClaim() : null;
     if (site != null && enabled && context.getNanoTime() - nextOpenNanos >= 0 && claim != null) {
       boolean resetPending = site.resetId() > record.resetId;
+      record.aheadOfSource &= !resetPending;
       session = new OutboundSession(context, this, claim, resetPending ? site.resetId() : 0);
     }
     if (session != null) {
@@ -204,6 +205,12 @@ final class SinkTracker {
     lostWriteReceiver.recordAck(ack);
     refusal = null;
     record.streamPosition = Version.max(record.streamPosition, ack.position());
+    if (record.completePosition.epoch() == context.state().epoch
+        && record.completePosition.isAfter(ack.completePosition())) {
+      // The sink has lost data that it had confirmed.
+      record.completeThroughMillis = 0;
+      completeThrough = Watermark.convertWallTime(0, context.getClock());
+    }
     record.completePosition = ack.completePosition();
     boolean gapFree = session != null && !session.hasGap();
     // With a gap at the complete position itself, a mark there may be newer than the missing data.

@@ -87,6 +87,11 @@ final class StreamReceiver {
     // The source measured the age after the probe was sent.
     state.agreementMillis = Math.max(0, time.wallMillis() - mark.agreementAgeMillis());
     if (!state.coverage.hasGap()) {
+      if (state.entriesLost) {
+        // The probe was sent after the loss, so the stream now holds everything shown before it.
+        state.entriesLost = false;
+        batches.requireEntry();
+      }
       if (role.proposeCompleteThrough(time, batches.isEntryRequired())) {
         batches.requireEntry();
       }

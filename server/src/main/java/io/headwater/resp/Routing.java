@@ -69,7 +69,8 @@ final class Routing {
     return switch (failure) {
       case NOT_LEADER, UNAVAILABLE -> "CLUSTERDOWN No leader is serving slot " + slot;
       case OVERLOADED -> "TRYAGAIN The queue of the partition of slot " + slot + " is full";
-      case LOADING -> "LOADING The partition of slot " + slot + " is being repaired";
+      case LOADING ->
+          "LOADING The partition of slot " + slot + " lacks its data; see `headwater status`";
       case READ_ONLY -> READ_ONLY_ERROR;
       case DISK_FULL -> "ERR disk full: the write was refused";
       case TOO_LARGE ->

@@ -96,7 +96,14 @@ final class SlotQueue {
         case LOCAL -> error = admitTask(routed, Routing.getPartition(topology, slot));
         case READ_ONLY -> error = Routing.READ_ONLY_ERROR;
         case NO_LEADER ->
-            error = holdUntilTimeout(routed, Routing.formatFailure(Failure.UNAVAILABLE, slot));
+            error =
+                holdUntilTimeout(
+                    routed,
+                    Routing.formatFailure(
+                        connection.server.service.isLoading()
+                            ? Failure.LOADING
+                            : Failure.UNAVAILABLE,
+                        slot));
         case REDIRECT -> {
           error = Routing.formatRedirect(topology, slot);
           connection.server.metrics.addCount(Counter.REDIRECTS, 1);

@@ -107,7 +107,7 @@ final class GroupMetadata {
   }
 
   void writeTo(ByteWriter writer) {
-    writer.writeVarint(term).writeSignedVarint(votedFor).writeByte(encodeIntegrity());
+    writer.writeVarint(term).writeSignedVarint(votedFor).writeEnum(integrity);
     writer.writeVarint(lastIndex);
     writer.writeList(runStarts, (start, output) -> output.writeVarint(start));
     writer.writeList(runTerms, (runTerm, output) -> output.writeVarint(runTerm));
@@ -118,7 +118,7 @@ final class GroupMetadata {
     var metadata = new GroupMetadata();
     metadata.term = reader.readVarint();
     metadata.votedFor = (int) reader.readSignedVarint();
-    metadata.integrity = decodeIntegrity(reader.readByte());
+    metadata.integrity = reader.readEnum(Integrity.values());
     metadata.lastIndex = reader.readVarint();
     metadata.runStarts.clear();
     metadata.runStarts.addAll(reader.readList(ByteReader::readVarint));
@@ -126,21 +126,5 @@ final class GroupMetadata {
     metadata.runTerms.addAll(reader.readList(ByteReader::readVarint));
     metadata.configurations.addAll(reader.readList(LogEntry::readFrom));
     return metadata;
-  }
-
-  private int encodeIntegrity() {
-    return switch (integrity) {
-      case CURRENT -> 0;
-      case UNPROVEN -> 1;
-      case DAMAGED -> 2;
-    };
-  }
-
-  private static Integrity decodeIntegrity(int code) {
-    return switch (code) {
-      case 0 -> Integrity.CURRENT;
-      case 1 -> Integrity.UNPROVEN;
-      default -> Integrity.DAMAGED;
-    };
   }
 }

@@ -100,14 +100,16 @@ final class LogRecovery {
             : "ends before its high-water mark");
     for (EntryIndex group : groups.values()) {
       GroupMetadata metadata = group.getMetadata();
-      if (metadata.integrity != Integrity.DAMAGED) {
-        metadata.integrity = tailDamaged ? Integrity.DAMAGED : Integrity.UNPROVEN;
+      if (tailDamaged) {
+        metadata.integrity = Integrity.DAMAGED;
+      } else if (!metadata.integrity.hasLostRecords()) {
+        metadata.integrity = mark == null ? Integrity.UNPROVEN : Integrity.REPLACED;
       }
     }
   }
 
   /** Returns the integrity of a group of which the log has no record. */
   Integrity getIntegrityOfAbsentGroups() {
-    return tailDamaged && !markReached ? Integrity.DAMAGED : Integrity.UNPROVEN;
+    return tailDamaged && !markReached ? Integrity.DAMAGED : Integrity.RECREATED;
   }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentFormat {
   static final int FRAME_HEADER_BYTES = 12;
   static final int SEGMENT_HEADER_BYTES = FRAME_HEADER_BYTES + 17;
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int LENGTH_OFFSET = 4;
   private static final int SYNCED_OFFSET = 8;
   private static final Pattern FILE_NAME = Pattern.compile("[0-9]{10}\\.log");
@@ -67,7 +67,8 @@ final class SegmentFormat {
     if (body == null) {
       return null;
     }
-    body.readFormatVersion("log segment " + toFileName(segment), FORMAT_VERSION);
+    // Version 2 only adds values and record types, so it needs no reader of its own.
+    var _ = body.readFormatVersion("log segment " + toFileName(segment), 1, FORMAT_VERSION);
     return new Header(body.readLong(), body.readLong());
   }
 

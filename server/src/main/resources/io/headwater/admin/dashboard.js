@@ -12,6 +12,7 @@
  * @typedef {Progress & {site: string, role: string, source: string, epoch: number,
  *   key_count: number, partition_count: number, accepting_writes: boolean,
  *   unavailable_partitions: number[], nodes: NodeStatus[],
+ *   outages: {cause: string, partitions: number[]}[],
  *   sinks: (Progress & {name: string})[]}} SiteStatus
  * @typedef {Record<string, number>} SiteValues
  * @typedef {{time_millis: number, lag_seconds: SiteValues, sent_bits_per_second: SiteValues,
@@ -201,7 +202,9 @@ function renderPage(status, samples) {
   setChildren("site", status.site);
   setChildren("summary", `${status.role} · epoch ${status.epoch} · updated ${formatTime(Date.now())} UTC`);
   setChildren("alerts", ...(unavailableCount === 0 ? [] : [createElement("p", "error",
-      `${unavailableCount} of ${status.partition_count} partitions have no leader that answers.`)]));
+      `${unavailableCount} of ${status.partition_count} partitions have no leader that answers.`)]),
+    ...status.outages.map(outage =>
+      createElement("p", "error", `${outage.partitions.length} partitions: ${outage.cause}.`)));
   renderSites(status);
   setChildren("nodes", ...status.nodes.map(createNodeRow));
   setChildren("link-title", source ? "Link use, sent" : "Link use, received");

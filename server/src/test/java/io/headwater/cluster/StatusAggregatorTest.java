@@ -75,7 +75,7 @@ class StatusAggregatorTest {
             1,
             "a",
             Version.ZERO,
-            true,
+            true, null,
             true,
             0,
             0,

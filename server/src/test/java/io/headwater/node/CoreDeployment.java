@@ -117,6 +117,21 @@ final class CoreDeployment {
             partitionCount,
             port -> addresses.computeIfAbsent(port, _ -> "127.0.0.1:" + (1 + addresses.size())));
     siteNames.forEach(site -> configs.getNodeNames(site).forEach(this::startNode));
+    createSource(siteNames.getFirst() + "-1");
+  }
+
+  /** Repeats {@code create} in the background until it succeeds or its node crashes. */
+  void createSource(String name) {
+    var _ =
+        getOperations(name)
+            .getCreation()
+            .createSite(false)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    createSource(name);
+                  }
+                });
   }
 
   /** Returns three sites a, b and c of three nodes, once both sinks are streaming. */

@@ -334,6 +334,7 @@ class MembershipTest {
           name, deployment.getConfigText(name).replace("[cluster]", "[cluster]\n" + clusterKeys));
       deployment.wipeNode(name);
     }
+    deployment.createSource("a-1");
     deployment.waitUntilReady();
     deployment.waitUntilStreaming("a-1");
   }

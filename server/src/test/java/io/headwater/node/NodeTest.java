@@ -103,8 +103,7 @@ class NodeTest {
   void singleRequestCpuServesClientsOnTheConsensusThread() throws IOException {
     Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
     Node node =
-        startNode(
-            "a-1",
+        startReadyNode(
             text -> text.replace("cores = 2", "cores = 2, request_cpus = [0], worker_cpus = [1]"));
 
     await().atMost(TIMEOUT).until(() -> sendCommand("SET key value").startsWith("+OK"));
@@ -119,7 +118,7 @@ class NodeTest {
 
   @Test
   void writesAreRefusedBelowMinimumFreeSpace() {
-    startNode("a-1", text -> text.replace("\"1MiB\"", "\"100000TiB\""));
+    startReadyNode(text -> text.replace("\"1MiB\"", "\"100000TiB\""));
 
     await()
         .atMost(TIMEOUT)
@@ -192,7 +191,15 @@ class NodeTest {
   }
 
   private Node startReadyNode() {
-    Node node = startNode("a-1");
+    return startReadyNode(UnaryOperator.identity());
+  }
+
+  private Node startReadyNode(UnaryOperator<String> configEditor) {
+    Node node = startNode("a-1", configEditor);
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(() -> node.getCore().getOperations().getCreation().createSite(false).join());
     await()
         .atMost(TIMEOUT)
         .until(

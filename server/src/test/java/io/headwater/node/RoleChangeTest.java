@@ -113,7 +113,7 @@ class RoleChangeTest {
   void promotionRefusesSourceAndUnseededSink() {
     var deployment = new CoreDeployment(2, List.of("a", "b"), 3, 6);
     deployment.cutSite("a");
-    deployment.waitUntilReady();
+    deployment.waitForStatus("a-1", SiteStatus::acceptingWrites);
 
     assertThatThrownBy(() -> promoteSite(deployment, "a-1", false, 0))
         .hasMessageContaining("already the source");
@@ -272,11 +272,22 @@ class RoleChangeTest {
       deployment.hosts.remove(name);
       deployment.startNode(name);
     }
+    deployment.awaitResult(deployment.getOperations("a-1").getCreation().createSite(true));
     deployment.waitForStatus(
-        "a-1", status -> status.sinks().getFirst().progress().cause().contains("sink reset"));
-    deployment.waitForStatus("b-2", status -> status.upstream().cause().contains("sink reset"));
+        "a-1",
+        status -> status.sinks().getFirst().progress().cause().contains("another deployment"));
+    assertThat(
+            deployment
+                .waitForStatus(
+                    "b-2", status -> status.upstream().cause().contains("another deployment"))
+                .toString())
+        .doesNotContain("sink reset");
 
-    deployment.awaitResult(deployment.getOperations("a-1").resetSink("b"));
+    assertThatThrownBy(
+            () ->
+                deployment.awaitResult(deployment.getOperations("a-1").resetSink("b", true, false)))
+        .hasMessageContaining("b holds 1 keys and this source holds 0");
+    deployment.awaitResult(deployment.getOperations("a-1").resetSink("b", true, true));
 
     deployment.waitForStatus(
         "a-1", status -> status.sinks().getFirst().progress().state() == State.STREAMING);

@@ -40,7 +40,7 @@ class WriteAheadLogTest {
   @BeforeEach
   void createCurrentLog() {
     restartProcess();
-    assertEquals(Integrity.UNPROVEN, group.getIntegrity());
+    assertEquals(Integrity.RECREATED, group.getIntegrity());
     group.saveState(3, 2, Integrity.CURRENT);
     waitUntilDurable();
   }
@@ -104,12 +104,12 @@ class WriteAheadLogTest {
     SimulatedDisk olderCopy = disk.copy();
     appendEntries(group, 1);
     disk = olderCopy;
-
     restartProcess();
-    assertEquals(Integrity.UNPROVEN, group.getIntegrity());
+    assertEquals(Integrity.REPLACED, group.getIntegrity());
+
     waitUntilDurable();
     restartProcess();
-    assertEquals(Integrity.UNPROVEN, group.getIntegrity());
+    assertEquals(Integrity.REPLACED, group.getIntegrity());
   }
 
   @Test
@@ -122,10 +122,9 @@ class WriteAheadLogTest {
     restartProcess();
     appendEntries(group, 1);
     disk = abandonedCopy;
-
     restartProcess();
 
-    assertEquals(Integrity.UNPROVEN, group.getIntegrity());
+    assertEquals(Integrity.REPLACED, group.getIntegrity());
   }
 
   @Test
@@ -237,7 +236,7 @@ class WriteAheadLogTest {
     restartProcess();
 
     assertEquals(0, group.getLastIndex());
-    assertEquals(Integrity.UNPROVEN, group.getIntegrity());
+    assertEquals(Integrity.RECREATED, group.getIntegrity());
   }
 
   /** A damaged log may lose a suffix, but never claims to be current or returns a wrong entry. */

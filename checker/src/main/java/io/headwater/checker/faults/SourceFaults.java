@@ -141,7 +141,8 @@ final class SourceFaults {
       if (sink.path("cause").asText().contains("tombstone_max_bytes")
           && resetStarts.putIfAbsent(name, recorder.getTimeMicros()) == null) {
         operator.printProgress("  reset of " + name);
-        operator.runCommand(target, "/v1/sink/reset", Map.of("sink", name, "yes", true));
+        operator.runCommand(
+            target, "/v1/sink/reset", Map.of("sink", name, "yes", true, "force", true));
       }
     }
     if (!sinks.valueStream().allMatch(sink -> sink.path("state").asText().equals("streaming"))) {

@@ -154,6 +154,10 @@ public final class InitCommand implements Callable<Integer> {
             : "Copy the changed files to /etc/headwater on each host:\n"
                 + changes
                 + "A running node reloads certificates and users; node.toml applies at its next start.\n")
-        + "Passwords are in %s.".formatted(report.path("credentials_directory").asText());
+        + "Passwords are in %s.\n".formatted(report.path("credentials_directory").asText())
+        + "Once the nodes of a new deployment run, create it: headwater create --admin %s --credentials %s/admin.toml"
+            .formatted(
+                report.path("nodes").path(0).path("admin_address").asText(),
+                report.path("credentials_directory").asText());
   }
 }

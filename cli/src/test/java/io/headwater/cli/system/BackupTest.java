@@ -194,10 +194,9 @@ class BackupTest {
     runTransfer(SOURCE, "restore", "--verify-only").assertSuccess();
     JsonNode status = deployment.getSiteStatus(SOURCE);
     assertThat(status.required("key_count").asLong()).isZero();
-    assertThat(status.required("accepting_writes").asBoolean()).isTrue();
+    assertThat(status.required("outages").toString()).contains("the site is empty");
 
     runTransfer(SOURCE, "restore", "--as=source", "--yes").assertSuccess();
-    deployment.runAdmin(SOURCE, "sink", "reset", SINK, "--yes").assertSuccess();
     deployment.assertConvergence(data);
   }
 
@@ -232,8 +231,6 @@ class BackupTest {
       deployment.runOnSite("start", site);
       awaitLeaders(site);
     }
-    awaitCondition()
-        .until(() -> deployment.getSiteStatus(SOURCE).required("accepting_writes").asBoolean());
   }
 
   private void awaitLeaders(String site) {

@@ -166,10 +166,10 @@ class ImportTest {
 
     try (var node = Node.start(generated.loadConfig("site-a-1"), UnaryOperator.identity())) {
       awaitCondition()
-          .until(
+          .untilAsserted(
               () ->
-                  node.getCore().isReady()
-                      && node.getCore().getOperations().getStatus().join().acceptingWrites());
+                  CommandResult.runCommand(List.of("create", admin, credentials)).assertSuccess());
+      awaitCondition().until(node.getCore()::isReady);
       CommandResult.runCommand(command).assertSuccess();
       Path movedFile =
           Files.move(generated.getCredentialsFile("writer"), generated.getCredentialsFile("moved"));

@@ -67,6 +67,10 @@ class SecureDeploymentTest {
     for (String node : NODES) {
       nodes.startNode(node);
     }
+    awaitCondition()
+        .ignoreExceptions()
+        .untilAsserted(
+            () -> nodes.createAdminClient(SOURCE, "admin").postJson("/v1/create", Map.of()));
     for (String node : NODES) {
       nodes.awaitReady(node);
     }

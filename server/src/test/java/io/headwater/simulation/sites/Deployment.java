@@ -68,6 +68,7 @@ final class Deployment {
 
   void startNodes() {
     getNodes().forEach(SiteNode::startProcess);
+    operator.createSource();
   }
 
   void setLatency(Site first, Site second, int oneWayMillis) {

@@ -151,6 +151,11 @@ final class FailureScenarioTest {
     sites.siteA.nodes.forEach(SiteNode::wipeData);
     sites.deployment.startNodes();
     sites.runForSeconds(10);
+    assertThat(sites.getStatus(sites.siteA).loadingPartitions()).containsExactly(0);
+    var _ =
+        sites.deployment.operator.submitCommand(
+            sites.siteA, operations -> operations.getCreation().createSite(true));
+    sites.runForSeconds(10);
 
     assertThat(sites.getSinkProgress(sites.siteA, sites.siteB).cause())
         .contains("another deployment");

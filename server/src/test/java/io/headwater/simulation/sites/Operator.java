@@ -3,6 +3,7 @@ package io.headwater.simulation.sites;
 import io.headwater.cluster.LostWriteOperations;
 import io.headwater.cluster.OperationException;
 import io.headwater.cluster.PromotionReport;
+import io.headwater.cluster.SinkResetReport;
 import io.headwater.cluster.SiteOperations;
 import io.headwater.cluster.SiteStatus;
 import io.headwater.replication.ReplicationControl;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Runs operator commands on random nodes, and passes their reports to the checkers. */
 final class Operator {
@@ -29,6 +31,7 @@ final class Operator {
   private final List<BooleanSupplier> commands = new ArrayList<>();
 
   private long lastTakeoverNanos;
+  private boolean sourceCreated;
 
   Operator(Deployment deployment) {
     this.deployment = deployment;
@@ -78,6 +81,19 @@ final class Operator {
         : Optional.empty();
   }
 
+  /** Repeats {@code create} at the first site until it has succeeded once. */
+  void createSource() {
+    Site source = deployment.sites.getFirst();
+    sourceCreated |=
+        IntStream.range(0, deployment.parameters.partitionCount())
+            .allMatch(
+                partition -> deployment.history.getLog(source, partition).position.epoch() != 0);
+    if (!sourceCreated) {
+      var _ = submitCommand(source, operations -> operations.getCreation().createSite(false));
+      deployment.simulator.schedule(Duration.ofSeconds(1), this::createSource);
+    }
+  }
+
   CompletableFuture<SiteStatus> requestStatus(Site site) {
     return checkResult(
         submitCommand(site, SiteOperations::getStatus),
@@ -121,11 +137,12 @@ final class Operator {
         _ -> deployment.log.countEvent("switchovers"));
   }
 
-  CompletableFuture<SiteOperations.SinkReport> resetSink(Site source, Site sink) {
+  CompletableFuture<SinkResetReport> resetSink(Site source, Site sink) {
     deployment.log.traceEvent(() -> source + " resets " + sink);
     deployment.log.countEvent("sink resets");
     sink.resetRequested = true;
-    return trackTakeover(submitCommand(source, operations -> operations.resetSink(sink.name)));
+    return trackTakeover(
+        submitCommand(source, operations -> operations.resetSink(sink.name, true, true)));
   }
 
   CompletableFuture<ReplicationControl.ApplyResult> applyLostWrites(Site site, boolean overwrite) {

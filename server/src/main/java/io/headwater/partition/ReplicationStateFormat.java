@@ -1,0 +1,10 @@
+package io.headwater.partition;
+
+/** What every replica needs to know about the argument of {@link Leader#setReplicationState}. */
+public interface ReplicationStateFormat {
+  /** Returns whether a partition in {@code state} holds its data, and so may answer clients. */
+  boolean hasData(byte[] state);
+
+  /** Returns {@code state} after the partition's group may have lost committed entries. */
+  byte[] markEntriesLost(byte[] state);
+}

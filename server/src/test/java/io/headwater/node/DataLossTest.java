@@ -1,0 +1,229 @@
+package io.headwater.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.headwater.cluster.SiteStatus;
+import io.headwater.keyspace.Failure;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A site that has lost its data, or has not received it, answers no client. */
+class DataLossTest {
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(20);
+
+  private CoreDeployment deployment;
+
+  @Test
+  void emptiedSinkIsLoadingAndCannotBePromotedUntilItsFullsyncEnds() {
+    startWithKey(3);
+    deployment.cutSite("b");
+
+    wipeNodes("b-1", "b-2", "b-3");
+
+    assertThat(tryRead("b-1", "old")).isEqualTo(Failure.LOADING);
+    assertOutage("b-1", "first fullsync");
+    assertThatThrownBy(() -> promoteSite("b-1")).hasMessageContaining("incomplete");
+    assertThatThrownBy(() -> createSite("b-1", true)).hasMessageContaining("is a sink");
+    deployment.network.healAll();
+    deployment.waitUntilReady();
+    assertThat(deployment.hasKey("b-1", "old")).isTrue();
+  }
+
+  @Test
+  void emptiedSourceIsLoadingAndRejoinsAfterAPromotion() {
+    startWithKey(3);
+    assertThat(createSite("a-1", false)).isZero();
+
+    wipeNodes("a-1", "a-2", "a-3");
+
+    assertThat(tryRead("a-1", "old")).isEqualTo(Failure.LOADING);
+    assertThat(deployment.awaitResult(deployment.submitWrite("a-1", "new")))
+        .isEqualTo(Failure.LOADING);
+    assertOutage("a-2", "promote a sink");
+    assertThatThrownBy(() -> createSite("a-1", false)).hasMessageContaining("b holds 1 keys");
+    promoteSite("b-1");
+    deployment.waitUntilReady();
+    assertThat(deployment.hasKey("a-1", "old")).isTrue();
+  }
+
+  @Test
+  void partitionThatLostItsOnlyReplicaIsNotCreatedAgain() {
+    startWithOneReplica();
+    String key = findKeyLedBy("a-3");
+    deployment.writeKey("a-1", key);
+    deployment.writeKey("a-1", findKeyLedBy("a-1"));
+    deployment.cutSite("a");
+
+    wipeNodes("a-3");
+
+    assertThat(tryRead("a-1", key)).isEqualTo(Failure.LOADING);
+    assertThat(deployment.hasKey("a-1", findKeyLedBy("a-1"))).isTrue();
+    assertOutage("a-1", "the source has lost this data");
+    assertThatThrownBy(() -> createSite("a-1", false)).hasMessageContaining("has lost data");
+    assertThat(createSite("a-1", true)).isEqualTo(1);
+    assertThat(deployment.hasKey("a-1", key)).isFalse();
+  }
+
+  @Test
+  void formerSourceDoesNotFillALostPartitionOfItsSuccessor() {
+    startWithOneReplica();
+    deployment.cutSite("a");
+    promoteSite("b-1");
+    String key = findKeyLedBy("b-3");
+    deployment.writeKey("b-1", key);
+    wipeNodes("b-3");
+
+    deployment.network.healAll();
+    deployment.simulator.runFor(SETTLING_TIME);
+
+    assertThat(tryRead("b-1", key)).isEqualTo(Failure.LOADING);
+  }
+
+  @Test
+  void sourceThatLostAMajorityServesAgainWhenTheDisksReturn() {
+    writeWithoutThirdNode("a");
+    var firstHost = deployment.hosts.get("a-1");
+
+    loseMajority("a");
+
+    assertThat(tryRead("a-3", "new")).isNotNull();
+    for (String name : deployment.configs.getNodeNames("a")) {
+      assertOutage(name, "most replicas have lost their data");
+    }
+    deployment.crashNode("a-1");
+    deployment.hosts.put("a-1", firstHost);
+    deployment.startNode("a-1");
+    deployment.waitUntilReady();
+    deployment.simulator.runFor(SETTLING_TIME);
+    assertThat(deployment.hasKey("a-3", "new")).isTrue();
+  }
+
+  @Test
+  void overrideContinuesFromTheSurvivorUntilASinkProvesItStale() {
+    writeWithoutThirdNode("a");
+    deployment.cutSite("a");
+    loseMajority("a");
+
+    assertThat(overrideRecovery("a-1") + overrideRecovery("a-2")).isZero();
+    assertThat(overrideRecovery("a-3")).isPositive();
+    assertThat(deployment.hasKey("a-1", "old")).isTrue();
+    assertThat(deployment.hasKey("a-1", "new")).isFalse();
+
+    deployment.network.healAll();
+    deployment.simulator.runFor(SETTLING_TIME);
+    assertThat(tryRead("a-1", "new")).isEqualTo(Failure.LOADING);
+    assertOutage("a-1", "promote that sink");
+    promoteSite("b-1");
+    deployment.waitUntilStreaming("b-1");
+    deployment.waitUntilReady();
+    assertThat(deployment.hasKey("a-1", "new")).isTrue();
+  }
+
+  @Test
+  void sinkThatLostAMajorityIsLoadingUntilItHasCaughtUpByItself() {
+    writeWithoutThirdNode("b");
+    deployment.cutSite("b");
+
+    loseMajority("b");
+
+    assertThat(tryRead("b-3", "new")).isEqualTo(Failure.LOADING);
+    assertOutage("b-3", "waiting to catch up");
+    deployment.network.healAll();
+    deployment.waitUntilReady();
+    assertThat(deployment.hasKey("b-3", "new")).isTrue();
+  }
+
+  @Test
+  void sourceWithdrawsTheCompletenessOfAnEmptiedSink() {
+    startWithKey(1);
+    deployment.network.setLatency("a-1", "b-1", Duration.ofMillis(200), Duration.ofMillis(1));
+
+    deployment.wipeNode("b-1");
+
+    deployment.waitForStatus(
+        "a-1",
+        status -> status.sinks().getFirst().progress().completeThrough().equals(Instant.EPOCH));
+    assertThat(deployment.getCore("b-1").isReady()).isFalse();
+  }
+
+  private void startWithKey(int nodeCount) {
+    deployment = new CoreDeployment(1, List.of("a", "b"), nodeCount, 3);
+    deployment.waitUntilReady();
+    deployment.writeKey("a-1", "old");
+    deployment.waitUntilStreaming("a-1");
+  }
+
+  private void startWithOneReplica() {
+    deployment =
+        new CoreDeployment(
+            1,
+            List.of("a", "b"),
+            3,
+            3,
+            text ->
+                text.replace("partition_count = 3", "partition_count = 3\nreplication_factor = 1"),
+            _ -> {});
+    deployment.waitUntilReady();
+    deployment.waitUntilStreaming("a-1");
+  }
+
+  private void writeWithoutThirdNode(String site) {
+    startWithKey(3);
+    deployment.crashNode(site + "-3");
+    deployment.simulator.runFor(SETTLING_TIME);
+    deployment.writeKey("a-1", "new");
+    deployment.waitUntilStreaming("a-1");
+  }
+
+  private void loseMajority(String site) {
+    deployment.startNode(site + "-3");
+    wipeNodes(site + "-1", site + "-2");
+  }
+
+  private void wipeNodes(String... names) {
+    List.of(names).forEach(deployment::wipeNode);
+    deployment.simulator.runFor(SETTLING_TIME);
+  }
+
+  private String findKeyLedBy(String name) {
+    var partitions = deployment.getCore(name).getTopology().partitions();
+    return IntStream.range(0, 100)
+        .mapToObj(index -> "key" + index)
+        .filter(key -> partitions.get(deployment.getPartition(key)).leader().name().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns null if the read succeeds. */
+  private Failure tryRead(String name, String key) {
+    return deployment.awaitResult(deployment.submitOperation(name, key, false, _ -> {}));
+  }
+
+  private void assertOutage(String name, String expectedCause) {
+    SiteStatus status = deployment.getStatus(name);
+    assertThat(status.outages()).singleElement().asString().contains(expectedCause);
+    assertThat(status.toString()).doesNotContain("sink reset");
+    assertThat(deployment.getCore(name).isReady()).isFalse();
+    assertThat(deployment.getCore(name).isLoading()).isTrue();
+  }
+
+  private int createSite(String name, boolean force) {
+    return deployment
+        .awaitResult(deployment.getOperations(name).getCreation().createSite(force))
+        .createdPartitionCount();
+  }
+
+  private void promoteSite(String name) {
+    deployment.awaitResult(deployment.getOperations(name).promoteSite(false, 0));
+  }
+
+  private int overrideRecovery(String name) {
+    var report = deployment.awaitResult(deployment.getOperations(name).overrideRecovery(name));
+    deployment.simulator.runFor(SETTLING_TIME);
+    return report.replicaCount();
+  }
+}
