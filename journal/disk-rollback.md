@@ -69,6 +69,17 @@ Followers apply committed entries before their own sync, so this also happens af
 If the committed log passes that position without containing it, the replica gets a snapshot. If such
 a replica wins an election, all logs have lost entries, and it continues from its machine.
 
+## A restart after a failed sync
+
+After a failed `fdatasync` on ext4, a restarted node read the unwritten frames from the page cache, and its own sync
+succeeded without writing them. The next remount left a hole below an acknowledged write.
+
+| Option | Result |
+|---|---|
+| Discard the frames beyond the mark | A container loses its mark but keeps the host's page cache |
+| Read with `O_DIRECT` | Not every file system supports it |
+| **Write the frames again that neither the mark nor a later frame proves synced** | Chosen: at most one batch |
+
 ## Costs and limits
 
 - A reboot costs availability: with one of three nodes down, rebooting a second stops the group until

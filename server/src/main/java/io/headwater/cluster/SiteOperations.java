@@ -103,7 +103,7 @@ public final class SiteOperations {
 
   public LostWriteOperations getLostWrites() {
     return new LostWriteOperations(context, group, calls);
-}
+  }
 
   public SiteCreation getCreation() {
     return new SiteCreation(context, metadata, collector, calls, keyCounts);

@@ -126,7 +126,7 @@ final class StatusAggregator {
 
   private static UnresolvedWrite.Counts sumCounts(Stream<UnresolvedWrite.Counts> counts) {
     return counts.reduce(UnresolvedWrite.Counts.ZERO, UnresolvedWrite.Counts::addCounts);
-}
+  }
 
   private List<Outage> listOutages(
       SortedMap<Integer, String> loadingCauses, List<Integer> unavailable) {

@@ -1,13 +1,19 @@
 package io.headwater.wal;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.headwater.runtime.LibcFunction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -19,6 +25,12 @@ import java.util.stream.Stream;
 public final class FileDisk implements Disk {
   /** The JDK copies each transfer through a cached direct buffer of the same size. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+  private static final int ENOSPC = 28;
+  private static final int EDQUOT = System.getProperty("os.name").equals("Linux") ? 122 : 69;
+  private static final LibcFunction STRERROR =
+      new LibcFunction(
+          "strerror", FunctionDescriptor.of(ValueLayout.ADDRESS, ValueLayout.JAVA_INT));
 
   private final Path directory;
 
@@ -106,11 +118,28 @@ public final class FileDisk implements Disk {
     return directory.toFile().getUsableSpace();
   }
 
-  /** The JDK exposes ENOSPC and EDQUOT only as message text. */
+  /**
+   * Returns whether {@code message} reports a full disk or an exceeded quota. The JDK exposes an
+   * error number only as the C library's text for it, which depends on the process's locale.
+   */
+  public static boolean isDiskFull(String message) {
+    return message.contains(describeError(ENOSPC)) || message.contains(describeError(EDQUOT));
+  }
+
+  @SuppressWarnings("restricted")
+  private static String describeError(int errorNumber) {
+    MemorySegment text =
+        ((MemorySegment) STRERROR.callFunction(errorNumber)).reinterpret(Integer.MAX_VALUE);
+    // getString supports only the standard charsets, and ISO 8859-1 preserves the bytes.
+    return new String(
+        text.getString(0, ISO_8859_1).getBytes(ISO_8859_1),
+        Charset.forName(System.getProperty("sun.jnu.encoding")));
+  }
+
   private static RuntimeException translateFailure(String operation, Path path, IOException cause) {
     String reason = String.valueOf(cause.getMessage());
     String message = "cannot %s %s: %s".formatted(operation, path, reason);
-    return reason.contains("No space left") || reason.contains("quota exceeded")
+    return isDiskFull(reason)
         ? new DiskFullException(message)
         : new UncheckedIOException(message, cause);
   }

@@ -1,6 +1,7 @@
 package io.headwater.wal;
 
 import io.headwater.binary.ByteReader;
+import java.util.Arrays;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,11 @@ final class LogRecovery {
   private boolean markReached;
   private boolean tailDamaged;
 
+  /** In the last replayed segment, the end of the frames known to be synced, and of all frames. */
+  private int syncedOffset;
+
+  private int endOffset;
+
   private LogRecovery(HighWaterMark.@Nullable Mark mark) {
     this.mark = mark;
   }
@@ -39,20 +45,37 @@ final class LogRecovery {
     for (int segment : segments) {
       try (Disk.File file = disk.openFile(SegmentFormat.toFileName(segment))) {
         boolean last = segment == segments[segments.length - 1];
-        if (last) {
-          file.sync();
-        }
+
         byte[] data = new byte[Math.toIntExact(file.getSize())];
         file.read(0, data);
         recovery.segmentSizes.put(segment, (long) data.length);
         recovery.replaySegment(segment, data, last);
+        if (last) {
+          recovery.rewriteUnsyncedFrames(file, data);
+        }
       }
     }
     recovery.judgeIntegrity();
     return recovery;
   }
 
+  /**
+   * A failed sync leaves pages in the cache that are marked clean but were never written, so
+   * another sync alone would not make them durable (journal/disk-rollback.md).
+   */
+  private void rewriteUnsyncedFrames(Disk.File file, byte[] data) {
+    if (syncedOffset < endOffset) {
+      file.write(
+          syncedOffset,
+          Arrays.copyOfRange(data, syncedOffset, endOffset),
+          endOffset - syncedOffset);
+    }
+    file.sync();
+  }
+
   private void replaySegment(int segment, byte[] data, boolean last) {
+    syncedOffset = 0;
+    endOffset = 0;
     SegmentFormat.Header header = SegmentFormat.readHeader(data, segment);
     if (header == null) {
       LOGGER.error("Log segment {} has a corrupt header", SegmentFormat.toFileName(segment));
@@ -66,13 +89,16 @@ final class LogRecovery {
       if (body == null) {
         break;
       }
+      syncedOffset = SegmentFormat.readSyncedOffset(data, offset);
       offset = body.getOffset() + body.getRemaining();
+      endOffset = offset;
       LogRecords.replayRecord(body, location, groups);
     }
     if (mark != null
         && mark.runId() == header.runId()
         && SegmentFormat.getSegment(mark.location()) == segment) {
-      markReached = offset >= SegmentFormat.getOffset(mark.location());
+      syncedOffset = SegmentFormat.getOffset(mark.location());
+      markReached = offset >= syncedOffset;
     }
     // A segment gets its name only after its checkpoint and its initial size are synced.
     tailDamaged =

@@ -97,6 +97,10 @@ final class SegmentFormat {
     return valid ? new ByteReader(data, start + FRAME_HEADER_BYTES, length) : null;
   }
 
+  static int readSyncedOffset(byte[] data, int frameStart) {
+    return ByteBuffer.wrap(data).getInt(frameStart + SYNCED_OFFSET);
+  }
+
   /** Returns whether a later frame proves that the byte at {@code offset} had been synced. */
   static boolean isProvenSynced(byte[] data, int segment, long runId, int offset) {
     ByteBuffer view = ByteBuffer.wrap(data);

@@ -72,6 +72,9 @@ public final class SimulatedDisk implements Disk {
     this.full = full;
   }
 
+  /**
+   * As on Linux, the writes of a failed sync stay in the cache, and no later sync includes them.
+   */
   public void setSyncFailing(boolean syncFailing) {
     this.syncFailing = syncFailing;
   }
@@ -218,6 +221,7 @@ public final class SimulatedDisk implements Disk {
         public void sync() {
           disk.syncHook.run();
           if (disk.syncFailing) {
+            unsyncedWrites.clear();
             throw new UncheckedIOException(new IOException("simulated fsync failure"));
           }
           Inode.this.sync();

@@ -24,6 +24,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteAheadLogTest {
   private static final LogConfig CONFIG = new LogConfig(4096, 32768, 1024, Duration.ZERO);
@@ -68,13 +70,16 @@ class WriteAheadLogTest {
       appendEntries(group, 1);
       long syncedIndex = group.getLastIndex();
       process.setFatalErrorHandler(_ -> {});
-      disk.setSyncFailing(true);
+      disk.setSyncHook(
+          () -> {
+            throw new IllegalStateException("crash before the sync");
+          });
       for (long index = syncedIndex + 1; index <= syncedIndex + 5; index++) {
         group.appendEntry(createEntry(index));
       }
       log.submitWrites();
       simulator.runUntil(process::isCrashed, TIMEOUT);
-      disk.setSyncFailing(false);
+      disk.setSyncHook(() -> {});
 
       reboot();
 
@@ -96,6 +101,28 @@ class WriteAheadLogTest {
 
     assertTrue(failure.getMessage().contains("fsync failure"), failure.getMessage());
     assertFalse(durable.get());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void entryRecoveredAfterAFailedSyncSurvivesAPowerLoss(boolean markLost) {
+    appendEntries(group, 2);
+    process.setFatalErrorHandler(_ -> {});
+    disk.setSyncFailing(true);
+    group.appendEntry(createEntry(3));
+    log.submitWrites();
+    simulator.runUntil(process::isCrashed, TIMEOUT);
+    disk.setSyncFailing(false);
+    if (markLost) {
+      mark = new SimulatedHighWaterMark();
+    }
+    restartProcess();
+    appendEntries(group, 1);
+
+    reboot();
+
+    assertEquals(Integrity.UNPROVEN, group.getIntegrity());
+    assertPayloads(group, 1, 4);
   }
 
   @Test
