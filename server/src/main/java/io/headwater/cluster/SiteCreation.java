@@ -5,6 +5,7 @@ import static io.headwater.cluster.OperationException.Kind.REFUSED;
 import io.headwater.record.Epochs;
 import io.headwater.replication.LoadingCause;
 import io.headwater.replication.ReplicationStatus;
+import io.headwater.replication.TakeoverStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -56,9 +57,15 @@ public final class SiteCreation {
                 .thenCompose(
                     document ->
                         collector
-                            .getConfirmedStatuses()
+                            .getTakeoverStatuses()
                             .thenCompose(
-                                results -> createSite(document, results.requireAll(), force))));
+                                results ->
+                                    createSite(
+                                        document,
+                                        results.requireAll().stream()
+                                            .map(TakeoverStatus::replication)
+                                            .toList(),
+                                        force))));
   }
 
   private CompletableFuture<Report> createSite(

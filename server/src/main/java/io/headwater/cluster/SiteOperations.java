@@ -6,7 +6,6 @@ import static io.headwater.cluster.OperationException.Kind.REFUSED;
 import io.headwater.cluster.LocalNode.ScrubTotals;
 import io.headwater.replication.ReplicationControl.FullsyncResult;
 import io.headwater.replication.ReplicationControl.VerifyResult;
-import io.headwater.replication.ReplicationStatus;
 import io.headwater.replication.ReplicationStatus.State;
 import io.headwater.replication.SiteDirective.RemoteSite;
 import java.time.Duration;
@@ -193,13 +192,15 @@ public final class SiteOperations {
     return keyCounts
         .countKeys(sink)
         .thenCombine(
-            collector.getConfirmedStatuses(),
+            collector.getTakeoverStatuses(),
             (sinkCount, statuses) ->
                 new SinkResetReport(
                     sink,
                     isPaused(document, sink),
                     sinkCount.exact() ? sinkCount.value() : null,
-                    statuses.requireAll().stream().mapToLong(ReplicationStatus::keyCount).sum()))
+                    statuses.requireAll().stream()
+                        .mapToLong(status -> status.replication().keyCount())
+                        .sum()))
         .thenCompose(
             report -> {
               report.requireConsent(confirmed, force);

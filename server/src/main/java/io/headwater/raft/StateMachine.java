@@ -25,6 +25,10 @@ public interface StateMachine {
      * Only groups with {@link RaftHost#setStateReplaceable replaceable state} get one.
      */
     public boolean isLossMarker() {
+      return isLossMarkerPayload(payload);
+    }
+
+    static boolean isLossMarkerPayload(byte[] payload) {
       return payload.length == 1 && payload[0] == 0;
     }
   }

@@ -221,10 +221,7 @@ final class OutboundSession {
             && !sink.getRecord().isKnownPosition(received.runId(), received.position());
     sink.setAheadOfSource(aheadOfSource);
     if (aheadOfSource) {
-      if (!sink.getRecord().aheadOfSource) {
-        sink.getRecord().aheadOfSource = true;
-        context.commitState(() -> {});
-      }
+
       sink.refuseSession(
           "it holds writes through position "
               + received.position()
@@ -244,7 +241,7 @@ final class OutboundSession {
       sink.getRecord().streamPosition =
           Version.max(sink.getRecord().streamPosition, received.position());
     }
-    sink.getRecord().aheadOfSource = false;
+
     sink.getRecord().awaitingAdoption = false;
     window
         .getScope()

@@ -17,6 +17,7 @@ import io.headwater.replication.protocol.SourceMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -387,7 +388,10 @@ final class PartitionReplicator implements LeaderListener {
           remoteSite,
           packet,
           new SinkMessage.Announce(
-              open.history().getRootEpoch(), directive.epoch(), directive.sourceSite()));
+              open.history().getRootEpoch(),
+              Objects.requireNonNullElse(
+                  directive.ownClaim(),
+                  EpochClaim.createFollowed(directive.epoch(), directive.sourceSite()))));
     } else if (foreign && !reset) {
       sendReply(
           remoteSite,

@@ -56,7 +56,6 @@ final class SinkTracker {
   private long followedMillis;
 
   private @Nullable String refusal;
-  private boolean aheadOfSource;
 
   SinkTracker(LeaderContext context, String name, SourceRole source) {
     this.context = context;
@@ -175,7 +174,10 @@ final class SinkTracker {
 
   /** Records whether the sink holds writes that this source has lost. */
   void setAheadOfSource(boolean value) {
-    aheadOfSource = value;
+    if (record.aheadOfSource != value) {
+      record.aheadOfSource = value;
+      context.commitState(() -> {});
+    }
   }
 
   TakeoverStatus.Peer describePeer() {
@@ -184,7 +186,7 @@ final class SinkTracker {
         session != null && session.getLiveness().isLive(),
         session != null && session.getLiveness().isEstablished(),
         session != null && session.isDrainConfirmed(),
-        aheadOfSource);
+        record.aheadOfSource);
   }
 
   void stopTracking(String cause) {
