@@ -6,6 +6,7 @@ import io.headwater.wal.Integrity;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -158,7 +159,8 @@ final class Candidate implements Role {
     // Every voter of a candidate with an empty log has an empty log too.
     boolean newGroup =
         replica.log.getLastIndex() == 0
-            && responses.values().stream().noneMatch(vote -> vote.integrity() == Integrity.DAMAGED);
+            && !replica.machine.isAheadOfLog()
+            && !hasMajorityWith(Integrity.DAMAGED::equals);
     boolean restoredGroup =
         responses.values().stream().allMatch(vote -> vote.integrity() == Integrity.REPLACED);
     return hasLostMajority()
@@ -168,11 +170,15 @@ final class Candidate implements Role {
   }
 
   private boolean hasLostMajority() {
+    return hasMajorityWith(Integrity::hasLostRecords);
+  }
+
+  private boolean hasMajorityWith(Predicate<Integrity> condition) {
     return Memberships.hasQuorum(
         replica.getMembership().voters(),
         nodeId -> {
           VoteResponse vote = responses.get(nodeId);
-          return vote != null && vote.integrity().hasLostRecords();
+          return vote != null && condition.test(vote.integrity());
         });
   }
 

@@ -141,6 +141,11 @@ final class Voter {
     boolean granted = term >= replica.getTerm() && logOrder >= 0;
     if (request.preVote()) {
       granted &= !hasLiveLeader();
+      // A new group would erase a state machine that has lost only its log.
+      granted &=
+          request.lastPosition().index() > 0
+              || !replica.isRecovering()
+              || !replica.machine.isAheadOfLog();
       // A recovering replica's vote matters only in a unanimous election, which it can win too.
       if (granted && logOrder == 0 && replica.isRecovering() && isPreferredLeader()) {
         granted = false;

@@ -207,9 +207,10 @@ final class SinkTracker {
     lostWriteReceiver.recordAck(ack);
     refusal = null;
     record.streamPosition = Version.max(record.streamPosition, ack.position());
-    if (record.completePosition.epoch() == context.state().epoch
-        && record.completePosition.isAfter(ack.completePosition())) {
-      // The sink has lost data that it had confirmed.
+    if (record.completePosition.isAfter(ack.completePosition())
+        || (ack.completePosition().equals(Version.ZERO)
+            && !context.state().previousSource.isEmpty())) {
+      // The sink has lost data that it had confirmed to this source or its predecessor.
       record.completeThroughMillis = 0;
       completeThrough = Watermark.convertWallTime(0, context.getClock());
     }

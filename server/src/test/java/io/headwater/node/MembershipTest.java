@@ -163,6 +163,7 @@ class MembershipTest {
 
     deployment.crashNode("a-4");
     INITIAL_NODES.forEach(deployment::wipeNode);
+    deployment.createSource("a-1");
     deployment.waitUntilStreaming("a-1");
   }
 
@@ -178,6 +179,7 @@ class MembershipTest {
 
     deployment.siteMarkers.clear();
     deployment.wipeNode("a-3");
+    deployment.createSource("a-1");
     deployment.waitUntilStreaming("a-1");
   }
 
@@ -186,6 +188,7 @@ class MembershipTest {
     stopGrownSite();
     deployment.siteMarkers.clear();
     INITIAL_NODES.forEach(deployment::wipeNode);
+    deployment.createSource("a-1");
     deployment.waitUntilStreaming("a-1");
     deployment.writeKey("a-1", "second");
     // The second site assigns the identifier that the node has in the first.
