@@ -95,6 +95,10 @@ final class NodeScan {
             .ranges.stream()
                 .filter(range -> !range.served() || Routing.isLocal(topology, range.getOwner()))
                 .toList();
+    if (ranges.isEmpty() && connection.server.service.isLoading()) {
+      failRequest(0);
+      return;
+    }
     uncountedPartitionCount = ranges.size();
     finishCountIfComplete();
     for (SlotRange range : ranges) {
@@ -123,6 +127,10 @@ final class NodeScan {
   private void startScan(KeyScan scan) {
     BitSet partitions = connection.server.scanScope.getPartitions(topology);
     int partition = scan.getPartition();
+    if (partitions.isEmpty() && connection.server.service.isLoading()) {
+      failRequest(partition);
+      return;
+    }
     // A partition that a long scan has begun is finished, even if it has left the scope.
     if (partition < partitionCount && scan.createPartitionScan(partition).cursor() != 0) {
       partitions.set(partition);
@@ -174,7 +182,9 @@ final class NodeScan {
 
   private void failRequest(int partition) {
     request.reply.setError(
-        "TRYAGAIN Partition " + partition + " is unavailable or has moved to another node");
+        connection.server.service.isLoading()
+            ? "LOADING The site lacks its data; see `headwater status`"
+            : "TRYAGAIN Partition " + partition + " is unavailable or has moved to another node");
     connection.finishRequest(request);
   }
 
