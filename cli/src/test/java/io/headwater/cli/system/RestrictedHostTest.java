@@ -98,6 +98,8 @@ class RestrictedHostTest {
     awaitCondition()
         .until(
             () -> deployment.getClient(SOURCE).sendCommand("GET", "key").join().error().isEmpty());
+    // The admin port is bound after the client port.
+    awaitCondition().until(() -> Files.readString(getLogFile()).contains(" started: "));
     return node;
   }
 
