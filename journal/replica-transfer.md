@@ -1,0 +1,47 @@
+# Replica transfer as a copy of files
+
+## Problem
+
+Release 0.1.0 decoded and hashed every record at the sender, sent it uncompressed, and wrote it on the receiver's
+partition thread, where compactions then rewrote it. Any interruption started the transfer again.
+
+## Design
+
+With [a database per partition](storage-unit.md), the sender flushes and hard-links the database's files. The snapshot's
+position is read from that copy, so no partition thread waits. The sender verifies each table's block checksums before
+it sends the table's last chunk, and each chunk has a checksum that covers its number.
+
+The receiver writes on its own thread, and names each synced file after a hash of its last 16 KiB, which include
+RocksDB's unique table identifier. It sends those hashes when it accepts an offer. So a transfer resumes after a restart of
+either side, except for files that a compaction has replaced; under another leader it starts again.
+
+A receiver without a free permit now ignores the offer. A refusal would make the sender flush for each new one.
+
+**Trade-off.** A row that was damaged in memory before its block checksum was computed is now copied, where the old
+exporter refused it. Reads and the scrub still detect it. Hashing every record would restore most of the old cost.
+
+## Results
+
+Three nodes with 1 GiB each held one partition of 700,000 random values of 3,000 bytes. One node was emptied under about
+1,000 writes/s and 400 reads/s, with the rate limit raised to 4 GiB/s. The page cache was not capped, and the machine was
+shared. Each build ran twice.
+
+| | Row by row | Files |
+|---|--:|--:|
+| Time, s | 55, 61 | 24, 25 |
+| CPU of the receiver, with its start, s | 36, 35 | 17, 18 |
+| CPU of the leader, with the clients' load, s | 39, 34 | 24, 22 |
+| MiB that the receiver wrote | 4,116, 3,611 | 2,156, 2,160 |
+| Read p99 at the leader, ms | 7.5, 6.3 | 4.4, 5.3 |
+
+The file copy spent all its time in the slow start, which doubles from 4 MiB/s every 3 s. Random values also hide that it
+sends compressed bytes.
+
+Without Raft, the network and the rate limit, an uncached replica of 5.25 GB was exported and imported on one disk in 11.3,
+8.0 and 8.6 s (460 to 650 MB/s), for 1.5 CPU seconds per GB. `cp` and `sync` of the same files took 11.0 and 10.0 s
+beside the last two runs.
+
+Extrapolated: 750 GB of records are about 280 GB of files at the game workload's compression. A disk that writes
+500 MB/s receives them in under 10 minutes, if at least five nodes send at the default limit.
+
+Backups do not use this mechanism; they still copy records.
