@@ -18,7 +18,7 @@ final class FramePump {
   }
 
   /** The least time between frames that are not full. Larger frames compress better. */
-  private static final long BATCH_NANOS = 30_000_000;
+  private static final long BATCH_NANOS = 60_000_000;
 
   /** The link time of encoded frames above which no further frame is encoded. */
   private static final double MAX_UNSENT_SECONDS = 0.04;

@@ -142,7 +142,7 @@ final class NodeThreads implements AutoCloseable {
   }
 
   List<Scheduler> createPartitionSchedulers() {
-    int workerCount = cpus == null ? cores : Math.min(cores, cpus.workerCpus().size());
+    int workerCount = cpus == null ? cores / 2 : Math.min(cores, cpus.workerCpus().size());
     return IntStream.range(0, Math.clamp(workerCount, 2, 16))
         .mapToObj(index -> createScheduler("partition-" + index))
         .toList();

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StreamSender {
   /** Fewer and larger packets cost fewer link bytes and fewer log entries at the sink. */
-  private static final Duration BATCH_INTERVAL = Duration.ofMillis(45);
+  private static final Duration BATCH_INTERVAL = Duration.ofMillis(70);
 
   private static final int MAX_PACKET_CHANGES = 64;
 
