@@ -35,3 +35,10 @@ A gateway that pauses for 1.2 s used to keep its connection, and now loses it. T
 Two tests of the link layer, `followsCapacityChanges` and `givesBothSinksTheWholeLinkAlthoughOneStartsLater`, flipped with every
 change of timing. With random seeds they fail 7 and 5 of 20 times on release 0.1.0, and 8 and 7 times now, so seed 1 had passed by chance.
 They now require their unchanged limits of most of 15 seeds. In the other seeds the link is under-used for a few seconds; that is not fixed.
+
+## The background limit
+
+With nine nodes on one busy machine, quick catch-ups used 51 to 72% of the link, as 0.1.0 did (64 to 75%). Request latency was above the
+limit's target in those runs, and at its minimum of 10 MiB/s a target node's sink would need a calculated 450 s: it was charged 4 KiB per repaired
+key, although 39% are deletes, which now read no record. The charge is now 1.5 KiB and the minimum 20 MiB/s, which gives a calculated 125 s
+at the source and 85 s at a sink. The link bounds a catch-up's work anyway. The effect on latency is not measured by itself.

@@ -45,7 +45,7 @@ final class ConfigParser {
   private static final Duration DEFAULT_SCRUB_INTERVAL = Duration.ofDays(7);
 
   /** Rarely binds: background scans slow themselves down when foreground reads get slow. */
-  private static final long DEFAULT_BACKGROUND_MIN_BYTES_PER_SECOND = 10L << 20;
+  private static final long DEFAULT_BACKGROUND_MIN_BYTES_PER_SECOND = 20L << 20;
 
   private static final long DEFAULT_BACKGROUND_BYTES_PER_SECOND = 1L << 30;
 

@@ -36,8 +36,8 @@ final class FullsyncReceiver {
     }
   }
 
-  /** What a repair is charged to the background rate limit. Most write a whole record. */
-  private static final long THROTTLED_BYTES_PER_REPAIR = 4096;
+  /** What a repair is charged to the background rate limit (journal/catch-up-tail.md). */
+  private static final long THROTTLED_BYTES_PER_REPAIR = 1536;
 
   private final LeaderContext context;
   private final SessionChannel channel;
