@@ -41,6 +41,9 @@ final class ConfigParser {
   /** Leaves room for the flushes and compactions that are in progress when writes stop. */
   private static final long DEFAULT_MIN_FREE_BYTES = 1L << 30;
 
+  /** Outlasts the default dead_node_timeout at 37,500 writes/s of 214 log bytes. */
+  private static final long DEFAULT_LOG_RETENTION_MAX_BYTES = 16L << 30;
+
   /** Reading 750 GB of replicas per node in a week averages 1.2 MB/s. */
   private static final Duration DEFAULT_SCRUB_INTERVAL = Duration.ofDays(7);
 
@@ -279,11 +282,13 @@ final class ConfigParser {
         root.getTable(
             "storage",
             "min_free_bytes",
+            "log_retention_max_bytes",
             "scrub_interval",
             "background_min_bytes_per_second",
             "background_max_bytes_per_second");
     return new NodeConfig.Storage(
         table.getSize("min_free_bytes", DEFAULT_MIN_FREE_BYTES, 0),
+        table.getSize("log_retention_max_bytes", DEFAULT_LOG_RETENTION_MAX_BYTES, 0),
         table.getDuration("scrub_interval", DEFAULT_SCRUB_INTERVAL, MIN_INTERVAL),
         table.getSize(
             "background_min_bytes_per_second", DEFAULT_BACKGROUND_MIN_BYTES_PER_SECOND, 64 << 10),

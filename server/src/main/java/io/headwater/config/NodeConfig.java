@@ -114,6 +114,7 @@ public record NodeConfig(
   /** The {@code [storage]} table. */
   public record Storage(
       long minFreeBytes,
+      long logRetentionMaxBytes,
       Duration scrubInterval,
       long backgroundMinBytesPerSecond,
       long backgroundMaxBytesPerSecond) {}

@@ -84,6 +84,7 @@ public final class NodeCore implements KeyValueService {
             resources.logEnvironment().consensusScheduler());
     raftHost =
         new RaftHost(resources.raftConfig(), resources.logEnvironment(), mesh, resources.random());
+    raftHost.setMaxRetainedBytes(config.storage().logRetentionMaxBytes());
     raftHost.setSnapshotRate(config.cluster().rebalancing().snapshotMaxBytesPerSecond());
     controlPlane =
         new ControlPlane(

@@ -44,6 +44,7 @@ final class Follower implements Role {
   }
 
   void handleAppend(Append append) {
+    log.getRetainedLog().setReplicatedIndex(append.replicatedIndex());
     LogPosition previous = append.previous();
     if (contradictsCommittedEntries(previous.term(), previous.index())) {
       replica.discardDivergedLog();
@@ -103,7 +104,7 @@ final class Follower implements Role {
         !replica.machine.isAheadOfLog()
             && replica.getCommitIndex() > replica.machine.getDispatchedIndex();
     return replica.context.log.getUnsyncedBytes() > maxBytes
-        || (applying && log.getUnappliedBytes() > maxBytes);
+        || (applying && log.getUnappliedBytes() > replica.context.getGroupBacklogBytes());
   }
 
   private void advanceMatchedIndex(long index) {

@@ -6,6 +6,7 @@ import io.headwater.raft.Message.Commit;
 import io.headwater.runtime.HeapBudget;
 import io.headwater.wal.GroupLog;
 import io.headwater.wal.LogEntry;
+import io.headwater.wal.RetainedLog;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -15,6 +16,7 @@ import java.util.List;
  */
 final class FollowerProgress {
   private static final long MAX_APPEND_BYTES = 1 << 20;
+  private static final int ENTRY_OVERHEAD_BYTES = 20;
 
   private record SentAppend(long lastIndex, long byteCount, long excessBytes) {}
 
@@ -22,6 +24,7 @@ final class FollowerProgress {
   private final GroupReplica replica;
   private final Leader leader;
   private final GroupLog log;
+  private final RetainedLog retainedLog;
   private final HeapBudget.Account memory;
   private final ArrayDeque<SentAppend> sentAppends = new ArrayDeque<>();
 
@@ -31,6 +34,12 @@ final class FollowerProgress {
   private long sentBytes;
   private long nextIndex;
   private long matchIndex;
+
+  /**
+   * Where the follower's log is believed to end. Unlike a match, an earlier leader's view counts.
+   */
+  private long storedIndex;
+
   private long sentCommitIndex;
   private int attempt = 1;
   private int silentTicks;
@@ -57,6 +66,8 @@ final class FollowerProgress {
     this.nodeId = nodeId;
     this.nextIndex = nextIndex;
     this.initialNextIndex = nextIndex;
+    this.retainedLog = log.getRetainedLog();
+    this.storedIndex = Math.max(retainedLog.getReplicatedIndex(), retainedLog.getBaseIndex());
   }
 
   /** Records that the follower, recovering as {@code id}, voted in a unanimous election. */
@@ -92,7 +103,8 @@ final class FollowerProgress {
       sentAppends.forEach(sent -> memory.releaseBytes(sent.excessBytes()));
       sentAppends.clear();
       sentBytes = 0;
-      nextIndex = log.findLastIndex(position.index(), position.term()) + 1;
+      storedIndex = retainedLog.findLastIndex(position.index(), position.term());
+      nextIndex = storedIndex + 1;
       if (!isBehindLog() && !response.paused()) {
         sendHeartbeat();
       }
@@ -101,6 +113,7 @@ final class FollowerProgress {
 
   private void acknowledgeEntries(long durableIndex) {
     matchIndex = Math.max(matchIndex, durableIndex);
+    storedIndex = Math.max(storedIndex, durableIndex);
     while (!sentAppends.isEmpty() && sentAppends.getFirst().lastIndex() <= matchIndex) {
       memory.releaseBytes(sentAppends.getFirst().excessBytes());
       sentBytes -= sentAppends.removeFirst().byteCount();
@@ -114,18 +127,20 @@ final class FollowerProgress {
         && !reading
         && !throttled
         && sentBytes < windowBytes
-        && nextIndex > log.getBaseIndex()
+        && nextIndex > retainedLog.getBaseIndex()
         && nextIndex <= log.getLastIndex()) {
-      if (!replica.tryReserveBatch(
-          memory, log.getBatchBytes(nextIndex, log.getLastIndex(), maxBytes))) {
+      if (!replica.tryReserveBatch(memory, retainedLog.getBatchBytes(nextIndex, maxBytes))) {
         return;
       }
-      List<LogEntry> entries = log.getCachedEntries(nextIndex, log.getLastIndex(), maxBytes);
+      List<LogEntry> entries =
+          nextIndex > log.getBaseIndex()
+              ? log.getCachedEntries(nextIndex, log.getLastIndex(), maxBytes)
+              : null;
       if (entries != null) {
         sendAppend(entries);
       } else {
         reading = true;
-        log.readEntries(nextIndex, log.getLastIndex(), maxBytes, this::sendEntriesFromDisk);
+        retainedLog.readEntries(nextIndex, maxBytes, this::sendEntriesFromDisk);
       }
     }
     if (!reading) {
@@ -142,6 +157,7 @@ final class FollowerProgress {
     reading = false;
     if (replica.hasRole(leader)
         && !probing
+        && nextIndex > retainedLog.getBaseIndex()
         && !entries.isEmpty()
         && entries.getFirst().index() == nextIndex) {
       sendAppend(entries);
@@ -156,12 +172,23 @@ final class FollowerProgress {
   private void sendAppend(List<LogEntry> entries) {
     sentCommitIndex = replica.getCommitIndex();
     boolean recovered = countsTowardQuorum() && matchIndex >= barrierIndex;
-    LogPosition previous = replica.getPositionAt(Math.max(nextIndex - 1, log.getBaseIndex()));
+    long previousIndex = Math.max(nextIndex - 1, retainedLog.getBaseIndex());
+    var previous = new LogPosition(retainedLog.getTermAt(previousIndex), previousIndex);
     replica.sendMessage(
         nodeId,
-        new Append(attempt, previous, sentCommitIndex, recovered ? recoveryId : 0, entries));
+        new Append(
+            attempt,
+            previous,
+            sentCommitIndex,
+            recovered ? recoveryId : 0,
+            retainedLog.getReplicatedIndex(),
+            entries));
     if (!entries.isEmpty()) {
-      long byteCount = log.getEntryBytes(nextIndex, entries.getLast().index());
+
+      long byteCount = 0;
+      for (LogEntry entry : entries) {
+        byteCount += ENTRY_OVERHEAD_BYTES + entry.payload().length;
+      }
       var sent =
           new SentAppend(
               entries.getLast().index(), byteCount, replica.context.getExcessBytes(byteCount));
@@ -221,7 +248,12 @@ final class FollowerProgress {
   }
 
   boolean isBehindLog() {
-    return probing && nextIndex <= log.getBaseIndex();
+    return probing && nextIndex <= retainedLog.getBaseIndex();
+  }
+
+  /** Returns the last index that need not be retained. A follower behind the log needs no entry. */
+  long getReleasableIndex() {
+    return storedIndex < retainedLog.getBaseIndex() ? Long.MAX_VALUE : storedIndex;
   }
 
   long getMatchIndex() {

@@ -53,6 +53,7 @@ final class HostContext {
   private final ArrayDeque<GroupReplica> changedReplicas = new ArrayDeque<>();
   private boolean outputScheduled;
   private long groupWindowBytes;
+  private long groupBacklogBytes;
   private final Clock clock;
   private long snapshotIdleNanos;
   private long slowStartNanos;
@@ -66,6 +67,7 @@ final class HostContext {
   HostContext(
       RaftConfig config, LogEnvironment environment, PeerNetwork network, RandomGenerator random) {
     this.config = config;
+    this.groupBacklogBytes = config.maxBacklogBytes();
     this.applyBudget = new HeapBudget(config.windowBytes(), 0);
     this.localNodeId = network.getLocalNodeId();
     this.random = random;
@@ -86,6 +88,17 @@ final class HostContext {
 
   void setGroupCount(int groupCount) {
     groupWindowBytes = Math.max(1, config.windowBytes() / Math.max(4, groupCount));
+  }
+
+  /** Shares the backlog limit once all groups together exceed it, as they do in a catch-up. */
+  void updateBacklogLimit(long unappliedBytes, int groupCount) {
+    groupBacklogBytes =
+        config.maxBacklogBytes() / (unappliedBytes > config.maxBacklogBytes() ? groupCount : 1);
+  }
+
+  /** Returns the unapplied bytes of one group above which a follower refuses entries. */
+  long getGroupBacklogBytes() {
+    return groupBacklogBytes;
   }
 
   /** Returns one group's share of {@link RaftConfig#windowBytes}. */

@@ -211,6 +211,11 @@ final class Leader implements Role {
       currentThroughIndex = nextCurrentThroughIndex;
       nextCurrentThroughIndex = Math.max(firstIndexOfTerm, replica.getCommitIndex());
     }
+    log.getRetainedLog()
+        .setReplicatedIndex(
+            followers.stream()
+                .mapToLong(FollowerProgress::getReleasableIndex)
+                .reduce(Math.min(durableIndex, replica.getCommitIndex()), Math::min));
     for (FollowerProgress follower : followers) {
       follower.handleTick();
       if (heartbeatDue) {

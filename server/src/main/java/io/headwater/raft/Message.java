@@ -30,9 +30,15 @@ sealed interface Message {
    *
    * @param attempt raised after each rejection, so that older rejections are ignored
    * @param recoveredId the recovery identifier of the follower, once its recovery is complete
+   * @param replicatedIndex the last index that a later leader need not be able to send
    */
   record Append(
-      int attempt, LogPosition previous, long commitIndex, long recoveredId, List<LogEntry> entries)
+      int attempt,
+      LogPosition previous,
+      long commitIndex,
+      long recoveredId,
+      long replicatedIndex,
+      List<LogEntry> entries)
       implements Message {}
 
   /**

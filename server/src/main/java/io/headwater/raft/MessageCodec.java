@@ -60,7 +60,7 @@ final class MessageCodec {
       case Append append -> {
         writePosition(writer.writeByte(APPEND).writeVarint(append.attempt()), append.previous());
         writer.writeVarint(append.commitIndex()).writeVarint(append.recoveredId());
-        writer.writeList(append.entries(), LogEntry::writeTo);
+        writer.writeVarint(append.replicatedIndex()).writeList(append.entries(), LogEntry::writeTo);
       }
       case AppendResponse response -> {
         writer.writeByte(APPEND_RESPONSE).writeVarint(response.attempt());
@@ -123,6 +123,7 @@ final class MessageCodec {
           new Append(
               reader.readVarintAsInt(),
               readPosition(reader),
+              reader.readVarint(),
               reader.readVarint(),
               reader.readVarint(),
               reader.readList(LogEntry::readFrom));

@@ -22,6 +22,7 @@ public final class RaftHost implements Consensus {
       new Int2ObjectLinkedOpenHashMap<>();
   private final CompletableFuture<Boolean> closeResult = new CompletableFuture<>();
   private volatile long freeBytes;
+  private volatile long maxRetainedBytes;
   private long tickCount;
   private boolean closed;
 
@@ -126,6 +127,11 @@ public final class RaftHost implements Consensus {
     context.stateReplaceable = replaceable;
   }
 
+  /** Limits the disk space of the entries that are kept only for lagging replicas; 0 at first. */
+  public void setMaxRetainedBytes(long maxBytes) {
+    maxRetainedBytes = maxBytes;
+  }
+
   /** Limits the rate at which this node sends snapshots. */
   public void setSnapshotRate(long bytesPerSecond) {
     context.snapshotBytesPerSecond = (double) bytesPerSecond;
@@ -189,9 +195,14 @@ public final class RaftHost implements Consensus {
     tickCount++;
     // One phase for all groups puts their heartbeats into one batch per peer.
     boolean heartbeatDue = tickCount % Ticks.HEARTBEAT_INTERVAL == 0;
+    long unappliedBytes = 0;
     for (GroupReplica replica : replicas.values()) {
       replica.handleTick(heartbeatDue);
+      unappliedBytes += replica.log.getUnappliedBytes();
     }
+    context.updateBacklogLimit(unappliedBytes, replicas.size());
+    // Entries for other nodes must never be the reason for which this node refuses writes.
+    context.log.trimArchive(freeBytes / 2 < context.config.minFreeBytes() ? 0 : maxRetainedBytes);
     context.log.compactLog();
     context.scheduleOutput();
     if (tickCount % Ticks.FREE_SPACE_INTERVAL == 0) {

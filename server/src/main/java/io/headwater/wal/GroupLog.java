@@ -18,6 +18,7 @@ public final class GroupLog {
   private final int groupId;
   private final EntryIndex entryIndex;
   private final EntryCache cache;
+  private final RetainedLog retainedLog;
   private long writeEndLocation;
   private long appliedIndex;
   private long unappliedBytes;
@@ -30,7 +31,12 @@ public final class GroupLog {
     this.groupId = groupId;
     this.entryIndex = entryIndex;
     this.cache = new EntryCache(log::addCachedBytes);
+    this.retainedLog = new RetainedLog(this, log.getArchive());
     resetAppliedIndex();
+  }
+
+  public RetainedLog getRetainedLog() {
+    return retainedLog;
   }
 
   public long getTerm() {
@@ -98,6 +104,7 @@ public final class GroupLog {
   public void resetTo(long baseTerm, long baseIndex, @Nullable LogEntry configuration) {
     cache.removeThrough(Long.MAX_VALUE);
     entryIndex.resetTo(baseTerm, baseIndex, configuration);
+    retainedLog.discardBlocks();
     resetAppliedIndex();
     writeMetadata();
   }
@@ -208,6 +215,10 @@ public final class GroupLog {
     flushing = false;
     markApplied(index);
     flushedIndex = Math.max(flushedIndex, index);
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
   }
 
   int getGroupId() {
@@ -337,7 +348,7 @@ public final class GroupLog {
         && entryIndex.getLocation(address.index()) == address.location();
   }
 
-  private Address getAddress(long index) {
+  Address getAddress(long index) {
     return new Address(index, entryIndex.getLocation(index), entryIndex.getFrameSize(index));
   }
 

@@ -6,10 +6,11 @@ import java.util.List;
 /**
  * Keeps the log near {@link LogConfig#maxLogBytes} by freeing its oldest segment.
  *
- * <p>Entries that a state machine has flushed are dropped. If entries are applied but not flushed,
- * all groups flush together, which frees the whole log as of that moment, so this happens once per
- * {@code maxLogBytes} written. Other entries are copied to the end of the log, so that a slow or
- * leaderless group pins no segment.
+ * <p>Entries that a state machine has flushed are dropped, once the {@link LogArchive} has those
+ * that other replicas need. If entries are applied but not flushed, all groups flush together,
+ * which frees the whole log as of that moment, so this happens once per {@code maxLogBytes}
+ * written. Other entries are copied to the end of the log, so that a slow or leaderless group pins
+ * no segment.
  */
 final class LogCompactor {
   private final WriteAheadLog log;
@@ -24,6 +25,9 @@ final class LogCompactor {
   void compactLog() {
     while (runningCopyCount == 0 && log.getLogBytes() > maxLogBytes) {
       int segment = log.getOldestSegment();
+      if (!log.getArchive().archiveSegment(segment, this::compactLog)) {
+        return;
+      }
       List<GroupLog> blockingGroups = new ArrayList<>();
       for (GroupLog group : log.getGroups()) {
         if (!group.compactSegment(segment)) {

@@ -6,8 +6,8 @@ import java.time.Duration;
  * Limits of the log.
  *
  * @param segmentBytes the size at which a segment is closed; its last record may exceed it
- * @param maxLogBytes the size above which the oldest segment is deleted. It sets how far a follower
- *     may lag before it needs a snapshot, and how much a restart reads.
+ * @param maxLogBytes the size above which the oldest segment is deleted. It bounds the memory of
+ *     the entry index and how much a restart reads.
  * @param cacheBytes the memory for durable entries that a follower or state machine still needs
  * @param minSyncInterval under load, the least time between the starts of two syncs
  *     (journal/raft-and-log.md)
@@ -23,9 +23,5 @@ public record LogConfig(
           "segmentBytes=%d must be between 256 and 2^30, and at most a quarter of maxLogBytes=%d"
               .formatted(segmentBytes, maxLogBytes));
     }
-  }
-
-  public LogConfig withMaxLogBytes(long newMaxLogBytes) {
-    return new LogConfig(segmentBytes, newMaxLogBytes, cacheBytes, minSyncInterval);
   }
 }

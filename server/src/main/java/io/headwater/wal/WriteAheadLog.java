@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log of one node. It assigns each record its location at once, and makes records durable in
@@ -20,6 +21,7 @@ public final class WriteAheadLog {
   private final LogEnvironment environment;
   private final SegmentWriter writer;
   private final LogCompactor compactor;
+  private final LogArchive archive;
   private final Integrity integrityOfAbsentGroups;
   private final TreeMap<Integer, GroupLog> groups = new TreeMap<>();
 
@@ -49,7 +51,9 @@ public final class WriteAheadLog {
         LogRecovery.recoverLog(environment.disk(), environment.highWaterMark().loadMark());
     integrityOfAbsentGroups = recovery.getIntegrityOfAbsentGroups();
     closedSegments = recovery.segmentSizes;
+    archive = new LogArchive(this, config, environment);
     recovery.groups.forEach((id, index) -> groups.put(id, new GroupLog(this, id, index)));
+    archive.loadFiles();
     writer =
         new SegmentWriter(
             config,
@@ -93,6 +97,11 @@ public final class WriteAheadLog {
   /** Frees old segments if the log exceeds its limit. Call it periodically. */
   public void compactLog() {
     compactor.compactLog();
+  }
+
+  /** Limits the entries that are kept only for other replicas. Call it periodically. */
+  public void trimArchive(long maxBytes) {
+    archive.trimFiles(maxBytes);
   }
 
   /** Returns the bytes that wait in memory to be synced. */
@@ -185,6 +194,14 @@ public final class WriteAheadLog {
 
   boolean isClosed() {
     return closed;
+  }
+
+  LogArchive getArchive() {
+    return archive;
+  }
+
+  @Nullable GroupLog findGroup(int groupId) {
+    return groups.get(groupId);
   }
 
   Collection<GroupLog> getGroups() {

@@ -18,6 +18,8 @@ final class HashingMachine implements StateMachine {
     static final State EMPTY = new State(LogPosition.START, 0);
   }
 
+  Duration chunkInstallDuration = Duration.ZERO;
+
   private final int nodeId;
   private final HistoryChecker checker;
   private final Scheduler scheduler;
@@ -123,7 +125,11 @@ final class HashingMachine implements StateMachine {
   public void installChunk(byte[] chunk, Runnable callback) {
     assertTrue(installing);
     installedHash |= (chunk[0] & 0xFFL) << (8 * installedChunkCount++);
-    callback.run();
+    if (chunkInstallDuration.isZero()) {
+      callback.run();
+    } else {
+      scheduler.schedule(chunkInstallDuration, callback);
+    }
   }
 
   @Override

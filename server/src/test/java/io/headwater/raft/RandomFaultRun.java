@@ -50,6 +50,7 @@ final class RandomFaultRun {
     site =
         new SimulatedSite(
             seed, config, changesMembership ? 5 : nodeCount, voterCount, 1 + setup.nextInt(3));
+    site.maxRetainedBytes = List.of(0, 8192, 1 << 20).get(Math.floorMod(seed, 3));
     simulator = site.simulator;
     random = simulator.getRandom();
     List<Runnable> allFaults =

@@ -69,6 +69,7 @@ final class SimulatedNode {
             createIoExecutor());
     host =
         new RaftHost(site.config, environment, addMessageLoss(mesh), site.simulator.splitRandom());
+    host.setMaxRetainedBytes(site.maxRetainedBytes);
     groups.clear();
     machines.clear();
     for (int groupId = 0; groupId < site.checkers.size(); groupId++) {

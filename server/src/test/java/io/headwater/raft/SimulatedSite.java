@@ -35,6 +35,7 @@ final class SimulatedSite {
   final List<HistoryChecker> checkers = new ArrayList<>();
   final List<SimulatedNode> nodes = new ArrayList<>();
   double lossProbability;
+  long maxRetainedBytes;
   MessageFilter messageFilter = (_, _, _) -> true;
 
   /** Creates stopped nodes, of which the first {@code voterCount} are the initial voters. */

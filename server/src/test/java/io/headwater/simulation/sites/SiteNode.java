@@ -224,7 +224,12 @@ final class SiteNode {
                             other.name,
                             other.nodes.stream().map(node -> node.getAddresses().link()).toList()))
                 .toList()),
-        new NodeConfig.Storage(1, Duration.ofDays(1), 1, Long.MAX_VALUE),
+        new NodeConfig.Storage(
+            1,
+            /* logRetentionMaxBytes= */ Math.floorMod(deployment.simulator.getSeed(), 3) * 32_768L,
+            Duration.ofDays(1),
+            1,
+            Long.MAX_VALUE),
         ClientLimits.createDefault(),
         null);
   }
