@@ -5,11 +5,14 @@ import io.headwater.config.NodeConfig;
 import io.headwater.raft.RaftGroup;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +32,8 @@ final class MetadataDiscovery {
   /** A running member connects to each unreachable member at least every 2 s. */
   private static final Duration BOOTSTRAP_DELAY = Duration.ofMillis(2500);
 
+  private static final Duration REMOVAL_NOTIFICATION_PERIOD = Duration.ofMinutes(10);
+
   private final ControlContext context;
   private final MetadataGroup metadata;
   private final LeaderDirectory directory;
@@ -37,6 +42,7 @@ final class MetadataDiscovery {
   private final Set<String> emptyNodeAddresses = new HashSet<>();
   private final Set<String> queriedAddresses = new HashSet<>();
   private long bootstrapNanos;
+  private final Map<Integer, Long> notificationDeadlinesNanos = new HashMap<>();
   private long nextQueryNanos;
   private long nextLogNanos;
   private int refreshCount;
@@ -71,7 +77,11 @@ final class MetadataDiscovery {
   }
 
   /** No node accepts a document of revision 0, but it differs from an empty answer. Thread-safe. */
-  private byte[] answerQuery() {
+  private byte[] answerQuery(byte[] sentDocument) {
+    // An empty node may have the address of a former member, so only a member takes the document.
+    if (sentDocument.length > 0 && metadata.getDocument().revision() > 0) {
+      context.scheduler().execute(() -> acceptDocument("another node", sentDocument));
+    }
     byte[] committed = metadata.getEncodedDocument();
     return committed.length == 0 && context.siteMarker().isPresent()
         ? Json.encodeValue(metadata.getConfiguredDocument())
@@ -94,6 +104,9 @@ final class MetadataDiscovery {
     } else if (directory.findLeader(MetadataGroup.GROUP_ID) == RaftGroup.NO_LEADER) {
       nextQueryNanos = context.computeDeadline(REFRESH_PERIOD);
       queryNextNode();
+    } else if (metadata.isLeader()) {
+      nextQueryNanos = context.computeDeadline(REFRESH_PERIOD);
+      notifyNextNode();
     }
   }
 
@@ -162,12 +175,36 @@ final class MetadataDiscovery {
     }
   }
 
+  private void notifyNextNode() {
+    SiteLayout layout = metadata.getDocument().layout();
+    List<Member> targets =
+        Stream.concat(
+                layout.members().stream().filter(member -> !directory.isReachable(member.nodeId())),
+                layout.formerMembers().stream().filter(this::isRecentlyRemoved))
+            .toList();
+    if (!targets.isEmpty()) {
+      Member target = targets.get(Math.floorMod(refreshCount++, targets.size()));
+      sendQuery(context.resolveAddresses(target).peer().toString(), metadata.getEncodedDocument());
+    }
+  }
+
+  private boolean isRecentlyRemoved(Member member) {
+    return !context.hasPassed(
+        notificationDeadlinesNanos.computeIfAbsent(
+            member.nodeId(), _ -> context.computeDeadline(REMOVAL_NOTIFICATION_PERIOD)));
+  }
+
   private void queryNode(String address) {
+    sendQuery(address, new byte[0]);
+  }
+
+  private void sendQuery(String address, byte[] document) {
     if (queriedAddresses.add(address)) {
       context
           .network()
           .queryNode(
               address,
+              document,
               response -> context.scheduler().execute(() -> handleResponse(address, response)));
     }
   }
@@ -182,10 +219,14 @@ final class MetadataDiscovery {
       bootstrapSiteIfAbsent();
       return;
     }
+    acceptDocument(address, response.get());
+  }
+
+  private void acceptDocument(String sender, byte[] document) {
     try {
-      metadata.acceptDocument(Json.decodeValue(response.get(), SiteMetadata.class));
+      metadata.acceptDocument(Json.decodeValue(document, SiteMetadata.class));
     } catch (MalformedDataException e) {
-      LOGGER.warn("{} sent invalid metadata: {}", address, e.getMessage());
+      LOGGER.warn("{} sent invalid metadata: {}", sender, e.getMessage());
     }
   }
 }

@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,7 +52,7 @@ public final class PeerMesh implements PeerNetwork {
   private final Set<InboundConnection> inboundConnections = new LinkedHashSet<>();
   private final Map<Integer, String> refusals = new ConcurrentHashMap<>();
   private final SiteGuard siteGuard = new SiteGuard();
-  private volatile Supplier<byte[]> queryResponder = () -> new byte[0];
+  private volatile UnaryOperator<byte[]> queryResponder = _ -> new byte[0];
   private volatile int highestRefusedNodeId = -1;
 
   /** Creates a mesh that can send once it has addresses, and receives after {@link #listen}. */
@@ -104,8 +104,11 @@ public final class PeerMesh implements PeerNetwork {
     return siteGuard;
   }
 
-  /** Sets what {@link #queryNode} gets from this node; called on the consensus scheduler. */
-  public void setQueryResponder(Supplier<byte[]> responder) {
+  /**
+   * Sets the function that answers the payload of {@link #queryNode}; called on the consensus
+   * scheduler.
+   */
+  public void setQueryResponder(UnaryOperator<byte[]> responder) {
     queryResponder = responder;
   }
 
@@ -113,8 +116,9 @@ public final class PeerMesh implements PeerNetwork {
    * Queries the node at {@code address}, which need not be a peer. {@code callback} runs once, on
    * the consensus scheduler, and gets no value after a failure or a timeout.
    */
-  public void queryNode(String address, Consumer<Optional<byte[]>> callback) {
-    scheduler.execute(() -> PeerQuery.startQuery(network, scheduler, siteName, address, callback));
+  public void queryNode(String address, byte[] payload, Consumer<Optional<byte[]>> callback) {
+    scheduler.execute(
+        () -> PeerQuery.startQuery(network, scheduler, siteName, address, payload, callback));
   }
 
   @Override

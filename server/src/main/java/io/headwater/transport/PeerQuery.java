@@ -7,7 +7,7 @@ import io.headwater.runtime.Scheduler;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * consensus scheduler.
  *
  * <pre>
- * request:   "HWPQ" | version:u8 | siteName:string
+ * request:   "HWPQ" | version:u8 | siteName:string | the requester's bytes
  * reply:     refusal:string, empty if accepted
  * response:  the responder's bytes, after one version byte
  * </pre>
@@ -45,6 +45,7 @@ final class PeerQuery implements Network.Listener {
       Scheduler scheduler,
       String siteName,
       String address,
+      byte[] payload,
       Consumer<Optional<byte[]>> callback) {
     var query = new PeerQuery(network, scheduler, address, callback);
     query.connection.send(
@@ -52,6 +53,7 @@ final class PeerQuery implements Network.Listener {
             .writeInt(MAGIC)
             .writeByte(FORMAT_VERSION)
             .writeString(siteName)
+            .writeSizedBytes(payload)
             .toByteArray());
     scheduler.schedule(TIMEOUT, () -> query.finishQuery(Optional.empty()));
   }
@@ -61,7 +63,10 @@ final class PeerQuery implements Network.Listener {
   }
 
   static void answerRequest(
-      byte[] request, String siteName, Supplier<byte[]> responder, Network.Connection connection) {
+      byte[] request,
+      String siteName,
+      UnaryOperator<byte[]> responder,
+      Network.Connection connection) {
     var reader = new ByteReader(request);
     reader.readInt();
     reader.readFormatVersion("peer query", FORMAT_VERSION);
@@ -70,9 +75,10 @@ final class PeerQuery implements Network.Listener {
       throw new MalformedDataException(
           "this is site %s; the query expected site %s".formatted(siteName, expectedSite));
     }
+    byte[] response = responder.apply(reader.readSizedBytes());
     connection.send(new ByteWriter().writeString("").toByteArray());
     connection.send(
-        new ByteWriter().writeByte(FORMAT_VERSION).writeSizedBytes(responder.get()).toByteArray());
+        new ByteWriter().writeByte(FORMAT_VERSION).writeSizedBytes(response).toByteArray());
   }
 
   @Override

@@ -228,6 +228,20 @@ class MembershipTest {
   }
 
   @Test
+  void removedNodeLearnsOfItsRemovalAfterAllNodesThatItKnowsHaveLeft() {
+    startSite(12, 3, "");
+    deployment.crashNode("a-3");
+    addNodes("a-1", "a-4", "a-5", "a-6");
+    deployment.simulator.runFor(Duration.ofSeconds(30));
+    removeNodes("a-4", "a-1", "a-2", "a-3");
+    List.of("a-1", "a-2").forEach(deployment::crashNode);
+
+    deployment.startNode("a-3");
+
+    assertThat(deployment.awaitResult(deployment.getCore("a-3").getRemoval())).contains("removed");
+  }
+
+  @Test
   void movesToLostTargetAreUndone() {
     startSite(8, 3, "");
     var writes = new BackgroundWrites(deployment, "a");
