@@ -16,8 +16,11 @@ public record DescriptorBudget(int limit) {
   /** Jar files, three descriptors per event loop, and the files of the log. */
   private static final int RUNTIME_COUNT = 160;
 
-  /** The store gets up to half of the limit to reach this, and otherwise a quarter. */
-  private static final int PREFERRED_STORE_COUNT = 4096;
+  /**
+   * The store gets up to half of the limit to reach this, and otherwise a quarter. It is the
+   * minimum for a node with a replica of each of the default 256 partitions.
+   */
+  private static final int PREFERRED_STORE_COUNT = 5120;
 
   private static final int MAX_LIMIT = 1 << 22;
   private static final int MAX_NODE_CONNECTION_COUNT = 2048;
@@ -30,6 +33,11 @@ public record DescriptorBudget(int limit) {
             : MAX_LIMIT;
     // RLIM_INFINITY is -1 as a signed number.
     return new DescriptorBudget(limit < 0 ? MAX_LIMIT : (int) Math.min(limit, MAX_LIMIT));
+  }
+
+  /** Returns the lowest limit at which {@link #getStoreCount} is at least {@code storeCount}. */
+  public static long computeRequiredLimit(int storeCount) {
+    return (storeCount <= PREFERRED_STORE_COUNT ? 2L : 4L) * storeCount;
   }
 
   /** Returns the descriptors of all storage engines together. */

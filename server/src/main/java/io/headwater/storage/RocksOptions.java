@@ -193,7 +193,10 @@ final class RocksOptions implements AutoCloseable {
     if (fileCount < MIN_OPEN_FILES) {
       throw new IllegalStateException(
           "the limit of open files (ulimit -n) is %d; a node with %d replicas needs at least %d"
-              .formatted(descriptors.limit(), replicaCount, 2L * MIN_OPEN_FILES * replicaCount));
+              .formatted(
+                  descriptors.limit(),
+                  replicaCount,
+                  DescriptorBudget.computeRequiredLimit(MIN_OPEN_FILES * replicaCount)));
     }
     return fileCount >= UNLIMITED_OPEN_FILES ? -1 : fileCount;
   }
