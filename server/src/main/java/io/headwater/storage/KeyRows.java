@@ -102,7 +102,9 @@ final class KeyRows {
   void commitUpdates(List<Update> updates, Runnable publication) {
     Map<Key, @Nullable KeyState> cachedKeys = new LinkedHashMap<>();
     for (Update update : updates) {
-      if (getShard(update.key).invalidateEntry(cacheOwner, update.key)) {
+      // Another thread may have evicted the entry since an earlier update of the same key.
+      if (getShard(update.key).invalidateEntry(cacheOwner, update.key)
+          || cachedKeys.containsKey(update.key)) {
         cachedKeys.put(update.key, update.next);
       }
       if (update.previous != null

@@ -1,0 +1,76 @@
+package io.headwater.storage;
+
+import static io.headwater.storage.TestStores.createKey;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.record.Key;
+import io.headwater.record.KeyState;
+import io.headwater.record.Version;
+import io.headwater.simulation.MemoryEngine;
+import java.util.AbstractList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+final class KeyRowsTest {
+  private static final Key KEY = createKey(0);
+
+  @AutoClose private final RecordCache cache = new RecordCache(8 << 10);
+  private final RowKeys rowKeys = new RowKeys(0);
+  private final WriteBuffer buffer =
+      new WriteBuffer(new MemoryEngine(MemoryEngine.Image.EMPTY, 1, Runnable::run), rowKeys);
+  private final KeyRows keyRows = new KeyRows(buffer, rowKeys, cache);
+
+  @Test
+  void evictionBetweenTwoUpdatesOfOneBatchLeavesNoStaleEntry() {
+    commitUpdates(List.of(appendUpdate(1)));
+    assertThat(keyRows.getRecord(KEY)).isEqualTo(keyRows.findCachedRecord(KEY)).isNotNull();
+    List<KeyRows.Update> updates = List.of(appendUpdate(2), appendUpdate(3));
+
+    commitUpdates(
+        new AbstractList<>() {
+          @Override
+          public KeyRows.Update get(int index) {
+            if (index == 1) {
+              evictAllEntries();
+            }
+            return updates.get(index);
+          }
+
+          @Override
+          public int size() {
+            return updates.size();
+          }
+        });
+
+    assertThat(keyRows.getState(KEY).metadata().version()).isEqualTo(new Version(1, 3));
+  }
+
+  private static KeyState createState(int sequence) {
+    var version = new Version(1, sequence);
+    return KeyState.createState(KEY, version, version, TestStores.createRecord(sequence, 100));
+  }
+
+  private KeyRows.Update appendUpdate(int sequence) {
+    var update =
+        new KeyRows.Update(
+            KEY,
+            sequence == 1 ? null : createState(sequence - 1).metadata(),
+            createState(sequence));
+    buffer.changeKey(KEY, update.previous(), update.next(), null);
+    return update;
+  }
+
+  private void commitUpdates(List<KeyRows.Update> updates) {
+    keyRows.commitUpdates(
+        updates, () -> buffer.publishBatch(TestStores.HEADER, buffer.getQueueRange()));
+  }
+
+  /** Inserts entries as the threads of another partition can at any time. */
+  private void evictAllEntries() {
+    int owner = cache.createOwner();
+    for (int index = 0; index < 100; index++) {
+      cache.getShard(KEY.getHash()).putState(owner, createKey(index), null, () -> true);
+    }
+  }
+}
