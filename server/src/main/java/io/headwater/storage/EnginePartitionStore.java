@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * see QueueRange        the queue's range
- * nullable sized bytes  header; absent only in format 1, during an import
+ * nullable sized bytes  header; absent while the partition is incomplete
  * varint                tombstone bytes
  * see HashTreeLog       the number of log rows and the latest leaves
  * 4 bytes               checksum
@@ -337,7 +337,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     }
 
     @Override
-    public void commit(byte[] nextHeader) {
+    public void commit(byte @Nullable [] nextHeader) {
       synchronized (EnginePartitionStore.this) {
         queueRange = getQueueRange();
         steps.forEach(Runnable::run);

@@ -82,7 +82,7 @@ final class Format1Partition {
             change.accept(batch);
             batchBytes += byteCount;
             if (batchBytes >= BATCH_BYTES) {
-              batch.commit(storedHeader);
+              batch.commit(null);
               batch = store.beginBatch();
               batchBytes = 0;
             }

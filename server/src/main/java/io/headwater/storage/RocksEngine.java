@@ -429,6 +429,8 @@ final class RocksEngine implements Engine {
           provider.openDatabase(
               generation,
               damage == null ? RocksOptions.Mode.NORMAL : RocksOptions.Mode.NO_COMPACTION);
+      // RocksDB does not sync the parent of a directory that it creates.
+      RocksFiles.runOnDirectory(generation, () -> RocksFiles.syncPath(directory.path()));
       replayBatches(opened);
       return opened;
     } catch (RuntimeException exception) {

@@ -27,6 +27,10 @@ public interface StoreBatch {
   /** Deletes the rows from {@code firstKey} up to the greater {@code endKey}. Not for the queue. */
   void deleteRows(Table table, byte[] firstKey, byte[] endKey);
 
-  /** Writes the changes and {@code header} atomically. They are durable after the next flush. */
-  void commit(byte[] header);
+  /**
+   * Writes the changes and {@code header} atomically. They are durable after the next flush.
+   *
+   * @param header null marks the partition as incomplete, so that it opens empty after a restart
+   */
+  void commit(byte @Nullable [] header);
 }

@@ -48,6 +48,8 @@ final class FullDiskTest {
   public static void main(String[] arguments) throws Exception {
     Path storeDirectory = Path.of(arguments[0], "store");
     Path fillerFile = Path.of(arguments[0], "filler");
+    CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> fatalError.complete(failure));
     try (NodeStore nodeStore = new EngineNodeStore(TestStores.openEngines(storeDirectory))) {
       PartitionStore store = nodeStore.openPartition(0);
       TestStores.writeRecords(store, KEY_COUNT, PAYLOAD_BYTES);
@@ -83,6 +85,7 @@ final class FullDiskTest {
     try (NodeStore nodeStore = new EngineNodeStore(TestStores.openEngines(storeDirectory))) {
       verifyRecords(nodeStore.openPartition(0), KEY_COUNT + 1);
     }
+    assertThat(fatalError).isNotDone();
   }
 
   private static void verifyRecords(PartitionView view, int keyCount) {

@@ -13,6 +13,7 @@ import io.headwater.record.Version;
 import io.headwater.storage.RowKeys.Section;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,6 +93,17 @@ class RocksMigrationTest {
     interruptMigration(methodName, callCount);
     try (NodeStore store = openStore(false)) {
       IntStream.range(0, PARTITION_COUNT).forEach(partition -> verifyPartition(store, partition));
+    }
+  }
+
+  @Test
+  void partialCopyOpensEmptyIfTheOldDatabaseIsDamagedAfterAnInterruption() throws IOException {
+    interruptMigration("beginBatch", 5);
+    Files.writeString(directory.resolve("CURRENT"), "damaged");
+    try (NodeStore store = openStore(true)) {
+      verifyPartition(store, 0);
+      assertThat(store.openPartition(1).getKeyCount()).isZero();
+      assertThat(store.openPartition(1).getHeader()).isNull();
     }
   }
 
