@@ -8,6 +8,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
  * nearby, as the field names in an array's elements do.
  */
 final class MoveDetector {
+  /** Even one move of a long member takes three splices. */
+  private static final int MIN_LITERAL_COUNT = 3;
+
   private static final int SAMPLE_BYTES = 6;
   private static final int COPY_SAMPLE_COUNT = 32;
 
@@ -32,7 +35,17 @@ final class MoveDetector {
   }
 
   static boolean hasMovedBytes(byte[] base, byte[] target, byte[] delta) {
-    return base.length >= Long.BYTES && new MoveDetector(base, target).inspectEdits(delta);
+    return base.length >= Long.BYTES
+        && countLiterals(delta) >= MIN_LITERAL_COUNT
+        && new MoveDetector(base, target).inspectEdits(delta);
+  }
+
+  private static int countLiterals(byte[] delta) {
+    int count = 0;
+    for (EditReader edit = new EditReader(delta); edit.readNextEdit(); ) {
+      count += edit.getType() == EditWriter.ADD ? 0 : 1;
+    }
+    return count;
   }
 
   private boolean inspectEdits(byte[] delta) {
@@ -74,9 +87,8 @@ final class MoveDetector {
         offset < Math.min(end, target.length - Long.BYTES) && missingSampleCount > 0;
         offset++) {
       long sample = getSample(target, offset);
-      if ((isCopy || sample == getSample(base, skippedOffsets[getSlot(sample)]))
-          && !recursNearby(offset)) {
-        missingSampleCount--;
+      if (isCopy || sample == getSample(base, skippedOffsets[getSlot(sample)])) {
+        missingSampleCount -= recursNearby(offset) ? 0 : 1;
         offset += SAMPLE_BYTES - 1;
       }
     }

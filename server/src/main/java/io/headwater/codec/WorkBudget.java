@@ -6,11 +6,14 @@ package io.headwater.codec;
  * time, so that frames are deterministic.
  */
 final class WorkBudget {
-  /** The average work of a statement with {@link Effort#FAST}. */
-  private static final int FAST_WORK_PER_STATEMENT = 96;
+  /** The work that each statement adds to the budget. */
+  private static final int WORK_PER_STATEMENT = 96;
 
-  /** Bounds the unused work that {@link Effort#FAST} saves up for later statements. */
-  private static final int MAX_FAST_WORK = 1 << 16;
+  /**
+   * The budget with which a frame of {@link Effort#FAST} starts. It covers the few whole records
+   * that a sink sends as delta bases. {@link Effort#MINIMUM} saves up at most this much.
+   */
+  private static final int FAST_FRAME_WORK = 1 << 16;
 
   /** Bounds the time for one frame with {@link Effort#MAXIMUM}. */
   private static final int MAX_FRAME_WORK = 1 << 20;
@@ -18,21 +21,23 @@ final class WorkBudget {
   /** Deltas gain more per unit of work than records, and keys more than deltas. */
   private static final int PRIORITY_WORK = 1 << 14;
 
-  private long remainingWork = MAX_FAST_WORK;
+  private long remainingWork = FAST_FRAME_WORK;
 
   private boolean modelsRecords;
 
   void startFrame(Effort effort) {
     modelsRecords = effort != Effort.MINIMUM;
     remainingWork =
-        effort == Effort.MAXIMUM
-            ? MAX_FRAME_WORK
-            : Math.clamp(remainingWork, -3 * PRIORITY_WORK, MAX_FAST_WORK);
+        switch (effort) {
+          case MAXIMUM -> MAX_FRAME_WORK;
+          case FAST -> FAST_FRAME_WORK;
+          case MINIMUM -> Math.clamp(remainingWork, -3 * PRIORITY_WORK, FAST_FRAME_WORK);
+        };
   }
 
   /** Accounts for one statement or packet. */
   void chargeWork(long work) {
-    remainingWork += FAST_WORK_PER_STATEMENT - work;
+    remainingWork += WORK_PER_STATEMENT - work;
   }
 
   boolean allowsRecord() {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.AutoClose;
@@ -111,6 +112,22 @@ class FramesTest {
     FrameMeasurement result = FrameMeasurement.measureFrames(frames, 80, Effort.FAST);
 
     assertThat(result.getBytesPerStatement()).isLessThan(maxBytesPerWrite);
+  }
+
+  @Test
+  void modelsSmallFramesOfWholeRecordsWithFastEffort() {
+    GameTraffic traffic =
+        new GameTraffic(new WorkloadConfig(7, 1, Writers.UNIFORM, ValueFormat.JSON));
+    List<Statement> profiles =
+        IntStream.range(0, 1000)
+            .mapToObj(
+                id ->
+                    traffic.createRepair(
+                        Kind.PUT, null, traffic.getWorkload().getData().buildProfile(id, 0)))
+            .toList();
+    FrameMeasurement result =
+        FrameMeasurement.measureFrames(traffic.buildRepairFrames(profiles), 30, Effort.FAST);
+    assertThat(result.getBytesPerStatement()).isLessThan(460);
   }
 
   @Test
