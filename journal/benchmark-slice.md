@@ -25,3 +25,41 @@ A copy of preloaded sites needs a new path: at a path that it has used, a node r
 - The queue's size was a mean over the nodes, without retained records.
 - The summary gave repair bytes only net of new writes, many of which fullsync withholds.
 - The label gave the load but not whether the data was cached.
+
+## Release 0.1.0 on the new runs
+
+One run each of `442d25f`, unpinned, on an otherwise idle virtual machine with 32 AMD EPYC cores and 62 GiB. Every answer was right and every
+final comparison exact. The three runs under load are invalid: each missed both latency limits. 0.1.0 lacks the metric for `queue_bytes`.
+
+**`--profile slice --recovery overflow`.** The disk had room for only two nodes, so site-c's files were in memory. The source and site-b peaked
+at 2.18 and 2.08 of their 2.26 GB, page cache included. A node had 6.7 GB on disk after the preload, and at most 9.0.
+
+| | |
+|---|---|
+| Preload; final comparison of 50.6 million keys at three sites | 395 s; 371 s |
+| Catch-up; ÷ cut | 251.7 s; 0.21 |
+| Link use; in the last tenth | 78%; 78% |
+| Bytes per write; per missed write, gross and net | 27.1; 32.4 and 26.7 |
+| CPU seconds of the catch-up at sites a, b and c | 1,809; 1,089; 790 |
+| Cores of the source: steady; catch-up | 4.8; 7.2 |
+| The source's reads from disk: steady; catch-up | 95 MB/s; 150 MB/s |
+| Write p99: steady, cut, catch-up, afterwards | 21, 25, 30, 63 ms |
+| Windows with read p99 above 10 ms; the worst; the worst echo p99 | 12 of 163; 16.3 ms; 2.6 ms |
+
+Wrong guess: a 60 s cut had taken 0.54 of its duration to repair, and the long cut was expected to be as bad. The scans cost the same for
+any cut, so a long one hides them.
+
+| `key-count` | 400,000 keys | 50 million | Ratio |
+|---|---|---|---|
+| Catch-up, s | 3.24 | 35.9 | 11.1 |
+| Source CPU, s | 11.3 | 137.4 | 12.2 |
+| Source MB read; read calls | 39; 13,753 | 5,349; 1,928,973 | 136 |
+| Sink CPU, s | 20.1 | 59.9 | 3.0 |
+| Link MB to the sink | 4.80 | 5.26 | 1.1 |
+
+**`--mode cpu --warm-up 60s`.** 979 µs per write over nine nodes, of which 458 at the source; 97, 94 and 91 µs per read at the three sites.
+
+**`--shared-connections`.** Read p99 at the source was 25 ms over the run. The worst window of any site had 215 ms, and the echo probe's 63 ms. The catch-up took
+23.6 s, with the link 73% used, and 56% in its last tenth.
+
+`slice` with `default` recovery was not run.

@@ -1,5 +1,7 @@
 # Link compression
 
+[phrases.md](phrases.md) and [reordered-members.md](reordered-members.md) continue this entry.
+
 ## Problem
 
 The link allows 196 bytes per write per sink. Copy/insert deltas in columns with zstd cost 62, and

@@ -79,7 +79,7 @@ more memory. Huge pages for ZGC's code cache changed nothing.
 
 ## The full runs
 
-`docs/performance.md` has both. Each missed only the read limit.
+`runs-0.1.0.md` has both. Each missed only the read limit.
 
 **`c1af521`, `default`.** Four windows of the cut failed while the load was unchanged and the idle sinks and the generator slowed
 too, which points to the host. After the heal, three things showed:

@@ -53,7 +53,7 @@ Forty nodes were not run again at 10 Mbit/s.
 
 ## Faults at 40 nodes
 
-Two [earlier runs](separate-machines.md#faults-at-40-nodes) did not complete a failback. The third, which `docs/performance.md`
+Two [earlier runs](separate-machines.md#faults-at-40-nodes) did not complete a failback. The third, which `runs-0.1.0.md`
 reports, did. It used machines with 2 cores and the machines' own network delay and partitions instead of `link-emulator`.
 A rehearsal on 3 × 3 machines had no violation either. Its power loss of the source came too late for the check to
 promote, so the failover was rehearsed in a second check.

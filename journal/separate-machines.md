@@ -5,7 +5,7 @@
 On one machine, nine nodes and the generator share cores, a disk and a page cache, so neither power loss nor
 a node's own resource use can be observed, and one full benchmark takes the machine for over half an hour.
 These runs put each node on its own virtual machine (AMD EPYC, 4 GiB per core, shared hosts).
-`docs/performance.md` has the current figures; this entry has every run.
+`runs-0.1.0.md` has the figures of 0.1.0; this entry has every run.
 
 ## The setup, and what it cannot show
 
@@ -132,7 +132,7 @@ discard unsynced data; the control does not exercise the `Durability` checker.
 
 ## Runs with TLS, five replicas and up to 40 nodes
 
-`docs/performance.md` has three of the four full runs, and [scale.md](scale.md#the-targets-load-per-node) the fourth. A timer on the emulator's machine cut and healed the link. To merge the
+`runs-0.1.0.md` has three of the four full runs, and [scale.md](scale.md#the-targets-load-per-node) the fourth. A timer on the emulator's machine cut and healed the link. To merge the
 40-node run without its lost generator, copies of the other 23 recordings were renumbered, and bytes per write were multiplied by 23/24.
 The other runs, with cuts of 60 s:
 
@@ -171,7 +171,7 @@ A first run on machines with 2 cores (`0a8641b` with the TLS options of `check`,
 source nodes and replaced a sink node while the link was down. The whole source lost power during the final reads. There was no
 violation among 617,000 successful operations.
 
-In the second run, which `docs/performance.md` reports, `check --failover` stopped with an exception after `lost-writes apply`: it parses
+In the second run, which `runs-0.1.0.md` reports, `check --failover` stopped with an exception after `lost-writes apply`: it parses
 every lost write as one of its own keys, and most were the benchmark's. The generator that was examined counted wrong answers from the former
 source's return until the lost writes were applied. It assumes that the source never changes, so it counts a rolled-back write as one;
 its examples were not kept. It also measured lag for 25 s longer than `status` after the sink node was destroyed, which matches its reply timeout of 30 s.
