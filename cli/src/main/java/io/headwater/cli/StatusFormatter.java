@@ -19,12 +19,16 @@ final class StatusFormatter {
     text.append(
         String.format(
             Locale.ROOT,
-            "%s: %s, epoch %d, %,d keys in %d partitions%n",
+            "%s: %s, epoch %d, %s keys in %d partitions%n",
             status.path("site").asText(),
             status.path("role").asText(),
             status.path("epoch").asInt(),
-            status.path("key_count").asLong(),
+            hasAllReports(status) ? formatCount(status.path("key_count")) : "an unknown number of",
             status.path("partition_count").asInt()));
+    if (!status.path("reaches_majority").asBoolean(true)) {
+      text.append(status.path("node").asText())
+          .append(" cannot reach most of its peers, so its view may be wrong. Ask another node.\n");
+    }
     if (status.path("draining").asBoolean()) {
       text.append("Writes are refused: a switchover is in progress.\n");
     }
@@ -41,7 +45,7 @@ final class StatusFormatter {
     if (status.has("state")) {
       text.append('\n').append(formatUpstream(status));
     } else if (!status.path("sinks").isEmpty()) {
-      text.append('\n').append(formatSinks(status.path("sinks")));
+      text.append('\n').append(formatSinks(status.path("sinks"), hasAllReports(status)));
     }
     text.append('\n').append(formatNodes(status.path("nodes")));
     text.append(formatRefusals(status.path("nodes")));
@@ -102,7 +106,16 @@ final class StatusFormatter {
         + formatCause(status.path("source").asText(), status);
   }
 
-  private static String formatSinks(JsonNode sinks) {
+  /** Returns whether the sums over the partitions are complete. */
+  private static boolean hasAllReports(JsonNode status) {
+    return status.path("unavailable_partitions").isEmpty();
+  }
+
+  private static String formatCount(JsonNode count) {
+    return String.format(Locale.ROOT, "%,d", count.asLong());
+  }
+
+  private static String formatSinks(JsonNode sinks, boolean sumsKnown) {
     List<String> rows = new ArrayList<>();
     rows.add(
         "SINK\tSTATE\tLAG\tSLOWEST PARTITION\tMBIT/S\tBYTES/WRITE\tPENDING WRITES\tQUEUE\tOVERFLOWS\tFULLSYNCS");
@@ -111,11 +124,11 @@ final class StatusFormatter {
       rows.add(
           String.format(
               Locale.ROOT,
-              "%s\t%s\t%,d\t%s\t%d\t%d",
+              "%s\t%s\t%s\t%s\t%d\t%d",
               sink.path("name").asText(),
               formatProgress(sink),
-              sink.path("pending_writes").asLong(),
-              Units.formatSize(sink.path("queue_bytes").asLong()),
+              sumsKnown ? formatCount(sink.path("pending_writes")) : "unknown",
+              sumsKnown ? Units.formatSize(sink.path("queue_bytes").asLong()) : "unknown",
               sink.path("queue_overflow_count").asLong(),
               sink.path("fullsync_count").asLong()));
       causes.append(formatCause(sink.path("name").asText(), sink));
@@ -157,6 +170,9 @@ final class StatusFormatter {
               .formatted(
                   formatFigure(progress.path("required_link_mbps")),
                   formatFigure(progress.path("link_mbps"))));
+    }
+    if (progress.hasNonNull("replay_progress")) {
+      parts.add((int) (100 * progress.path("replay_progress").asDouble()) + "% replayed");
     }
     if (progress.hasNonNull("catch_up_seconds")) {
       long seconds = (long) Math.ceil(progress.path("catch_up_seconds").asDouble());

@@ -110,7 +110,8 @@ public final class ControlPlane {
     gossip = new SiteGossip(context, metadata, directory, node);
     lagReports = new LagReports(context, metadata, node);
     server.registerProcedure(
-        LagReports.GET_REPORT, (_, _) -> CompletableFuture.completedFuture(lagReports.getReport()));
+        LagReports.GET_REPORT,
+        (_, _) -> CompletableFuture.completedFuture(lagReports.getReports()));
     collector = new StatusCollector(context, metadata, directory, calls, lagReports);
     arbiter = new EpochArbiter(context, metadata, metadataClient, collector);
     drainMessages =

@@ -3,6 +3,7 @@ package io.headwater.cluster;
 import io.headwater.cluster.SiteStatus.Diagnosis;
 import io.headwater.cluster.SiteStatus.LagCause;
 import io.headwater.link.Bottleneck;
+import io.headwater.link.LinkFailure;
 import io.headwater.link.TrafficTotals;
 import io.headwater.replication.ReplicationStatus.State;
 import java.util.ArrayDeque;
@@ -41,10 +42,10 @@ final class LagForecaster {
   /**
    * The links of the nodes that answered.
    *
-   * @param connected whether all of them are
+   * @param failure null if all of them are connected
    * @param traffic from the source to the sink
    */
-  record Links(int nodeCount, boolean connected, TrafficTotals traffic) {}
+  record Links(int nodeCount, LinkFailure.@Nullable Kind failure, TrafficTotals traffic) {}
 
   /**
    * The replication between this site and one other at {@code nanoTime}.
@@ -146,7 +147,12 @@ final class LagForecaster {
     return switch (current.state) {
       case PAUSED -> LagCause.PAUSED;
       case DISCONNECTED ->
-          current.links.connected ? LagCause.PARTITION_UNAVAILABLE : LagCause.LINK_DOWN;
+          switch (current.links.failure) {
+            case null -> LagCause.PARTITION_UNAVAILABLE;
+            case UNREACHABLE -> LagCause.LINK_DOWN;
+            case CONNECTION_REFUSED -> LagCause.CONNECTION_REFUSED;
+            case HANDSHAKE_REFUSED -> LagCause.HANDSHAKE_REFUSED;
+          };
       case FULLSYNC -> overloaded ? LagCause.LINK_FULL : LagCause.FULLSYNC;
       case STREAMING ->
           switch (current.links.traffic.bottleneck()) {

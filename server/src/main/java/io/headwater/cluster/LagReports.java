@@ -7,60 +7,95 @@ import io.headwater.cluster.SiteStatus.LagCause;
 import io.headwater.cluster.SiteStatus.Progress;
 import io.headwater.replication.ReplicationStatus.State;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a lagging sink what only its source knows: that it is paused or refused, or that live
- * writes exceed the link. The leaders of partition 0 exchange the reports. They never change the
- * state or a lag figure.
+ * Tells the other end of a lagging stream what only this site knows. A source reports that the sink
+ * is paused or refused, or that live writes exceed the link. A sink reports a full disk or missing
+ * leaders. The first node that answers sends the reports to the leader of partition 0. They never
+ * change a lag figure.
  *
- * <p>After its header, a message holds the validity in seconds and the {@link Report}.
+ * <p>After its header, a message holds the validity in seconds, the sender's source site and the
+ * {@link Report}.
  */
 final class LagReports {
-  /** The source's diagnosis of one sink; {@code lagCause} is null if the sink does not lag. */
+  /** One site's diagnosis; {@code lagCause} is null if it has none. */
   record Report(
       @Nullable LagCause lagCause,
       String cause,
       @Nullable Double requiredLinkMbps,
-      @Nullable Double catchUpSeconds) {
-    static final Report NONE = new Report(null, "", null, null);
+      @Nullable Double catchUpSeconds,
+      @Nullable Double replayProgress) {
+    static final Report NONE = new Report(null, "", null, null, null);
 
-    /** Returns the sink's {@code own} view with this diagnosis. */
+    /** Returns the sink's {@code own} view with this diagnosis of its source. */
     Progress applyTo(Progress own) {
       Diagnosis measured = own.diagnosis();
-      if (lagCause == null
-          || measured.lagCause() == null
-          || measured.lagCause() == LagCause.LINK_DOWN) {
+      if (lagCause == null || measured.lagCause() == null || isLinkFailure(measured.lagCause())) {
         return own;
       }
       boolean stopped =
           lagCause == LagCause.PAUSED
-              || lagCause == LagCause.LINK_DOWN
+              || isLinkFailure(lagCause)
               || lagCause == LagCause.PARTITION_UNAVAILABLE;
       if (stopped && own.state() != State.DISCONNECTED) {
         // Every partition receives its stream, and that observation is newer than this report.
         return own;
       }
+      return replaceDiagnosis(own, stopped ? "the source reports: " + cause : own.cause());
+    }
+
+    /** Returns {@code own} with this fault of the sink, if the fault can explain the lag. */
+    Progress applyFaultTo(Progress own) {
+      LagCause measured = own.diagnosis().lagCause();
+      boolean stalled =
+          (measured == LagCause.SINK_SLOW
+                  || measured == LagCause.FULLSYNC
+                  || measured == LagCause.SINK_DISK_FULL)
+              && own.diagnosis().catchUpSeconds() == null;
+      boolean explainsLag =
+          measured == LagCause.PARTITION_UNAVAILABLE
+              || (stalled && lagCause == LagCause.SINK_DISK_FULL);
+      return lagCause != null && explainsLag ? replaceDiagnosis(own, cause) : own;
+    }
+
+    private Progress replaceDiagnosis(Progress own, String newCause) {
       return new Progress(
-          own.state(),
-          stopped ? "the source reports: " + cause : own.cause(),
+          lagCause == LagCause.PAUSED ? State.PAUSED : own.state(),
+          newCause,
           own.lagSeconds(),
           own.completeThrough(),
           own.slowestPartition(),
           own.fullsyncProgress(),
+          replayProgress,
           new Diagnosis(
               lagCause,
-              measured.linkBytesPerWrite(),
-              measured.linkMbps(),
+              own.diagnosis().linkBytesPerWrite(),
+              own.diagnosis().linkMbps(),
               requiredLinkMbps,
               catchUpSeconds));
     }
   }
 
-  static final Procedure<String, Report> GET_REPORT =
-      new Procedure<>("get_lag_report", String.class, Report.class);
+  /** The valid reports, by the site that sent them. */
+  record Received(Map<String, Report> reports) {
+    static final Received NONE = new Received(Map.of());
+
+    Report getReport(String site) {
+      return reports.getOrDefault(site, Report.NONE);
+    }
+  }
+
+  /** A report, which is valid until {@code expiryNanos} while {@code sourceSite} is the source. */
+  private record Receipt(Report report, String sourceSite, long expiryNanos) {}
+
+  static final Procedure<String, Received> GET_REPORT =
+      new Procedure<>("get_lag_report", String.class, Received.class);
 
   /** A report outlives this many periods, because a full link delays its successor. */
   private static final int VALID_PERIOD_COUNT = 5;
@@ -68,10 +103,8 @@ final class LagReports {
   private final ControlContext context;
   private final MetadataGroup metadata;
   private final LocalNode node;
-  private final Set<String> laggingSinks = new HashSet<>();
-  private Report received = Report.NONE;
-  private String senderSite = "";
-  private long expiryNanos;
+  private final Map<String, Report> previousReports = new HashMap<>();
+  private final Map<String, Receipt> receipts = new HashMap<>();
 
   LagReports(ControlContext context, MetadataGroup metadata, LocalNode node) {
     this.context = context;
@@ -79,52 +112,122 @@ final class LagReports {
     this.node = node;
   }
 
-  /** Reports to each lagging sink of {@code status}, and once more when its lag has ended. */
-  void sendReports(SiteStatus status, Duration period) {
-    for (SiteStatus.Sink sink : status.sinks()) {
-      boolean wasLagging = laggingSinks.remove(sink.name());
-      if (sink.progress().diagnosis().lagCause() != null) {
-        laggingSinks.add(sink.name());
-      } else if (!wasLagging) {
-        continue;
+  /** Returns the report about those of {@code nodes} that cannot write, or {@link Report#NONE}. */
+  static Report findDiskFault(List<SiteStatus.Node> nodes) {
+    List<String> faults = new ArrayList<>();
+    for (SiteStatus.Node node : nodes) {
+      SiteStatus.NodeReport report = node.report();
+      if (report != null && report.diskFull()) {
+        faults.add(
+            node.name()
+                + (report.writeFailure() == null
+                    ? " has a full disk"
+                    : " cannot write: " + report.writeFailure()));
       }
-      node.sendSiteMessage(sink.name(), () -> encodeReport(sink.progress(), period));
+    }
+    return faults.isEmpty()
+        ? Report.NONE
+        : new Report(LagCause.SINK_DISK_FULL, String.join("; ", faults), null, null, null);
+  }
+
+  /** Reports each lag or fault in {@code status}, and once more when it has ended. */
+  void sendReports(SiteStatus status, Duration period) {
+    if (status.nodes().stream()
+        .filter(SiteStatus.Node::reachable)
+        .limit(1)
+        .noneMatch(first -> first.name().equals(status.node()))) {
+      return;
+    }
+    for (SiteStatus.Sink sink : status.sinks()) {
+      Progress progress = sink.progress();
+      Diagnosis diagnosis = progress.diagnosis();
+      sendReport(
+          sink.name(),
+          new Report(
+              diagnosis.lagCause(),
+              progress.cause(),
+              diagnosis.requiredLinkMbps(),
+              diagnosis.catchUpSeconds(),
+              progress.replayProgress()),
+          period);
+    }
+    if (metadata.getDirective().findRemoteSite(status.source()) != null) {
+      sendReport(status.source(), findSinkFault(status), period);
     }
   }
 
   void handleMessage(String remoteSite, ByteReader reader) {
-    if (!remoteSite.equals(metadata.getDirective().sourceSite())) {
-      return;
-    }
-
     Duration validity = Duration.ofSeconds(reader.readVarintAsInt());
-    received =
+    String sourceSite = reader.readString();
+    var report =
         new Report(
             reader.readNullable(input -> input.readEnum(LagCause.values())),
             reader.readString(),
             readFigure(reader),
+            readFigure(reader),
             readFigure(reader));
-    senderSite = remoteSite;
-    expiryNanos = context.computeDeadline(validity);
+    receipts.put(remoteSite, new Receipt(report, sourceSite, context.computeDeadline(validity)));
   }
 
-  /** Returns the current source's last report, or {@link Report#NONE} if it has expired. */
-  Report getReport() {
-    return senderSite.equals(metadata.getDirective().sourceSite())
-            && !context.hasPassed(expiryNanos)
-        ? received
-        : Report.NONE;
+  Received getReports() {
+    Map<String, Report> reports = new TreeMap<>();
+    receipts.forEach(
+        (site, receipt) -> {
+          if (receipt.sourceSite().equals(metadata.getDirective().sourceSite())
+              && !context.hasPassed(receipt.expiryNanos())) {
+            reports.put(site, receipt.report());
+          }
+        });
+    return new Received(reports);
   }
 
-  private static byte[] encodeReport(Progress progress, Duration period) {
-    Diagnosis diagnosis = progress.diagnosis();
+  private static boolean isLinkFailure(@Nullable LagCause cause) {
+    return cause == LagCause.LINK_DOWN
+        || cause == LagCause.CONNECTION_REFUSED
+        || cause == LagCause.HANDSHAKE_REFUSED;
+  }
+
+  private static Report findSinkFault(SiteStatus status) {
+    Report diskFault = findDiskFault(status.nodes());
+    if (diskFault.lagCause() != null || status.unavailablePartitions().isEmpty()) {
+      return diskFault;
+    }
+    List<String> silentNodes =
+        status.nodes().stream()
+            .filter(node -> !node.reachable())
+            .map(SiteStatus.Node::name)
+            .toList();
+    String cause =
+        "%d partitions of %s have no leader"
+                .formatted(status.unavailablePartitions().size(), status.site())
+            + (silentNodes.isEmpty() ? "" : "; no answer from " + String.join(", ", silentNodes));
+    return new Report(LagCause.PARTITION_UNAVAILABLE, cause, null, null, null);
+  }
+
+  private void sendReport(String site, Report report, Duration period) {
+    LagCause previousCause = previousReports.getOrDefault(site, Report.NONE).lagCause();
+    previousReports.put(site, report);
+    boolean repeated = report.lagCause() == previousCause;
+    // An election or a handshake would have ended long before its report expires.
+    boolean due =
+        report.lagCause() == null
+            ? !repeated
+            : (repeated || report.lagCause() != LagCause.PARTITION_UNAVAILABLE);
+    if (due) {
+      node.sendSiteMessage(site, () -> encodeReport(report, period));
+    }
+  }
+
+  private byte[] encodeReport(Report report, Duration period) {
     return SiteMessageType.LAG_REPORT
         .beginMessage()
         .writeVarint(period.multipliedBy(VALID_PERIOD_COUNT).toSeconds())
-        .writeNullable(diagnosis.lagCause(), (cause, output) -> output.writeEnum(cause))
-        .writeString(progress.cause())
-        .writeNullable(diagnosis.requiredLinkMbps(), LagReports::writeFigure)
-        .writeNullable(diagnosis.catchUpSeconds(), LagReports::writeFigure)
+        .writeString(metadata.getDirective().sourceSite())
+        .writeNullable(report.lagCause(), (cause, output) -> output.writeEnum(cause))
+        .writeString(report.cause())
+        .writeNullable(report.requiredLinkMbps(), LagReports::writeFigure)
+        .writeNullable(report.catchUpSeconds(), LagReports::writeFigure)
+        .writeNullable(report.replayProgress(), LagReports::writeFigure)
         .toByteArray();
   }
 

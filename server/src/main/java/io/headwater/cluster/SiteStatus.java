@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The output of {@code status}. docs/operations.md describes each field.
  *
+ * @param node the node that was asked
+ * @param reachesMajority if false, {@code node} may be cut off from a site that works
  * @param epoch the epoch's number
  * @param epochId the epoch's number and random identifier
  * @param upstream at a sink, how current this site is; null at the source
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record SiteStatus(
     String site,
+    String node,
+    boolean reachesMajority,
     Role role,
     int epoch,
     String epochId,
@@ -41,32 +45,6 @@ public record SiteStatus(
     List<Node> nodes,
     @Nullable PromotionReport promotion) {
 
-  /** Adds the source's diagnosis, unless this site lacks a leader and so knows the cause itself. */
-  SiteStatus withLagReport(LagReports.Report report) {
-    if (upstream == null || !unavailablePartitions.isEmpty()) {
-      return this;
-    }
-    return new SiteStatus(
-        site,
-        role,
-        epoch,
-        epochId,
-        source,
-        report.applyTo(upstream),
-        sinks,
-        acceptingWrites,
-        draining,
-        keyCount,
-        tombstoneBytes,
-        unresolvedWrites,
-        partitionCount,
-        unavailablePartitions,
-        loadingPartitions,
-        outages,
-        nodes,
-        promotion);
-  }
-
   /** The role of a site. */
   public enum Role {
     SOURCE,
@@ -78,6 +56,7 @@ public record SiteStatus(
    *
    * @param completeThrough the start of 1970 if it is unknown for some partition
    * @param fullsyncProgress the share of the key space without a gap, from 0 to 1
+   * @param replayProgress the confirmed share of a shrinking backlog, from 0 to 1, or null
    */
   public record Progress(
       State state,
@@ -86,6 +65,7 @@ public record SiteStatus(
       Instant completeThrough,
       int slowestPartition,
       double fullsyncProgress,
+      @Nullable Double replayProgress,
       @JsonUnwrapped Diagnosis diagnosis) {}
 
   /**
@@ -99,7 +79,11 @@ public record SiteStatus(
     LINK_FULL,
     FULLSYNC,
     SOURCE_SLOW,
-    SINK_SLOW
+    SINK_SLOW,
+    CONNECTION_REFUSED,
+    HANDSHAKE_REFUSED,
+    /** A node of the sink has a full disk, or cannot write for another reason. */
+    SINK_DISK_FULL
   }
 
   /**
@@ -123,7 +107,8 @@ public record SiteStatus(
    *
    * @param queueOverflowCount the sum over the partitions, so every outage that overflows one
    *     raises it
-   * @param fullsyncCount the number of fullsyncs that every partition has completed
+   * @param fullsyncCount the number of fullsyncs that every partition has completed; it rises only
+   *     while no partition has a gap
    */
   public record Sink(
       String name,

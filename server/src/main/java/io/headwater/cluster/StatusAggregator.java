@@ -1,6 +1,5 @@
 package io.headwater.cluster;
 
-import io.headwater.link.TrafficTotals;
 import io.headwater.record.Epochs;
 import io.headwater.replication.ReplicationStatus;
 import io.headwater.replication.ReplicationStatus.State;
@@ -30,35 +29,53 @@ final class StatusAggregator {
    */
   record Sample(ReplicationStatus status, long ageMillis, boolean fresh) {}
 
+  /**
+   * The answers to one request for the status.
+   *
+   * @param nodeName the node that asked
+   * @param requestNanos the time at which it asked
+   * @param lagReports what the other sites have reported
+   */
+  record Answers(
+      String nodeName,
+      long requestNanos,
+      SortedMap<Integer, Sample> samples,
+      List<SiteStatus.Node> nodes,
+      LagReports.Received lagReports) {}
+
   private final String siteName;
+  private final String nodeName;
   private final SiteDirective directive;
   private final int partitionCount;
   private final SortedMap<Integer, Sample> samples;
   private final List<SiteStatus.Node> nodes;
+  private final LagReports.Received lagReports;
   private final LagForecaster forecaster;
+  private final CatchUpTracker catchUps;
   private final long requestNanos;
   private final long nowMillis;
 
   /** The highest epoch that the directive or a partition names. */
   private final long epoch;
 
-  /** {@code requestNanos} is the time at which the partitions and {@code nodes} were asked. */
   StatusAggregator(
       String siteName,
       SiteDirective directive,
       int partitionCount,
-      SortedMap<Integer, Sample> samples,
-      List<SiteStatus.Node> nodes,
+      Answers answers,
       LagForecaster forecaster,
-      long requestNanos,
+      CatchUpTracker catchUps,
       long nowMillis) {
     this.siteName = siteName;
     this.directive = directive;
     this.partitionCount = partitionCount;
-    this.samples = samples;
-    this.nodes = nodes;
+    this.nodeName = answers.nodeName();
+    this.samples = answers.samples();
+    this.nodes = answers.nodes();
+    this.lagReports = answers.lagReports();
+    this.catchUps = catchUps;
     this.forecaster = forecaster;
-    this.requestNanos = requestNanos;
+    this.requestNanos = answers.requestNanos();
     this.nowMillis = nowMillis;
     this.epoch =
         samples.values().stream()
@@ -97,6 +114,8 @@ final class StatusAggregator {
         isSource ? directive.remoteSites().stream().map(this::combineSink).toList() : List.of();
     return new SiteStatus(
         siteName,
+        nodeName,
+        2 * nodes.stream().filter(SiteStatus.Node::reachable).count() > nodes.size(),
         isSource ? SiteStatus.Role.SOURCE : SiteStatus.Role.SINK,
         Epochs.getNumber(epoch),
         Epochs.formatEpoch(epoch),
@@ -167,8 +186,7 @@ final class StatusAggregator {
         reports.add(report);
       }
     }
-    return new SiteStatus.Sink(
-        site.name(),
+    SiteStatus.Progress progress =
         combineProgress(
             site.name(),
             /* isSource= */ true,
@@ -176,11 +194,18 @@ final class StatusAggregator {
               ReplicationStatus.Sink report = findSink(status, site.name());
               return report == null ? null : report.progress();
             },
-            site.paused()),
+            site.paused());
+    long fullsyncCount =
+        reports.stream().mapToLong(ReplicationStatus.Sink::fullsyncCount).min().orElse(0);
+    return new SiteStatus.Sink(
+        site.name(),
+        progress,
         reports.stream().mapToLong(ReplicationStatus.Sink::pendingWrites).sum(),
         reports.stream().mapToLong(ReplicationStatus.Sink::queueBytes).sum(),
         reports.stream().mapToLong(ReplicationStatus.Sink::queueOverflowCount).sum(),
-        reports.stream().mapToLong(ReplicationStatus.Sink::fullsyncCount).min().orElse(0),
+        reports.isEmpty()
+            ? 0
+            : catchUps.settleFullsyncCount(site.name(), progress.state(), fullsyncCount),
         reports.stream().mapToLong(ReplicationStatus.Sink::fullsyncKeysSent).sum(),
         sumCounts(reports.stream().map(ReplicationStatus.Sink::unresolvedWrites)));
   }
@@ -198,11 +223,17 @@ final class StatusAggregator {
     double repairedSum = 0;
     long replayWriteCount = 0;
     boolean replayLags = false;
+    SiteLinks links = SiteLinks.selectLinks(nodes, remoteSite, isSource);
+    LagReports.Report remoteReport = lagReports.getReport(remoteSite);
+    boolean linkDelays =
+        links.isFull() && remoteReport.lagCause() != SiteStatus.LagCause.PARTITION_UNAVAILABLE;
     for (int partition = 0; partition < partitionCount; partition++) {
       ReplicationStatus.Progress progress = ageProgress(partition, getter);
-      if (progress.state().compareTo(state) > 0) {
-        state = progress.state();
-        cause = progress.cause();
+      State delayedState = linkDelays ? progress.delayedState() : null;
+      State partitionState = delayedState == null ? progress.state() : delayedState;
+      if (partitionState.compareTo(state) > 0) {
+        state = partitionState;
+        cause = delayedState == null ? progress.cause() : "sessions wait for the full link";
       }
       if (progress.lagMillis() > lagMillis) {
         lagMillis = progress.lagMillis();
@@ -210,7 +241,7 @@ final class StatusAggregator {
       }
       completeThroughMillis = Math.min(completeThroughMillis, progress.completeThroughMillis());
       repairedSum += progress.repairedFraction();
-      if (progress.state() == State.STREAMING) {
+      if (partitionState == State.STREAMING) {
         replayWriteCount += getPendingWrites(partition, remoteSite);
         replayLags |= progress.lagMillis() > LagForecaster.MAX_HEALTHY_LAG_MILLIS;
       }
@@ -225,36 +256,27 @@ final class StatusAggregator {
             sumOverPartitions(status -> status.position().sequence()),
             new LagForecaster.Backlog(
                 1 - repairedSum / partitionCount, replayWriteCount, replayLags),
-            combineLinks(remoteSite, isSource));
-    return new SiteStatus.Progress(
-        state,
-        cause,
-        lagMillis / 1000.0,
-        Instant.ofEpochMilli(completeThroughMillis),
-        slowestPartition,
-        repairedSum / partitionCount,
-        forecaster.diagnoseLag(remoteSite, observation));
+            links.summarizeLinks());
+    String refusal = state == State.DISCONNECTED ? links.describeRefusal() : null;
+    var measured =
+        new SiteStatus.Progress(
+            state,
+            refusal == null ? cause : refusal,
+            lagMillis / 1000.0,
+            Instant.ofEpochMilli(completeThroughMillis),
+            slowestPartition,
+            repairedSum / partitionCount,
+            catchUps.measureReplay(remoteSite, observation.backlog()),
+            forecaster.diagnoseLag(remoteSite, observation));
+    return isSource
+        ? remoteReport.applyFaultTo(measured)
+        : LagReports.findDiskFault(nodes).applyFaultTo(remoteReport.applyTo(measured));
   }
 
   private long getPendingWrites(int partition, String sink) {
     Sample sample = samples.get(partition);
     ReplicationStatus.Sink report = sample == null ? null : findSink(sample.status(), sink);
     return report == null ? 0 : report.pendingWrites();
-  }
-
-  private LagForecaster.Links combineLinks(String remoteSite, boolean isSource) {
-    List<SiteStatus.Link> links =
-        nodes.stream()
-            .flatMap(
-                node -> node.report() == null ? Stream.empty() : node.report().links().stream())
-            .filter(link -> link.site().equals(remoteSite))
-            .toList();
-    return new LagForecaster.Links(
-        links.size(),
-        links.stream().allMatch(SiteStatus.Link::connected),
-        links.stream()
-            .map(link -> isSource ? link.outbound() : link.inbound())
-            .reduce(TrafficTotals.ZERO, TrafficTotals::addTotals));
   }
 
   private ReplicationStatus.Progress ageProgress(
@@ -267,7 +289,7 @@ final class StatusAggregator {
     String localCause =
         "partition %d of %s %s".formatted(partition, siteName, describeLocalState(sample));
     if (sample == null || progress == null) {
-      return new ReplicationStatus.Progress(State.DISCONNECTED, localCause, 0, nowMillis, 0);
+      return new ReplicationStatus.Progress(State.DISCONNECTED, localCause, 0, nowMillis, 0, null);
     }
     boolean keepState = fresh || progress.state() == State.PAUSED;
     return new ReplicationStatus.Progress(
@@ -275,7 +297,8 @@ final class StatusAggregator {
         keepState ? progress.cause() : localCause,
         progress.completeThroughMillis(),
         progress.lagMillis() + sample.ageMillis(),
-        progress.repairedFraction());
+        progress.repairedFraction(),
+        fresh ? progress.delayedState() : null);
   }
 
   private static String describeLocalState(@Nullable Sample sample) {

@@ -32,6 +32,7 @@ final class StatusCollector {
   private final LagReports lagReports;
   private final SortedMap<Integer, Report> lastReports = new TreeMap<>();
   private final LagForecaster forecaster = new LagForecaster();
+  private final CatchUpTracker catchUps = new CatchUpTracker();
   private @Nullable SiteStatus lastStatus;
 
   StatusCollector(
@@ -60,7 +61,7 @@ final class StatusCollector {
         .scheduleRepeatedly(
             period,
             () -> {
-              var _ = getSiteStatus().thenAccept(status -> reportLag(status, period));
+              var _ = getSiteStatus().thenAccept(status -> lagReports.sendReports(status, period));
             });
   }
 
@@ -76,33 +77,24 @@ final class StatusCollector {
         : current;
   }
 
-  private void reportLag(SiteStatus status, Duration period) {
-    if (directory.findLeader(0) == context.getLocalNodeId()) {
-      lagReports.sendReports(status, period);
-    }
-  }
-
-  private CompletableFuture<LagReports.Report> queryLagReport() {
-    if (metadata.getDirective().sourceSite().equals(context.getSiteName())) {
-      return CompletableFuture.completedFuture(LagReports.Report.NONE);
-    }
+  private CompletableFuture<LagReports.Received> queryLagReports() {
     return calls
         .callLeaders(LagReports.GET_REPORT, "", List.of(0), STATUS_TIMEOUT)
-        .thenApply(results -> results.values().getOrDefault(0, LagReports.Report.NONE));
+        .thenApply(results -> results.values().getOrDefault(0, LagReports.Received.NONE));
   }
 
   CompletableFuture<SiteStatus> getSiteStatus() {
     long requestNanos = context.clock().getNanoTime();
     List<Integer> liveNodeIds =
         metadata.getDocument().getNodeIds().stream().filter(directory::isReachable).toList();
-    CompletableFuture<LagReports.Report> lagReport = queryLagReport();
+    CompletableFuture<LagReports.Received> received = queryLagReports();
     // The status is built after the last answer, because any later wait would understate the lag.
     return queryPartitions()
-        .thenCombine(lagReport, (partitions, _) -> partitions)
+        .thenCombine(received, (partitions, _) -> partitions)
         .thenCombine(
             calls.callNodes(Procedures.GET_NODE_REPORT, "", liveNodeIds, STATUS_TIMEOUT),
-            (partitions, nodes) -> buildStatus(partitions, nodes, requestNanos))
-        .thenCombine(lagReport, SiteStatus::withLagReport);
+            (partitions, nodes) ->
+                buildStatus(partitions, nodes, received.resultNow(), requestNanos));
   }
 
   /** Returns reports only from nodes that a majority confirmed as leaders after this call. */
@@ -142,6 +134,7 @@ final class StatusCollector {
   private SiteStatus buildStatus(
       CallResults<ReplicationStatus> partitionResults,
       CallResults<NodeReport> nodeResults,
+      LagReports.Received received,
       long requestNanos) {
     SortedMap<Integer, StatusAggregator.Sample> samples = new TreeMap<>();
     lastReports.forEach(
@@ -172,10 +165,10 @@ final class StatusCollector {
                 context.getSiteName(),
                 metadata.getDirective(),
                 document.placement().replicas().size(),
-                samples,
-                nodes,
+                new StatusAggregator.Answers(
+                    context.config().node().name(), requestNanos, samples, nodes, received),
                 forecaster,
-                requestNanos,
+                catchUps,
                 context.clock().getWallTimeMillis())
             .buildStatus(document.promotion());
     return lastStatus;

@@ -37,6 +37,7 @@ final class InboundConnection {
   private @Nullable Map<String, RelayCredit> reportedCredits;
   private List<byte[]> chunks = new ArrayList<>();
   private long assembledBytes;
+  private long frameStartNanos;
   private long undecodedBytes;
   private int undecodedFrameCount;
   private boolean sentSinceTick;
@@ -72,6 +73,7 @@ final class InboundConnection {
       return;
     }
     if (chunk.length > LinkProtocol.CHUNK_HEADER_BYTES) {
+      recordSlowFrame();
       chunks.add(chunk);
       assembledBytes += (long) chunk.length + CHUNK_OVERHEAD_BYTES;
     }
@@ -120,6 +122,16 @@ final class InboundConnection {
                   decoder.close();
                 }
               });
+    }
+  }
+
+  /** A frame names its bottleneck, but on a slow link it takes seconds to arrive. */
+  private void recordSlowFrame() {
+    long nowNanos = node.clock().getNanoTime();
+    if (chunks.isEmpty()) {
+      frameStartNanos = nowNanos;
+    } else if (nowNanos - frameStartNanos > LinkProtocol.TICK_PERIOD.toNanos()) {
+      site.received().recordBottleneck(Bottleneck.LINK, nowNanos);
     }
   }
 

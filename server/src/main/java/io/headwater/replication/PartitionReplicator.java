@@ -232,7 +232,8 @@ final class PartitionReplicator implements LeaderListener {
               restore.isLoading() ? "a restore is loading a backup" : "the epoch is changing",
               Watermark.convertWallTime(durable.completeThroughMillis, context.getClock()),
               durable.coverage,
-              context.getClock());
+              context.getClock(),
+              null);
     }
     boolean writeInProgress =
         applied.role() == Role.SOURCE

@@ -38,7 +38,12 @@ public record ReplicationStatus(
     STREAMING,
     FULLSYNC,
     DISCONNECTED,
-    PAUSED
+    PAUSED;
+
+    /** Returns the state of a sink that receives data. */
+    static State selectByGap(boolean hasGap) {
+      return hasGap ? FULLSYNC : STREAMING;
+    }
   }
 
   /**
@@ -49,13 +54,16 @@ public record ReplicationStatus(
    *     unknown
    * @param lagMillis the age of {@code completeThroughMillis}, never understated
    * @param repairedFraction the share of the key space without a gap, from 0 to 1
+   * @param delayedState if only silence makes {@code state} {@code DISCONNECTED}, the state that
+   *     holds if a full link delays the packets; otherwise null
    */
   public record Progress(
       State state,
       String cause,
       long completeThroughMillis,
       long lagMillis,
-      double repairedFraction) {}
+      double repairedFraction,
+      @Nullable State delayedState) {}
 
   /**
    * One sink, as the source sees it.

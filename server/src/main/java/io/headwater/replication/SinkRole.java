@@ -24,6 +24,7 @@ final class SinkRole implements SiteRole {
 
   private final LeaderContext context;
   private final TombstonePurger purger;
+  private final SessionContinuity continuity;
   private @Nullable InboundSession session;
   private Watermark completeThrough;
   private Version confirmedByAllSinks = Version.ZERO;
@@ -37,6 +38,10 @@ final class SinkRole implements SiteRole {
     this.completeThrough =
         Watermark.convertWallTime(context.state().completeThroughMillis, context.getClock());
     this.lastAnnounceNanos = context.getNanoTime() - ANNOUNCE_INTERVAL.toNanos();
+    this.continuity = new SessionContinuity(context);
+    if (context.state().seeded && context.state().history.getLastEpoch() == context.state().epoch) {
+      continuity.inheritState(context.state().coverage.hasGap(), completeThrough);
+    }
   }
 
   static ReplicationStatus.Progress describeProgress(
@@ -44,13 +49,15 @@ final class SinkRole implements SiteRole {
       String cause,
       Watermark completeThrough,
       Coverage coverage,
-      Clock clock) {
+      Clock clock,
+      ReplicationStatus.@Nullable State delayedState) {
     return new ReplicationStatus.Progress(
         state,
         cause,
         completeThrough.wallMillis(),
         completeThrough.getAgeMillis(clock),
-        coverage.getCurrentFraction());
+        coverage.getCurrentFraction(),
+        delayedState);
   }
 
   @Override
@@ -140,6 +147,9 @@ final class SinkRole implements SiteRole {
     if (session != null
         && session.getSessionId() == packet.sessionId()
         && remoteSite.equals(context.state().sourceSite)) {
+      if (session.isStarted()) {
+        continuity.recordPacket(context.state().coverage);
+      }
       session.receiveMessage(packet, message);
     } else {
       context.createChannel(remoteSite, packet.sessionId()).sendMessage(new SinkMessage.Reset());
@@ -172,6 +182,7 @@ final class SinkRole implements SiteRole {
   ReplicationStatus.Progress getProgress(ReplicationState durable) {
     ReplicationStatus.State state = ReplicationStatus.State.STREAMING;
     String cause = "";
+    boolean hasGap = durable.coverage.hasGap() || durable.history.getLastEpoch() != durable.epoch;
     if (session == null || !session.isReceiving()) {
       state = ReplicationStatus.State.DISCONNECTED;
       cause =
@@ -182,10 +193,26 @@ final class SinkRole implements SiteRole {
       // A source that refuses this sink keeps opening sessions.
       state = ReplicationStatus.State.DISCONNECTED;
       cause = durable.sourceSite + " has not started its stream";
-    } else if (durable.coverage.hasGap() || durable.history.getLastEpoch() != durable.epoch) {
+    } else if (hasGap) {
       state = ReplicationStatus.State.FULLSYNC;
       cause = durable.seeded ? "fullsync is repairing a gap" : "the first fullsync is running";
     }
-    return describeProgress(state, cause, completeThrough, durable.coverage, context.getClock());
+    boolean silent =
+        state == ReplicationStatus.State.DISCONNECTED
+            && context.getDirective().findRemoteSite(durable.sourceSite) != null
+            && context.site().links().apply(durable.sourceSite).isConnected();
+    ReplicationStatus.Progress progress =
+        describeProgress(
+            state,
+            cause,
+            completeThrough,
+            durable.coverage,
+            context.getClock(),
+            // Before its stream starts, a sink does not know whether it has a gap.
+            silent
+                ? ReplicationStatus.State.selectByGap(
+                    hasGap || session == null || !session.isStarted())
+                : null);
+    return silent ? continuity.applyTo(progress) : progress;
   }
 }

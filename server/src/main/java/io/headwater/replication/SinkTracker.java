@@ -44,6 +44,7 @@ final class SinkTracker {
   private final SinkRecord record;
   private final SiteLink link;
   private final FullsyncRequests requests;
+  private final SessionContinuity continuity;
   private final LostWriteReceiver lostWriteReceiver;
   private final Deque<TimeMark> marks = new ArrayDeque<>();
   private Watermark completeThrough;
@@ -69,6 +70,11 @@ final class SinkTracker {
         Watermark.convertWallTime(record.completeThroughMillis, context.getClock());
     this.nextOpenNanos = context.getNanoTime();
     this.lastConnectedNanos = nextOpenNanos;
+    this.continuity = new SessionContinuity(context);
+    if (record.completePosition.epoch() == context.state().epoch && !record.awaitingAdoption) {
+      continuity.inheritState(
+          record.streamPosition.isAfter(record.completePosition), completeThrough);
+    }
   }
 
   private static SinkRecord createRecord(LeaderContext context) {
@@ -215,6 +221,10 @@ final class SinkTracker {
       completeThrough = Watermark.convertWallTime(0, context.getClock());
     }
     record.completePosition = ack.completePosition();
+    StreamSender stream = getStream();
+    if (stream != null) {
+      continuity.recordPacket(stream.getGaps().getCoverage());
+    }
     boolean gapFree = session != null && !session.hasGap();
     // With a gap at the complete position itself, a mark there may be newer than the missing data.
     while (!marks.isEmpty()
@@ -309,7 +319,7 @@ final class SinkTracker {
     requests.addVerification(result);
   }
 
-  ReplicationStatus.Sink getStatus() {
+  private ReplicationStatus.Progress getProgress() {
     ReplicationStatus.State state = ReplicationStatus.State.STREAMING;
     String cause = "";
     if (session == null || !isConnected()) {
@@ -319,6 +329,21 @@ final class SinkTracker {
       state = ReplicationStatus.State.FULLSYNC;
       cause = "fullsync is repairing keys that changed after position " + record.completePosition;
     }
+    boolean silent = !isConnected() && isReachable();
+    var progress =
+        new ReplicationStatus.Progress(
+            state,
+            cause,
+            completeThrough.wallMillis(),
+            completeThrough.getAgeMillis(context.getClock()),
+            session == null ? 0 : session.getRepairedFraction(),
+            silent
+                ? ReplicationStatus.State.selectByGap(session == null || session.hasGap())
+                : null);
+    return silent ? continuity.applyTo(progress) : progress;
+  }
+
+  ReplicationStatus.Sink getStatus() {
     PartitionState applied = context.getAppliedState();
     long confirmedSequence =
         record.awaitingAdoption && record.completePosition.equals(Version.ZERO)
@@ -326,12 +351,7 @@ final class SinkTracker {
             : record.completePosition.sequence();
     return new ReplicationStatus.Sink(
         name,
-        new ReplicationStatus.Progress(
-            state,
-            cause,
-            completeThrough.wallMillis(),
-            completeThrough.getAgeMillis(context.getClock()),
-            session == null ? 0 : session.getRepairedFraction()),
+        getProgress(),
         Math.max(0, applied.position().sequence() - confirmedSequence),
         applied.queueEndOffset()
             - context
@@ -358,8 +378,12 @@ final class SinkTracker {
     return site != null && site.paused();
   }
 
+  private boolean isReachable() {
+    return !isPaused() && refusal == null && link.isConnected();
+  }
+
   private void requireReachable() {
-    if (isPaused() || refusal != null || !link.isConnected()) {
+    if (!isReachable()) {
       throw new RequestRefusedException(describeUnavailability());
     }
   }

@@ -8,6 +8,7 @@ import io.headwater.cluster.LagForecaster.Observation;
 import io.headwater.cluster.SiteStatus.Diagnosis;
 import io.headwater.cluster.SiteStatus.LagCause;
 import io.headwater.link.Bottleneck;
+import io.headwater.link.LinkFailure;
 import io.headwater.link.TrafficTotals;
 import io.headwater.replication.ReplicationStatus.State;
 import org.junit.jupiter.api.Test;
@@ -115,7 +116,7 @@ class LagForecasterTest {
             traffic.streamBytes() + streamedCount * 100,
             traffic.streamStatementCount() + streamedCount,
             bottleneck);
-    var links = new Links(3, connected, traffic);
+    var links = new Links(3, connected ? null : LinkFailure.Kind.UNREACHABLE, traffic);
     return forecaster.diagnoseLag(
         "b", new Observation(nanoTime, isSource, 1, state, lagMillis, writeCount, backlog, links));
   }

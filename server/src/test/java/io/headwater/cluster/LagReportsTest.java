@@ -14,7 +14,7 @@ class LagReportsTest {
   @ParameterizedTest
   @EnumSource(names = {"PAUSED", "LINK_DOWN", "PARTITION_UNAVAILABLE"})
   void reportOfStoppedStreamAppliesOnlyToDisconnectedSink(LagCause reportedCause) {
-    var report = new LagReports.Report(reportedCause, "the stream has stopped", null, null);
+    var report = new LagReports.Report(reportedCause, "the stream has stopped", null, null, null);
     Progress streaming = createProgress(State.STREAMING, LagCause.SINK_SLOW);
     Progress repairing = createProgress(State.FULLSYNC, LagCause.FULLSYNC);
     Progress disconnected = createProgress(State.DISCONNECTED, LagCause.PARTITION_UNAVAILABLE);
@@ -28,6 +28,6 @@ class LagReportsTest {
 
   private static Progress createProgress(State state, LagCause cause) {
     return new Progress(
-        state, "", 15, Instant.EPOCH, 0, 1, new Diagnosis(cause, null, null, null, null));
+        state, "", 15, Instant.EPOCH, 0, 1, null, new Diagnosis(cause, null, null, null, null));
   }
 }

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 class StatusAggregatorTest {
   private static final long NOW_MILLIS = 1_800_000_000_000L;
 
+  private final CatchUpTracker catchUps = new CatchUpTracker();
+
   @Test
   void reportsWorstPartitionAndCountsRounds() {
     JsonNode sink = aggregateSink(createSample(1000, 0, true, 2), createSample(200, 0, true, 3));
@@ -27,6 +29,18 @@ class StatusAggregatorTest {
     assertThat(sink.path("pending_writes").asLong()).isEqualTo(20);
     assertThat(sink.path("fullsync_count").asLong()).isEqualTo(2);
     assertThat(sink.path("queue_overflow_count").asLong()).isEqualTo(5);
+  }
+
+  @Test
+  void fullsyncCountRisesOnlyOnceNoPartitionHasAGap() {
+    aggregateSink(createSample(100, 0, true, 3), createSample(100, 0, true, 4));
+    Sample repaired = createSample(100, 0, true, 4);
+
+    JsonNode repairing = aggregateSink(repaired, createSample(State.FULLSYNC, 23_500, 0, true, 4));
+    JsonNode current = aggregateSink(repaired, createSample(100, 0, true, 5));
+
+    assertThat(repairing.path("fullsync_count").asLong()).isEqualTo(3);
+    assertThat(current.path("fullsync_count").asLong()).isEqualTo(4);
   }
 
   @Test
@@ -48,7 +62,7 @@ class StatusAggregatorTest {
   }
 
   /** Aggregates a source of two partitions, the first of which have {@code samples}. */
-  private static JsonNode aggregateSink(Sample... samples) {
+  private JsonNode aggregateSink(Sample... samples) {
     SortedMap<Integer, Sample> byPartition = new TreeMap<>();
     for (Sample sample : samples) {
       byPartition.put(byPartition.size(), sample);
@@ -58,15 +72,27 @@ class StatusAggregatorTest {
             1, 1, "a", null, false, List.of(new SiteDirective.RemoteSite("b", false, 0)));
     SiteStatus status =
         new StatusAggregator(
-                "a", directive, 2, byPartition, List.of(), new LagForecaster(), 0, NOW_MILLIS)
+                "a",
+                directive,
+                2,
+                new StatusAggregator.Answers(
+                    "a-1", 0, byPartition, List.of(), LagReports.Received.NONE),
+                new LagForecaster(),
+                catchUps,
+                NOW_MILLIS)
             .buildStatus(null);
     return Json.decodeValue(Json.encodeValue(status), JsonNode.class).path("sinks").path(0);
   }
 
   private static Sample createSample(long lagMillis, long ageMillis, boolean fresh, long count) {
+    return createSample(State.STREAMING, lagMillis, ageMillis, fresh, count);
+  }
+
+  private static Sample createSample(
+      State state, long lagMillis, long ageMillis, boolean fresh, long count) {
     var progress =
         new ReplicationStatus.Progress(
-            State.STREAMING, "", NOW_MILLIS - ageMillis - lagMillis, lagMillis, 1);
+            state, "", NOW_MILLIS - ageMillis - lagMillis, lagMillis, 1, null);
     var sink =
         new ReplicationStatus.Sink(
             "b", progress, 10, 0, count, count, 0, UnresolvedWrite.Counts.ZERO);

@@ -66,6 +66,9 @@ class IncompatibleReleaseTest {
     SiteStatus status = deployment.getStatus("a-1");
     assertThat(status.nodes().getFirst().report().links().getFirst().failure().cause())
         .contains(OUTBOUND_REFUSAL);
+    SiteStatus.Progress progress = status.sinks().getFirst().progress();
+    assertThat(progress.cause()).contains(OUTBOUND_REFUSAL);
+    assertThat(progress.diagnosis().lagCause()).isEqualTo(SiteStatus.LagCause.HANDSHAKE_REFUSED);
   }
 
   private Addresses getAddresses(String node) {
