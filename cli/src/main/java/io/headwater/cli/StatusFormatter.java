@@ -108,7 +108,8 @@ final class StatusFormatter {
 
   /** Returns whether the sums over the partitions are complete. */
   private static boolean hasAllReports(JsonNode status) {
-    return status.path("unavailable_partitions").isEmpty();
+    return status.path("unavailable_partitions").isEmpty()
+        && (status.has("state") || status.path("loading_partitions").isEmpty());
   }
 
   private static String formatCount(JsonNode count) {

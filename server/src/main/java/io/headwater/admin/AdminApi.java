@@ -69,6 +69,8 @@ final class AdminApi {
     addMembershipOperations(operations.getMembership());
     addLostWriteOperations(operations.getLostWrites());
     addDataOperations(operations.getDataOperations());
+    addTypedOperation(
+        "/v1/key/sites", DataOperations.KeyRequest.class, operations.getKeyLookup()::lookUpKey);
   }
 
   /** Adds the dashboard, and starts to record its history on {@code scheduler}. */

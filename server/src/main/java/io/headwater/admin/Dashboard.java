@@ -12,14 +12,18 @@ import java.util.Base64;
 import java.util.Objects;
 
 /**
- * The page at {@code /}: one document that holds no data and loads nothing but this node's status.
- * Its content security policy permits only its own script and style sheet.
+ * The page at {@code /}: one document that holds no data and loads only from this node. Its content
+ * security policy permits only its own script and style sheet.
  */
 final class Dashboard {
   private Dashboard() {}
 
   static AdminResponse createPage() {
-    String script = readResource("dashboard.js");
+    String script =
+        readResource("dashboard-dom.js")
+            + readResource("dashboard-status.js")
+            + readResource("dashboard-charts.js")
+            + readResource("dashboard.js");
     String style = readResource("dashboard.css");
     String policy =
         "default-src 'none'; connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'; script-src '%s'; style-src '%s'"

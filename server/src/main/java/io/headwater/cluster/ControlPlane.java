@@ -54,7 +54,7 @@ public final class ControlPlane {
   private final StatusCollector collector;
   private final EpochArbiter arbiter;
   private final DrainMessages drainMessages;
-  private final RemoteKeyCounts keyCounts;
+  private final RemoteCalls remoteCalls;
   private final LocalNode node;
   private final MetadataDiscovery discovery;
   private final ReplicaReconciler replicas;
@@ -120,8 +120,8 @@ public final class ControlPlane {
     server.registerProcedure(
         DrainMessages.SEND_REQUEST,
         (_, request) -> CompletableFuture.completedFuture(drainMessages.sendRequest(request)));
-    keyCounts = new RemoteKeyCounts(context, calls, collector, node);
-    keyCounts.registerHandlers(server);
+    remoteCalls = new RemoteCalls(context, calls, node);
+    remoteCalls.registerHandlers(server);
     reconciler =
         new MetadataReconciler(
             context,
@@ -148,7 +148,8 @@ public final class ControlPlane {
             metadataClient,
             collector,
             calls,
-            keyCounts,
+            new RemoteKeyCounts(remoteCalls, collector),
+            new KeyLookup(context, metadata, dataOperations, remoteCalls),
             new MembershipOperations(context, metadata, metadataClient, directory),
             dataOperations);
   }
@@ -332,8 +333,8 @@ public final class ControlPlane {
         case GOSSIP -> gossip.handleMessage(remoteSite, reader);
         case DRAIN_REQUEST -> drainMessages.handleRequest(remoteSite, reader);
         case DRAIN_REPLY -> drainMessages.handleReply(reader);
-        case KEY_COUNT_REQUEST -> keyCounts.handleRequest(remoteSite, reader);
-        case KEY_COUNT_REPLY -> keyCounts.handleReply(reader);
+        case CALL_REQUEST -> remoteCalls.handleRequest(remoteSite, reader);
+        case CALL_REPLY -> remoteCalls.handleReply(reader);
         case LAG_REPORT -> lagReports.handleMessage(remoteSite, reader);
       }
     } catch (MalformedDataException e) {

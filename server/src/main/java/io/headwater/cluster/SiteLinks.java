@@ -43,8 +43,8 @@ record SiteLinks(String remoteSite, boolean isSource, List<SiteStatus.Link> link
     return switch (failure.kind()) {
       case UNREACHABLE -> null;
       case CONNECTION_REFUSED ->
-          "the nodes of %s are down, unless a firewall or proxy rejects the connections (%s)"
-              .formatted(remoteSite, failure.cause());
+          "the nodes of %s are down, unless a firewall or proxy rejects the connections"
+              .formatted(remoteSite);
       case HANDSHAKE_REFUSED -> failure.cause();
     };
   }

@@ -9,8 +9,8 @@ import io.headwater.binary.ByteWriter;
  */
 enum SiteMessageType {
   GOSSIP,
-  KEY_COUNT_REQUEST,
-  KEY_COUNT_REPLY,
+  CALL_REQUEST,
+  CALL_REPLY,
   LAG_REPORT,
   DRAIN_REQUEST,
   DRAIN_REPLY;

@@ -75,6 +75,7 @@ public final class SiteOperations {
   private final MembershipOperations membership;
   private final DataOperations dataOperations;
   private final RemoteKeyCounts keyCounts;
+  private final KeyLookup keyLookup;
 
   SiteOperations(
       ControlContext context,
@@ -83,6 +84,7 @@ public final class SiteOperations {
       StatusCollector collector,
       CallClient calls,
       RemoteKeyCounts keyCounts,
+      KeyLookup keyLookup,
       MembershipOperations membership,
       DataOperations dataOperations) {
     this.dataOperations = dataOperations;
@@ -93,6 +95,7 @@ public final class SiteOperations {
     this.collector = collector;
     this.calls = calls;
     this.keyCounts = keyCounts;
+    this.keyLookup = keyLookup;
     takeoverRecords = new TakeoverRecords(group, calls);
   }
 
@@ -102,6 +105,10 @@ public final class SiteOperations {
 
   public LostWriteOperations getLostWrites() {
     return new LostWriteOperations(context, group, calls);
+  }
+
+  public KeyLookup getKeyLookup() {
+    return keyLookup;
   }
 
   public SiteCreation getCreation() {

@@ -224,7 +224,11 @@ final class StatusAggregator {
     long replayWriteCount = 0;
     boolean replayLags = false;
     SiteLinks links = SiteLinks.selectLinks(nodes, remoteSite, isSource);
-    LagReports.Report remoteReport = lagReports.getReport(remoteSite);
+    // A site that lacks a leader knows the cause of the lag itself.
+    LagReports.Report remoteReport =
+        samples.values().stream().filter(Sample::fresh).count() == partitionCount
+            ? lagReports.getReport(remoteSite)
+            : LagReports.Report.NONE;
     boolean linkDelays =
         links.isFull() && remoteReport.lagCause() != SiteStatus.LagCause.PARTITION_UNAVAILABLE;
     for (int partition = 0; partition < partitionCount; partition++) {

@@ -124,6 +124,22 @@ class SecureDeploymentTest {
   }
 
   @Test
+  void monitorSeesTheDashboardButNoKey() throws IOException {
+    Map<String, String> signIn =
+        Map.of("username", "monitor", "password", deployment.loadCredentials("monitor").password());
+    try (var browser =
+        new Browser(directory, Map.of("ignoreHTTPSErrors", true, "httpCredentials", signIn))) {
+      browser.callPage("goto", "https://" + deployment.getAddresses(SOURCE).admin());
+      browser.awaitText("#sites", "accepting writes", "site-c · sink");
+      browser.awaitText("#lag-legend", "site-b");
+
+      browser.callPage("fill", "#key", "small");
+      browser.callPage("click", "#key-button");
+      browser.awaitText("#key-result", "this request requires admin");
+    }
+  }
+
+  @Test
   void clientWithoutValidCredentialsReadsAndChangesNothing() throws IOException {
     writeValue("guarded", "original");
     String adminAuth = formatAuth(deployment.loadCredentials("admin"));

@@ -1,0 +1,210 @@
+package io.headwater.cli.system;
+
+import static io.headwater.cli.system.ExpectedData.createKeys;
+import static io.headwater.cli.system.TestDeployment.SOURCE;
+import static io.headwater.cli.system.TestDeployment.awaitCondition;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import io.headwater.client.AdminClient;
+import io.headwater.local.LocalNode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The dashboard in a real browser. */
+class DashboardTest {
+  private static final String SINK = "site-b";
+  private static final String FEW_PARTITIONS = "--set=cluster.partition_count=6";
+
+  @RegisterExtension final TestDeployment deployment = new TestDeployment();
+  private Browser browser;
+
+  @BeforeEach
+  void startBrowser() throws IOException {
+    browser = deployment.registerResource(new Browser(deployment.getScratchDirectory(), Map.of()));
+  }
+
+  @Test
+  void showsStreamingPauseCutAndFullsync() throws IOException {
+    deployment.start(2, 1, FEW_PARTITIONS, "--set=replication.queue_max_bytes=16KiB");
+    openDashboard(SINK);
+    browser.awaitText("#sites", "site-a · source", "site-b · sink streaming");
+    browser.callPage("waitForSelector", "#lag-chart .series-1");
+    deployment.runAdmin(SOURCE, "sink", "pause", SINK).assertSuccess();
+    browser.awaitText("#sites", "site-b · sink paused");
+
+    deployment.runLocal("link", "cut");
+    deployment.runAdmin(SOURCE, "sink", "resume", SINK).assertSuccess();
+    browser.awaitText("#sites", "site-b · sink disconnected", "link down");
+    new ExpectedData(deployment.getClient(SOURCE)).writeKeys(createKeys("key", 4321), 2000);
+    openDashboard(SOURCE);
+    browser.awaitText("#sites", "disconnected", "accepting writes", "Pending writes 4,321 ");
+    browser.callPage("waitForSelector", "#lag-chart .series-1");
+
+    // At this rate the fullsync outlasts the timeout of the wait.
+    deployment.runLocal("link", "set", "--link-mbps=0.4");
+    deployment.runLocal("link", "heal");
+    browser.awaitText("article:has(progress)", "sink fullsync", "% of the key space is current");
+  }
+
+  @Test
+  void warnsOfAnOverloadedLinkAndShowsTheReplay() throws IOException {
+    deployment.start(2, 1, FEW_PARTITIONS, "--link-mbps=0.4");
+    openDashboard(SOURCE);
+    var data = new ExpectedData(deployment.getClient(SOURCE));
+    try (var load = new WriteLoad(data, createKeys("key", 10_000), 4000, 64, WriteLoad.Mix.SETS)) {
+      browser.awaitText("#sites", "sink lagging", "link full", "Live writes need");
+      // The replay must outlast the 15 s over which rates are measured.
+      load.awaitWrites(700);
+      load.stop();
+    }
+    browser.awaitText("#sites", "% of the backlog is confirmed", "Current in about");
+  }
+
+  @Test
+  void looksUpAKeyAndShowsTheLossOfAPromotion() throws IOException {
+    deployment.start(2, 1, FEW_PARTITIONS);
+    var data = new ExpectedData(deployment.getClient(SOURCE));
+    data.writeKeys(List.of("kept"), 10);
+    deployment.assertConvergence(data);
+    openDashboard(SINK);
+    String version =
+        deployment
+            .runAdmin(SOURCE, "key", "kept", "--json")
+            .parseJson()
+            .requiredAt("/sites/0/version")
+            .asText();
+    lookUpKey("kept", "site-a source present " + version, "site-b sink present " + version);
+
+    deployment.runLocal("link", "cut");
+    data.writeKeys(createKeys("lost", 100), 10);
+    lookUpKey("lost:1", "site-a – no answer", "site-b sink absent");
+    deployment.runOnSite("kill", SOURCE);
+    deployment.runAdmin(SINK, "promote", "--yes").assertSuccess();
+    browser.awaitText("#sites", "Takeover from site-a · epoch 2 provisional", "loss window");
+
+    deployment.runLocal("link", "heal");
+    browser.awaitText("#sites", "the nodes of site-a are down");
+    deployment.runOnSite("start", SOURCE);
+    browser.awaitText("#alerts", "site-a holds 100 keys of unresolved lost writes");
+    browser.awaitText("#sites", "epoch 2 final");
+  }
+
+  @Test
+  void tellsFaultsOfOtherNodesFromItsOwn() throws IOException {
+    deployment.start(1, 3, FEW_PARTITIONS, "--set=storage.min_free_bytes=7MiB");
+    openDashboard(SOURCE);
+    browser.awaitText("#nodes", "site-a-1 (this node) up");
+
+    LocalNode other = deployment.getLocalDeployment().getNodes(SOURCE).getLast();
+    deployment.runLocal("node", "kill", other.name());
+    browser.awaitText("#alerts", "site-a-3 does not answer");
+    assertRefreshKeepsSelectionAndAlert();
+    Files.writeString(
+        other.getConfigFile(),
+        Files.readString(other.getConfigFile()).replace("\"7MiB", "\"1000000GiB"));
+    deployment.runLocal("node", "start", other.name());
+    browser.awaitText("#alerts", "site-a-3 has a full disk");
+
+    deployment.runLocal("node", "isolate", "site-a-1");
+    browser.awaitText("#alerts", "site-a-1 cannot reach most of its peers");
+    browser.awaitText("#sites", "source unknown", "unknown keys");
+    assertThat(browser.getText("main")).doesNotContain("refusing", "unreachable", "no leader");
+    deployment.runLocal("node", "reconnect", "site-a-1");
+
+    deployment.runLocal("node", "pause", "site-a-1");
+    browser.awaitText("#alerts", "site-a-1, which serves this page, does not answer");
+    assertThat(browser.getText(".stale #nodes")).doesNotContain(" up ");
+    browser.callPage("click", "#alerts a:text('site-a-2')");
+    browser.awaitText("#summary", "as seen by site-a-2");
+
+    browser.callPage("setViewportSize", Map.of("width", 390, "height", 800));
+    browser.callPage("waitForSelector", "#lag-chart text");
+    assertScript("document.querySelector('#lag-chart text').getBoundingClientRect().height >= 11");
+    assertScript("document.documentElement.scrollWidth <= 390");
+  }
+
+  @Test
+  void treatsMarkupAsTextAndNamesRareFaults() throws IOException {
+    deployment.start(2, 1, FEW_PARTITIONS);
+    var admin = new AdminClient(getAdminAddress(SOURCE));
+    awaitCondition().until(() -> admin.getJson("/v1/history").required("samples").size() > 1);
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    deployment.registerResource(() -> server.stop(0));
+    for (String path : List.of("/", "/v1/status", "/v1/history")) {
+      byte[] body =
+          admin
+              .getText(path)
+              .replace("site-", "<i>site</i>-")
+              .replace("\"cause\":\"", "\"cause\":\"<i>cause</i>")
+              .replaceAll("\"(corrupt_file|draining)\":false", "\"$1\":true")
+              .getBytes(UTF_8);
+      server.createContext(
+          path,
+          exchange -> {
+            exchange
+                .getResponseHeaders()
+                .set("Content-Type", path.equals("/") ? "text/html" : "application/json");
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+          });
+    }
+    server.start();
+
+    browser.callPage("goto", "http://127.0.0.1:" + server.getAddress().getPort());
+    browser.awaitText("#sites", "<i>site</i>-b · sink", "<i>cause</i>");
+    browser.awaitText(
+        "#alerts", "<i>site</i>-a-1 has a corrupt file", "a switchover is in progress");
+    assertScript("document.querySelector('i') === null");
+
+    server.removeContext("/v1/status");
+    browser.awaitText(".stale #alerts", "does not answer");
+  }
+
+  private void assertRefreshKeepsSelectionAndAlert() throws IOException {
+    browser.awaitText("#sites", "Partitions reached 6 of 6");
+    browser.callPage(
+        "evaluate",
+        """
+        window.firstAlert = document.querySelector('#alerts p').firstChild;
+        getSelection().selectAllChildren(document.querySelector('#nodes td:nth-child(5)'));
+        """);
+    String summary = browser.getText("#summary");
+    awaitCondition().until(() -> !browser.getText("#summary").equals(summary));
+
+    assertScript("firstAlert.isConnected && String(getSelection()).startsWith('127.0.0.1:')");
+    awaitCondition()
+        .untilAsserted(
+            () ->
+                assertScript(
+                    "performance.getEntries().some(entry => /history.from=[1-9]/.test(entry.name))"));
+  }
+
+  private void assertScript(String condition) throws IOException {
+    assertThat(browser.callPage("evaluate", condition)).as(condition).isEqualTo("true");
+  }
+
+  private void lookUpKey(String key, String... expectedRows) throws IOException {
+    browser.callPage("fill", "#key", key);
+    browser.callPage("click", "#key-button");
+    browser.awaitText("#key-result", expectedRows);
+  }
+
+  private void openDashboard(String site) throws IOException {
+    browser.callPage("goto", "http://" + getAdminAddress(site));
+  }
+
+  private String getAdminAddress(String site) throws IOException {
+    return deployment.getLocalDeployment().getAdminAddresses(site).getFirst();
+  }
+}
