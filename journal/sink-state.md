@@ -38,3 +38,9 @@ Partitions count their fullsyncs separately. With counts of 3 and 4 before a cut
 finishes, although the second still has a gap. Subtracting one during a gap only shifts that rise, and a shared round
 number would need agreement between partitions. Each node instead holds a rise back until the sink is `streaming`.
 A node that starts in mid-repair has no earlier value, and begins with the minimum.
+
+## Incompatible releases
+
+A first version assumed that all handshakes of 0.1.0 had version 1, and a simulated peer with that assumption passed.
+The link handshake had version 2. Against the real release, sites connected, failed at the first frame, and reported
+`link_down`. Hence `UpgradeCheck` runs the previous release itself.

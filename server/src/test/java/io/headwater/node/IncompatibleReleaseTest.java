@@ -19,7 +19,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** The other end behaves as release 0.1.0, whose handshakes have version 1. */
+/**
+ * The other end behaves as release 0.1.0, whose peer handshake has version 1 and link handshake 2.
+ */
 class IncompatibleReleaseTest {
   private static final String OUTBOUND_REFUSAL =
       "Headwater " + Release.VERSION + " cannot connect to a node of Headwater 0.1.0";
@@ -32,9 +34,9 @@ class IncompatibleReleaseTest {
 
     assertThat(
             List.of(
-                sendHandshake(addresses.peer().toString(), "HWPR"),
-                sendHandshake(addresses.peer().toString(), "HWPQ"),
-                sendHandshake(addresses.link().toString(), "HWLK")))
+                sendHandshake(addresses.peer().toString(), "HWPR\1"),
+                sendHandshake(addresses.peer().toString(), "HWPQ\1"),
+                sendHandshake(addresses.link().toString(), "HWLK\2")))
         .allSatisfy(
             refusal ->
                 assertThat(refusal)
@@ -84,35 +86,34 @@ class IncompatibleReleaseTest {
     network.listen(
         getAddresses(node).peer().toString(),
         process.createScheduler(),
-        connection -> refuseHandshake(connection, "peer"));
+        connection -> refuseHandshake(connection, "peer", 1));
     network.listen(
         getAddresses(node).link().toString(),
         process.createScheduler(),
-        connection -> refuseHandshake(connection, "link"));
+        connection -> refuseHandshake(connection, "link", 2));
     return process;
   }
 
-  private static Network.Listener refuseHandshake(Network.Connection connection, String protocol) {
+  private static Network.Listener refuseHandshake(
+      Network.Connection connection, String protocol, int expectedVersion) {
     return new MessageListener(
         handshake -> {
           String refusal =
-              "%s handshake has format version %d; expected 1".formatted(protocol, handshake[4]);
+              "%s handshake has format version %d; expected %d"
+                  .formatted(protocol, handshake[4], expectedVersion);
           connection.send(new ByteWriter().writeString(refusal).toByteArray());
         });
   }
 
-  private String sendHandshake(String address, String magic) {
-    var process = new SimulatedProcess(deployment.simulator, magic);
+  private String sendHandshake(String address, String header) {
+    var process = new SimulatedProcess(deployment.simulator, header);
     Scheduler scheduler = process.createScheduler();
     var refusal = new CompletableFuture<String>();
     var listener =
         new MessageListener(reply -> refusal.complete(new ByteReader(reply).readString()));
     Network network = deployment.network.attach(process);
     scheduler.execute(
-        () ->
-            network
-                .connect(address, scheduler, listener)
-                .send((magic + "\1").getBytes(ISO_8859_1)));
+        () -> network.connect(address, scheduler, listener).send(header.getBytes(ISO_8859_1)));
     return deployment.awaitResult(refusal);
   }
 
