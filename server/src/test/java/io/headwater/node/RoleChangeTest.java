@@ -30,6 +30,8 @@ class RoleChangeTest {
   @Test
   void promotionReportsLossWindowAndFormerSourceRecoversLostWrites() {
     var deployment = CoreDeployment.startThreeSites(1);
+    // A sink learns the time through which it is complete only after its first fullsync.
+    deployment.waitForStatus("b-1", status -> status.upstream().lagSeconds() < 2);
     deployment.cutSite("a");
     deployment.writeKey("a-1", "lost");
     var lossTime =
