@@ -1,6 +1,9 @@
 package io.headwater.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.headwater.binary.MalformedDataException;
+import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
 import io.headwater.raft.RaftGroup;
 import java.time.Duration;
@@ -21,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * exists, and bootstraps an empty one, which answers no client, only if all configured nodes answer
  * that they have neither a document nor a {@link SiteMarker}, and no node that was added later
  * connects. A node that knows no metadata leader learns of the members that joined or left while it
- * was cut off.
+ * was cut off. All nodes that it knows may have left, so the metadata leader also sends its own
+ * address to silent and recently removed members.
  */
 final class MetadataDiscovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataDiscovery.class);
@@ -77,15 +81,24 @@ final class MetadataDiscovery {
   }
 
   /** No node accepts a document of revision 0, but it differs from an empty answer. Thread-safe. */
-  private byte[] answerQuery(byte[] sentDocument) {
-    // An empty node may have the address of a former member, so only a member takes the document.
-    if (sentDocument.length > 0 && metadata.getDocument().revision() > 0) {
-      context.scheduler().execute(() -> acceptDocument("another node", sentDocument));
+  private byte[] answerQuery(byte[] leaderAddress) {
+    // An empty node may have the address of a former member, so only a member queries the leader.
+    if (leaderAddress.length > 0 && metadata.getDocument().revision() > 0) {
+      String address = parseAddress(leaderAddress);
+      context.scheduler().execute(() -> queryNode(address));
     }
     byte[] committed = metadata.getEncodedDocument();
     return committed.length == 0 && context.siteMarker().isPresent()
         ? Json.encodeValue(metadata.getConfiguredDocument())
         : committed;
+  }
+
+  private static String parseAddress(byte[] text) {
+    try {
+      return Address.parse(new String(text, UTF_8)).toString();
+    } catch (IllegalArgumentException e) {
+      throw new MalformedDataException("a peer query has an invalid address: " + e.getMessage());
+    }
   }
 
   /** Call this once the node listens on its peer address. */
@@ -184,7 +197,9 @@ final class MetadataDiscovery {
             .toList();
     if (!targets.isEmpty()) {
       Member target = targets.get(Math.floorMod(refreshCount++, targets.size()));
-      sendQuery(context.resolveAddresses(target).peer().toString(), metadata.getEncodedDocument());
+      sendQuery(
+          context.resolveAddresses(target).peer().toString(),
+          context.config().getLocalNode().addresses().peer().toString().getBytes(UTF_8));
     }
   }
 
@@ -198,13 +213,13 @@ final class MetadataDiscovery {
     sendQuery(address, new byte[0]);
   }
 
-  private void sendQuery(String address, byte[] document) {
+  private void sendQuery(String address, byte[] payload) {
     if (queriedAddresses.add(address)) {
       context
           .network()
           .queryNode(
               address,
-              document,
+              payload,
               response -> context.scheduler().execute(() -> handleResponse(address, response)));
     }
   }
@@ -219,14 +234,10 @@ final class MetadataDiscovery {
       bootstrapSiteIfAbsent();
       return;
     }
-    acceptDocument(address, response.get());
-  }
-
-  private void acceptDocument(String sender, byte[] document) {
     try {
-      metadata.acceptDocument(Json.decodeValue(document, SiteMetadata.class));
+      metadata.acceptDocument(Json.decodeValue(response.get(), SiteMetadata.class));
     } catch (MalformedDataException e) {
-      LOGGER.warn("{} sent invalid metadata: {}", sender, e.getMessage());
+      LOGGER.warn("{} sent invalid metadata: {}", address, e.getMessage());
     }
   }
 }
