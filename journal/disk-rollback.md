@@ -69,6 +69,23 @@ Followers apply committed entries before their own sync, so this also happens af
 If the committed log passes that position without containing it, the replica gets a snapshot. If such
 a replica wins an election, all logs have lost entries, and it continues from its machine.
 
+## A clean stop
+
+With C dead, a reboot of B left all 24 partitions of a three-node site unavailable. B now leaves a single-use token with A.
+
+| Option | Result |
+|---|---|
+| A "stopped cleanly" record on B's disk | Every image of a stopped node has it |
+| Any one peer confirms the token | B uses it at A and commits; C, which was down meanwhile, then accepts the old image |
+| All holders confirm, but a valid mark skips that | B commits with C while A is cut off; A then accepts the old image |
+| **All holders confirm, and B counts only once the token is invalid** | Chosen |
+
+The price: if C is down, B stops cleanly, A dies and C returns, B waits for A even without a reboot. That cannot be avoided,
+because A cannot tell the third row from the case that it must accept. To keep it rare, a token is stored only if its holders
+need B for a majority, and a node that is stopping holds none. An existing test then met that price: it stops three nodes in turn
+and starts the first two. So B also stores no token within 30 s of C's clean stop; safety does not depend on that time.
+Holders keep tokens in memory: on disk, two images would confirm each other.
+
 ## A restart after a failed sync
 
 After a failed `fdatasync` on ext4, a restarted node read the unwritten frames from the page cache, and its own sync
@@ -82,7 +99,7 @@ succeeded without writing them. The next remount left a hole below an acknowledg
 
 ## Costs and limits
 
-- A reboot costs availability: with one of three nodes down, rebooting a second stops the group until
+- An unclean reboot costs availability: with one of three nodes down, rebooting a second stops the group until
   all three are up or an operator overrides. So does the first start.
 - Restoring a virtual machine's memory together with its disk restores the mark, and is not detected.
 - The mark belongs to the log directory's path. Running a node from a second path, and then from an

@@ -29,3 +29,6 @@ A catch-up delivers entries faster than they apply. The limit of 128 MiB of unap
 `LogRetentionTest` runs the target's rate and the default limits, both divided by 512, in simulated time. After 30 minutes of
 downtime, during which both peers restart, the node installs no snapshot. A transfer of 900 s installs once. No archive file
 exists before or afterwards.
+
+One run on three real processes, on a busy machine: with one node killed, 1.1 GB were overwritten in values of 100 KB, and each
+peer archived 590 MB. The node was ready 15 s after its start, installed no snapshot, and the archives were deleted.

@@ -199,6 +199,7 @@ public final class NodeCore implements KeyValueService {
 
   /** See {@link ControlPlane#handOverLeadership}. */
   public CompletableFuture<Boolean> handOverLeadership() {
+    raftHost.prepareStop();
     return controlPlane.handOverLeadership();
   }
 

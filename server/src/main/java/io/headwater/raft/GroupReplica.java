@@ -10,6 +10,10 @@ import io.headwater.raft.Message.SnapshotAck;
 import io.headwater.raft.Message.SnapshotChunk;
 import io.headwater.raft.Message.SnapshotOffer;
 import io.headwater.raft.Message.TimeoutNow;
+import io.headwater.raft.Message.TokenDeposit;
+import io.headwater.raft.Message.TokenReceipt;
+import io.headwater.raft.Message.TokenRequest;
+import io.headwater.raft.Message.TokenResponse;
 import io.headwater.raft.Message.VoteRequest;
 import io.headwater.raft.Message.VoteResponse;
 import io.headwater.runtime.HeapBudget;
@@ -41,6 +45,7 @@ final class GroupReplica {
   final MachineDriver machine;
   final ReadIndexTracker reads;
   final Voter voter;
+  final StopTokens stopTokens;
   private final Definition definition;
   private final Consumer<RaftGroup.Status> statusListener;
   private Role role = new Role.Leaderless();
@@ -63,6 +68,7 @@ final class GroupReplica {
     this.machine = new MachineDriver(this, definition);
     this.reads = new ReadIndexTracker(this);
     this.voter = new Voter(this);
+    this.stopTokens = new StopTokens(this);
   }
 
   void start() {
@@ -77,7 +83,10 @@ final class GroupReplica {
       // The state machine proves that this replica had a log.
       saveIntegrity(Integrity.DAMAGED);
     }
-    recoveryId = log.getIntegrity() == Integrity.CURRENT ? 0 : context.createId();
+    recoveryId =
+        log.getIntegrity() == Integrity.CURRENT && log.getStopToken() == null
+            ? 0
+            : context.createId();
     commitIndex = log.getBaseIndex();
     reloadMembership();
     machine.start();
@@ -94,6 +103,9 @@ final class GroupReplica {
   }
 
   void handleMessage(int senderNodeId, long term, Message message) {
+    if (stopTokens.handleMessage(senderNodeId, message) || stopped) {
+      return;
+    }
     // A pre-vote must not depose a leader, so its term is not adopted.
     if (term > getTerm() && !(message instanceof VoteRequest request && request.preVote())) {
       enterTerm(term, GroupLog.NO_VOTE);
@@ -128,6 +140,7 @@ final class GroupReplica {
           leader.handleAppendResponse(senderNodeId, response);
       case SnapshotAck ack when role instanceof Leader leader -> leader.handleSnapshotAck(ack);
       case AppendResponse _, SnapshotAck _, VoteRequest _, VoteResponse _, ReadProbe _ -> {}
+      case TokenDeposit _, TokenReceipt _, TokenRequest _, TokenResponse _ -> {}
     }
   }
 
@@ -154,6 +167,7 @@ final class GroupReplica {
       }
       voter.handleTick();
     }
+    stopTokens.handleTick();
     reads.handleTick();
     machine.handleTick();
     publishStatus();
@@ -330,6 +344,7 @@ final class GroupReplica {
     recoveryId = 0;
     recoveryUnsynced = true;
     log.saveState(getTerm(), votedFor, Integrity.CURRENT);
+    log.saveStopToken(null);
     log.runWhenDurable(
         () -> {
           recoveryUnsynced = false;

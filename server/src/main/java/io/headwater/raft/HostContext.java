@@ -61,6 +61,9 @@ final class HostContext {
   /** See {@link RaftHost#setStateReplaceable}. */
   volatile boolean stateReplaceable;
 
+  /** See {@link RaftHost#prepareStop}. */
+  volatile boolean stopping;
+
   /** The limit on all outgoing snapshots together. */
   volatile double snapshotBytesPerSecond = Double.POSITIVE_INFINITY;
 

@@ -2,6 +2,7 @@ package io.headwater.raft;
 
 import io.headwater.wal.Integrity;
 import io.headwater.wal.LogEntry;
+import io.headwater.wal.StopToken;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -104,4 +105,14 @@ sealed interface Message {
       long installedCount,
       byte @Nullable [] resumeToken)
       implements Message {}
+
+  /** Asks a voter to hold the token of a replica that has stopped; see {@link StopTokens}. */
+  record TokenDeposit(long value) implements Message {}
+
+  record TokenReceipt(long value, boolean held) implements Message {}
+
+  /** Uses up {@code token} for the start of a replica that {@code recoveryId} identifies. */
+  record TokenRequest(long recoveryId, StopToken token) implements Message {}
+
+  record TokenResponse(long recoveryId, boolean valid) implements Message {}
 }

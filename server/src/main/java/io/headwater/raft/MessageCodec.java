@@ -12,10 +12,15 @@ import io.headwater.raft.Message.SnapshotAck;
 import io.headwater.raft.Message.SnapshotChunk;
 import io.headwater.raft.Message.SnapshotOffer;
 import io.headwater.raft.Message.TimeoutNow;
+import io.headwater.raft.Message.TokenDeposit;
+import io.headwater.raft.Message.TokenReceipt;
+import io.headwater.raft.Message.TokenRequest;
+import io.headwater.raft.Message.TokenResponse;
 import io.headwater.raft.Message.VoteRequest;
 import io.headwater.raft.Message.VoteResponse;
 import io.headwater.wal.Integrity;
 import io.headwater.wal.LogEntry;
+import io.headwater.wal.StopToken;
 
 /**
  * The wire format. A batch is a format version byte followed by messages. A message is its group,
@@ -36,6 +41,10 @@ final class MessageCodec {
   private static final int SNAPSHOT_OFFER = 9;
   private static final int SNAPSHOT_CHUNK = 10;
   private static final int SNAPSHOT_ACK = 11;
+  private static final int TOKEN_DEPOSIT = 12;
+  private static final int TOKEN_RECEIPT = 13;
+  private static final int TOKEN_REQUEST = 14;
+  private static final int TOKEN_RESPONSE = 15;
 
   /** Receives the messages of a batch. */
   interface Handler {
@@ -68,6 +77,18 @@ final class MessageCodec {
         writer.writeVarint(response.durableIndex()).writeVarint(response.recoveryId());
         writer.writeBoolean(response.stateValid()).writeBoolean(response.paused());
       }
+      case TokenDeposit deposit -> writer.writeByte(TOKEN_DEPOSIT).writeVarint(deposit.value());
+      case TokenReceipt receipt ->
+          writer.writeByte(TOKEN_RECEIPT).writeVarint(receipt.value()).writeBoolean(receipt.held());
+      case TokenRequest request ->
+          request
+              .token()
+              .writeTo(writer.writeByte(TOKEN_REQUEST).writeVarint(request.recoveryId()));
+      case TokenResponse response ->
+          writer
+              .writeByte(TOKEN_RESPONSE)
+              .writeVarint(response.recoveryId())
+              .writeBoolean(response.valid());
       case Commit commit -> writer.writeByte(COMMIT).writeVarint(commit.commitIndex());
       case TimeoutNow timeout ->
           writer
@@ -136,6 +157,10 @@ final class MessageCodec {
               reader.readVarint(),
               reader.readBoolean(),
               reader.readBoolean());
+      case TOKEN_DEPOSIT -> new TokenDeposit(reader.readVarint());
+      case TOKEN_RECEIPT -> new TokenReceipt(reader.readVarint(), reader.readBoolean());
+      case TOKEN_REQUEST -> new TokenRequest(reader.readVarint(), StopToken.readFrom(reader));
+      case TOKEN_RESPONSE -> new TokenResponse(reader.readVarint(), reader.readBoolean());
       case COMMIT -> new Commit(reader.readVarint());
       case TIMEOUT_NOW -> new TimeoutNow(reader.readNullable(Memberships::readFrom));
       case READ_PROBE -> new ReadProbe(reader.readVarint());

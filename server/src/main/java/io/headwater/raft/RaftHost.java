@@ -6,15 +6,22 @@ import io.headwater.transport.PeerNetwork.Channel;
 import io.headwater.wal.Disk;
 import io.headwater.wal.LogEnvironment;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** Runs all Raft groups of one node over one log. Thread-safe. It starts no threads. */
 public final class RaftHost implements Consensus {
+  private static final Duration STOP_POLL_PERIOD = Duration.ofMillis(5);
+
+  /** Each wait of a stop ends after 0.5 s. */
+  private static final int MAX_STOP_POLL_COUNT = 100;
+
   private final HostContext context;
   private final Disk disk;
   private final Set<Integer> startedGroupIds = ConcurrentHashMap.newKeySet();
@@ -110,7 +117,7 @@ public final class RaftHost implements Consensus {
         () -> {
           List<Integer> groupIds = new ArrayList<>();
           for (GroupReplica replica : replicas.values()) {
-            if (replica.overrideRecovery()) {
+            if (!closed && replica.overrideRecovery()) {
               groupIds.add(replica.groupId);
             }
           }
@@ -152,6 +159,11 @@ public final class RaftHost implements Consensus {
     return context.log.getSyncCount();
   }
 
+  /** Tells nodes that stop from now on not to depend on this one for their {@link StopTokens}. */
+  public void prepareStop() {
+    context.stopping = true;
+  }
+
   /**
    * Stops all groups. The result completes once the log's files and all snapshot readers are
    * closed; the schedulers must run until then, and can be stopped afterwards.
@@ -162,11 +174,36 @@ public final class RaftHost implements Consensus {
           if (!closed) {
             closed = true;
             replicas.values().forEach(GroupReplica::stop);
-            replicas.clear();
-            context.log.close(this::waitForSnapshotReaders);
+            prepareStop();
+            replicas.values().forEach(replica -> replica.stopTokens.depositToken());
+            pollUntil(
+                () ->
+                    replicas.values().stream()
+                        .noneMatch(replica -> replica.stopTokens.isAwaitingReceipts()),
+                MAX_STOP_POLL_COUNT,
+                this::closeLog);
           }
         });
     return closeResult;
+  }
+
+  private void closeLog() {
+    replicas.values().forEach(replica -> replica.stopTokens.saveToken());
+    replicas.clear();
+    context.log.submitWrites();
+    pollUntil(
+        () -> context.log.getUnsyncedBytes() == 0,
+        MAX_STOP_POLL_COUNT,
+        () -> context.log.close(this::waitForSnapshotReaders));
+  }
+
+  private void pollUntil(BooleanSupplier condition, int remainingCount, Runnable continuation) {
+    if (remainingCount == 0 || condition.getAsBoolean()) {
+      continuation.run();
+    } else {
+      context.scheduler.schedule(
+          STOP_POLL_PERIOD, () -> pollUntil(condition, remainingCount - 1, continuation));
+    }
   }
 
   private void waitForSnapshotReaders() {

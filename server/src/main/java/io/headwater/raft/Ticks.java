@@ -45,5 +45,8 @@ final class Ticks {
   static final int SNAPSHOT_TIMEOUT = 100;
   static final int FREE_SPACE_INTERVAL = 10;
 
+  /** Two clean stops within this time are taken for a stop of the whole site. */
+  static final int SITE_STOP_INTERVAL = 600;
+
   private Ticks() {}
 }

@@ -3,6 +3,7 @@ package io.headwater.wal;
 import io.headwater.wal.EntryReader.Address;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +84,17 @@ public final class GroupLog {
     metadata.votedFor = votedFor;
     metadata.integrity = integrity;
     writeMetadata();
+  }
+
+  public @Nullable StopToken getStopToken() {
+    return getMetadata().stopToken;
+  }
+
+  public void saveStopToken(@Nullable StopToken token) {
+    if (!Objects.equals(token, getStopToken())) {
+      getMetadata().stopToken = token;
+      writeMetadata();
+    }
   }
 
   /** Appends {@code entry}, replacing the entries from its index on. */

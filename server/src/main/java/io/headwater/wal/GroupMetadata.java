@@ -12,9 +12,13 @@ import org.jspecify.annotations.Nullable;
  * before the first retained entry.
  */
 final class GroupMetadata {
+  /** Set in the byte of {@link #integrity} if {@link #stopToken} follows. */
+  private static final int STOP_TOKEN_FLAG = 0x40;
+
   long term;
   int votedFor = GroupLog.NO_VOTE;
   Integrity integrity = Integrity.UNPROVEN;
+  @Nullable StopToken stopToken;
   private long lastIndex;
 
   /** The first index and the term of each run of equal terms. The first run starts at the base. */
@@ -106,19 +110,27 @@ final class GroupMetadata {
     }
   }
 
+  @SuppressWarnings("EnumOrdinal") // Integrity documents that its order is fixed.
   void writeTo(ByteWriter writer) {
-    writer.writeVarint(term).writeSignedVarint(votedFor).writeEnum(integrity);
+    writer.writeVarint(term).writeSignedVarint(votedFor);
+    writer.writeByte(integrity.ordinal() | (stopToken == null ? 0 : STOP_TOKEN_FLAG));
+    if (stopToken != null) {
+      stopToken.writeTo(writer);
+    }
     writer.writeVarint(lastIndex);
     writer.writeList(runStarts, (start, output) -> output.writeVarint(start));
     writer.writeList(runTerms, (runTerm, output) -> output.writeVarint(runTerm));
     writer.writeList(configurations, LogEntry::writeTo);
   }
 
+  @SuppressWarnings("EnumOrdinal")
   static GroupMetadata readFrom(ByteReader reader) {
     var metadata = new GroupMetadata();
     metadata.term = reader.readVarint();
     metadata.votedFor = (int) reader.readSignedVarint();
-    metadata.integrity = reader.readEnum(Integrity.values());
+    int flags = reader.readByte();
+    metadata.integrity = Integrity.values()[flags & ~STOP_TOKEN_FLAG];
+    metadata.stopToken = (flags & STOP_TOKEN_FLAG) == 0 ? null : StopToken.readFrom(reader);
     metadata.lastIndex = reader.readVarint();
     metadata.runStarts.clear();
     metadata.runStarts.addAll(reader.readList(ByteReader::readVarint));

@@ -10,7 +10,6 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
@@ -117,9 +116,11 @@ public final class MappedHighWaterMark implements HighWaterMark {
   }
 
   private static Path createPrivateDirectory(Path markRoot) throws IOException {
-    String userName = System.getProperty("user.name");
-    UserPrincipal user =
-        FileSystems.getDefault().getUserPrincipalLookupService().lookupPrincipalByName(userName);
+    // A lookup by name fails for a numeric user without a passwd entry, as in many containers.
+    Path probe = Files.createTempFile(markRoot, "headwater", null);
+    UserPrincipal user = Files.getOwner(probe);
+    Files.delete(probe);
+    String userName = user.getName();
     Set<PosixFilePermission> permissions = PosixFilePermissions.fromString("rwx------");
     Path directory = markRoot.resolve("headwater-" + userName);
     Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(permissions));

@@ -74,6 +74,7 @@ final class RandomFaultRun {
             this::destroyData,
             this::damageStateMachine);
     allFaults.stream().filter(_ -> setup.nextInt(3) > 0).forEach(faults::add);
+    faults.add(() -> stopCleanly(pickNode()));
     faults.add(changesMembership ? this::changeMembership : this::transferLeadership);
   }
 
@@ -164,6 +165,24 @@ final class RandomFaultRun {
   private void killNode(SimulatedNode node) {
     node.kill();
     undoLater(() -> startNode(node));
+  }
+
+  /** Keeps an image of the stopped node, which {@link #destroyData} may restore later. */
+  private void stopCleanly(SimulatedNode node) {
+    if (!node.isRunning() || simulator.getNanoTime() > FAULT_PHASE.minusSeconds(1).toNanos()) {
+      return;
+    }
+    var _ = node.host.close();
+    simulator.schedule(
+        Duration.ofMillis(600),
+        () -> {
+          if (random.nextBoolean()) {
+            cutPower(node);
+          } else {
+            killNode(node);
+          }
+          backups.put(node.nodeId, node.copyData());
+        });
   }
 
   private void cutPower(SimulatedNode node) {
