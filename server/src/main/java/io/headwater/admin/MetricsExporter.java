@@ -235,7 +235,8 @@ final class MetricsExporter {
         report.recoveringReplicaCount());
     samples.addGauge(
         "node_queue_bytes", "Queues and retained records", labels, (double) report.queueBytes());
-    samples.addFlag("node_disk_full", "The node refuses writes", labels, report.diskFull());
+    samples.addFlag(
+        "node_disk_full", "The disk is full or a quota is exceeded", labels, report.diskFull());
     samples.addFlag(
         "node_write_failure",
         "The node cannot apply writes",

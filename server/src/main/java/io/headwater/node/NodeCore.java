@@ -131,7 +131,7 @@ public final class NodeCore implements KeyValueService {
                 resources.readExecutor(),
                 resources.backgroundExecutor(),
                 new HeapBudget(poolBytes, shareBytes),
-                this::isDiskFull),
+                this::shouldRefuseWrites),
             new ReplicationContext(
                 () -> replicationConfig,
                 links::getLink,
@@ -269,7 +269,7 @@ public final class NodeCore implements KeyValueService {
     return storeFailure != null ? storeFailure : stallMonitor.getStall();
   }
 
-  private boolean isDiskFull() {
+  private boolean shouldRefuseWrites() {
     return raftHost.isDiskFull() || resources.store().getStatus().writeFailure() != null;
   }
 
@@ -345,7 +345,7 @@ public final class NodeCore implements KeyValueService {
 
     @Override
     public boolean isDiskFull() {
-      return NodeCore.this.isDiskFull();
+      return raftHost.isDiskFull() || getStoreStatus().diskFull();
     }
 
     @Override

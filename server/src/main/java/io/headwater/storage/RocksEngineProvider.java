@@ -67,7 +67,7 @@ public final class RocksEngineProvider implements EngineProvider {
   private final LongAdder stallNanos = new LongAdder();
   private volatile boolean closing;
   private volatile boolean closed;
-  private volatile StoreStatus status = new StoreStatus(null, false, 0, 0, 0);
+  private volatile StoreStatus status = new StoreStatus(null, false, false, 0, 0, 0);
 
   /**
    * Opens the existing partitions.
@@ -126,14 +126,12 @@ public final class RocksEngineProvider implements EngineProvider {
 
   private void updateStatus() {
     engines.values().forEach(RocksEngine::checkBackgroundWork);
+    List<RuntimeException> failures =
+        engines.values().stream().map(RocksEngine::getFailure).filter(Objects::nonNull).toList();
     status =
         new StoreStatus(
-            engines.values().stream()
-                .map(RocksEngine::getFailure)
-                .filter(Objects::nonNull)
-                .findFirst()
-                .map(Throwable::getMessage)
-                .orElse(null),
+            failures.isEmpty() ? null : failures.getFirst().getMessage(),
+            failures.stream().anyMatch(RocksErrors::isDiskFull),
             engines.values().stream().anyMatch(engine -> engine.getDamage() != null),
             sumDatabases(RocksDatabase::getFileBytes),
             getPropertySum("rocksdb.estimate-pending-compaction-bytes"),

@@ -1,5 +1,6 @@
 package io.headwater.storage;
 
+import io.headwater.wal.FileDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -11,7 +12,7 @@ import org.rocksdb.Status;
 
 /**
  * Classifies RocksDB's errors. A message starts with RocksDB's own English text and ends with the
- * localized text of the error number, so only its start is matched.
+ * localized text of the error number, so the patterns match only its start.
  */
 final class RocksErrors {
   /** Bad sectors, and the checksum errors of Btrfs and ZFS, are read errors (env/io_posix.cc). */
@@ -21,6 +22,8 @@ final class RocksErrors {
   private static final Pattern OPEN_ERROR =
       Pattern.compile(
           "While (?:open a file for random read|opening a file for sequentially reading|stat a file).*/(\\d+\\.sst|MANIFEST-\\d+)");
+
+  private static final String NO_SPACE_MESSAGE = "a flush or a compaction ran out of disk space";
 
   private RocksErrors() {}
 
@@ -37,8 +40,13 @@ final class RocksErrors {
   }
 
   static RuntimeException createNoSpaceException(Path directory) {
-    return translateException(
-        directory, new RocksDBException("a flush or a compaction ran out of disk space"));
+    return translateException(directory, new RocksDBException(NO_SPACE_MESSAGE));
+  }
+
+  /** Returns whether {@code failure} reports a full disk or an exceeded quota. */
+  static boolean isDiskFull(RuntimeException failure) {
+    String message = String.valueOf(failure.getMessage());
+    return message.endsWith(NO_SPACE_MESSAGE) || FileDisk.isDiskFull(message);
   }
 
   /** Returns whether {@code failure} means that the database is open elsewhere. */

@@ -61,7 +61,7 @@ public final class MemoryEngineProvider implements EngineProvider {
 
   @Override
   public StoreStatus getStatus() {
-    return new StoreStatus(null, false, 0, 0, 0);
+    return new StoreStatus(null, false, false, 0, 0, 0);
   }
 
   /** Returns 0, so that every read sees injected damage at once. */

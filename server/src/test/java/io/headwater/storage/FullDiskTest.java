@@ -61,6 +61,7 @@ final class FullDiskTest {
       await()
           .atMost(Duration.ofMinutes(1))
           .until(() -> nodeStore.getStatus().writeFailure() != null);
+      assertThat(nodeStore.getStatus().diskFull()).isTrue();
       byte[] lastRecord = createRecord(KEY_COUNT, PAYLOAD_BYTES);
       byte[] oversizedRecord = createRecord(0, OVERSIZED_PAYLOAD_BYTES);
       CompletableFuture<Void> written =

@@ -118,6 +118,7 @@ class RocksEngineTest {
       CompletableFuture<Boolean> flushed = new CompletableFuture<>();
       store.flush(() -> flushed.complete(true));
       await().atMost(TIMEOUT).until(() -> nodeStore.getStatus().writeFailure() != null);
+      assertThat(nodeStore.getStatus().diskFull()).isFalse();
       assertThat(flushed).isNotDone();
       assertThat(store.getRecord(createKey(19))).isEqualTo(createRecord(19, 400));
 
