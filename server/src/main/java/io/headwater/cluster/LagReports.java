@@ -117,7 +117,7 @@ final class LagReports {
     List<String> faults = new ArrayList<>();
     for (SiteStatus.Node node : nodes) {
       SiteStatus.NodeReport report = node.report();
-      if (report != null && report.diskFull()) {
+      if (report != null && (report.diskFull() || report.writeFailure() != null)) {
         faults.add(
             node.name()
                 + (report.writeFailure() == null
