@@ -79,6 +79,9 @@ final class RocksOptions implements AutoCloseable {
   /** A database has 10 descriptors besides those of its data files, and RocksDB accepts no less. */
   private static final int MIN_OPEN_FILES = 20;
 
+  /** The 10 descriptors that are not data files, and two files of the small families. */
+  private static final int RESERVED_OPEN_FILES = 12;
+
   /** From this limit on, all files stay open, which saves each read a cache lookup. */
   private static final int UNLIMITED_OPEN_FILES = 2000;
 
@@ -97,7 +100,7 @@ final class RocksOptions implements AutoCloseable {
   /** With fewer filter and index partitions, a lookup misses the CPU's caches less often. */
   private static final long METADATA_BLOCK_BYTES = 32 << 10;
 
-  /** Writes stop at this many times the sorted runs that start a merge. */
+  /** Writes stop at this many times the preferred number of sorted runs. */
   private static final int STOP_RUN_FACTOR = 3;
 
   private static final int BLOOM_BITS_PER_KEY = 10;
@@ -105,6 +108,7 @@ final class RocksOptions implements AutoCloseable {
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
   private final MemoryBudget budget;
   private final int replicaCount;
+  private final int maxOpenFiles;
   private final Cache cache;
   private final RocksWriteRate writeRate = new RocksWriteRate();
   private final DBOptions databaseOptions;
@@ -115,7 +119,7 @@ final class RocksOptions implements AutoCloseable {
   RocksOptions(MemoryBudget budget, int replicaCount, Adjuster adjuster) {
     this.budget = budget;
     this.replicaCount = replicaCount;
-    int maxOpenFiles = computeMaxOpenFiles(replicaCount);
+    maxOpenFiles = computeMaxOpenFiles(replicaCount);
     // This cache takes no lock, so a preempted reader delays no other.
     cache = addResource(new HyperClockCache(budget.getBlockCacheBytes(), 0, -1, false));
     databaseOptions =
@@ -252,20 +256,27 @@ final class RocksOptions implements AutoCloseable {
   /**
    * Merges several sorted runs of similar size at once, which rewrites far less than leveling.
    *
-   * @param runCount the number of sorted runs that starts a merge
+   * @param preferredRunCount the number of sorted runs that starts a merge, if {@link
+   *     #maxOpenFiles} allows that many
    * @param sizeRatioPercent by how much a run may exceed the sum of the newer ones in a merge
    * @param spacePercent the size of all newer runs, relative to the oldest, at which all are merged
    */
   private void useUniversalCompaction(
-      ColumnFamilyOptions options, int runCount, int sizeRatioPercent, int spacePercent) {
+      ColumnFamilyOptions options, int preferredRunCount, int sizeRatioPercent, int spacePercent) {
+    // A lookup probes the runs in order. If the runs of both universal families exceeded the table
+    // cache, it would reopen each file (journal/storage-unit.md).
+    int runCount =
+        maxOpenFiles < 0
+            ? preferredRunCount
+            : Math.min(preferredRunCount, (maxOpenFiles - RESERVED_OPEN_FILES) / 2);
     options
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
         // Replicas get the same writes, and with equal triggers would all compact at the same time.
         .setLevel0FileNumCompactionTrigger(runCount + ThreadLocalRandom.current().nextInt(-1, 2))
-        .setLevel0StopWritesTrigger(STOP_RUN_FACTOR * runCount)
+        .setLevel0StopWritesTrigger(STOP_RUN_FACTOR * preferredRunCount)
         .setCompactionOptionsUniversal(
             addResource(new CompactionOptionsUniversal())
-                .setMinMergeWidth(runCount / 3)
+                .setMinMergeWidth(Math.max(2, runCount / 3))
                 .setSizeRatio(sizeRatioPercent)
                 .setMaxSizeAmplificationPercent(spacePercent));
   }
