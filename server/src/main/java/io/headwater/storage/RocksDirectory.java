@@ -3,13 +3,14 @@ package io.headwater.storage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The directory of one {@link RocksEngine}. Each database is a numbered subdirectory, a generation,
  * and the highest that is not obsolete is current. An earlier one remains while snapshots read it.
  */
-record RocksDirectory(Path path) {
+final class RocksDirectory {
   /** Creates {@code directory} with a complete database. */
   interface DatabaseWriter {
     void writeDatabase(Path directory) throws IOException;
@@ -23,6 +24,19 @@ record RocksDirectory(Path path) {
 
   private static final String COPY_NAME = "copy";
   private static final String EXPORT_PREFIX = "export-";
+
+  private final Path path;
+
+  /** Prevents the reuse of a number, so that the logged path of a corrupt file never reappears. */
+  private final AtomicInteger highestGenerationNumber = new AtomicInteger();
+
+  RocksDirectory(Path path) {
+    this.path = path;
+  }
+
+  Path getPath() {
+    return path;
+  }
 
   /**
    * Returns the current generation, if any, and deletes the others. No database may be open.
@@ -44,8 +58,7 @@ record RocksDirectory(Path path) {
   /** Returns the path of a generation that does not exist yet. */
   Path prepareGeneration() {
     RocksFiles.runOnDirectory(path, () -> RocksFiles.createDirectory(path));
-    List<Integer> numbers = RocksFiles.listNumbers(path);
-    return path.resolve(Integer.toString(numbers.isEmpty() ? 1 : numbers.getLast() + 1));
+    return path.resolve(Integer.toString(updateHighestGenerationNumber() + 1));
   }
 
   Path getExportDirectory(int exportNumber) {
@@ -68,6 +81,7 @@ record RocksDirectory(Path path) {
 
   /** After this call, a restart finds no current generation. */
   void markGenerationsObsolete() {
+    updateHighestGenerationNumber();
     for (Path generation : listGenerations()) {
       RocksFiles.runOnDirectory(generation, () -> RocksFiles.markObsolete(generation));
     }
@@ -107,6 +121,12 @@ record RocksDirectory(Path path) {
 
   void deleteSubdirectory(String name) {
     RocksFiles.runOnDirectory(path, () -> RocksFiles.deleteDirectory(path.resolve(name)));
+  }
+
+  private int updateHighestGenerationNumber() {
+    List<Integer> numbers = RocksFiles.listNumbers(path);
+    return highestGenerationNumber.accumulateAndGet(
+        numbers.isEmpty() ? 0 : numbers.getLast(), Math::max);
   }
 
   private List<Path> listGenerations() {

@@ -191,7 +191,7 @@ final class RocksEngine implements Engine {
     synchronized (lifecycleLock) {
       RocksDatabase current = database;
       if (current == null) {
-        throw new IllegalStateException("the engine in %s is empty".formatted(directory.path()));
+        throw new IllegalStateException("the engine in %s is empty".formatted(directory.getPath()));
       }
       Path target = directory.getExportDirectory(exportCount++);
       try {
@@ -210,7 +210,7 @@ final class RocksEngine implements Engine {
   @Override
   public byte[] beginImport() {
     provider.retryWrite(() -> tryClear(List.of(RocksDirectory.DAMAGED_NAME)));
-    importer = new RocksImporter(directory.path().resolve(RocksDirectory.IMPORT_NAME));
+    importer = new RocksImporter(directory.getPath().resolve(RocksDirectory.IMPORT_NAME));
     return importer.createResumeToken();
   }
 
@@ -293,7 +293,7 @@ final class RocksEngine implements Engine {
 
   private synchronized boolean tryWrite(RocksRedoLog.Batch batch) {
     if (closed) {
-      throw new RocksDatabase.ClosedException(directory.path());
+      throw new RocksDatabase.ClosedException(directory.getPath());
     }
     if (unrecoverable) {
       throw new DamagedDataException(String.valueOf(damage));
@@ -407,7 +407,7 @@ final class RocksEngine implements Engine {
               failed == null
                   ? directory.prepareGeneration()
                   : directory.createGeneration(failed::linkFiles)));
-      LOGGER.info("Storage resumed in {}", directory.path());
+      LOGGER.info("Storage resumed in {}", directory.getPath());
     } catch (DamagedDataException exception) {
       LOGGER.error("Storage cannot recover: {}", exception.getMessage());
       synchronized (this) {
@@ -430,7 +430,7 @@ final class RocksEngine implements Engine {
               generation,
               damage == null ? RocksOptions.Mode.NORMAL : RocksOptions.Mode.NO_COMPACTION);
       // RocksDB does not sync the parent of a directory that it creates.
-      RocksFiles.runOnDirectory(generation, () -> RocksFiles.syncPath(directory.path()));
+      RocksFiles.runOnDirectory(generation, () -> RocksFiles.syncPath(directory.getPath()));
       replayBatches(opened);
       return opened;
     } catch (RuntimeException exception) {

@@ -197,6 +197,49 @@ class RocksEngineTest {
   }
 
   @Test
+  void replacementDoesNotReuseThePathOfADeletedGeneration() throws Exception {
+    writeRecords(store, 1, 300);
+    waitForFlush(store);
+    Path generation = TestStores.getDatabase(engines, 0).getDirectory();
+    store.clear();
+    await().atMost(TIMEOUT).until(() -> Files.notExists(generation));
+    writeRecords(store, 1, 300);
+    waitForFlush(store);
+    assertThat(generation).doesNotExist();
+  }
+
+  @Test
+  void scrubFindsACorruptBlockThatNoReadHasTouched() throws Exception {
+    writeRecords(store, 300, 3000);
+    closeStore();
+    TestStores.corruptLargestFile(directory);
+    openStore();
+    assertThat(store.getDamage()).isNull();
+    var outcome = new CompletableFuture<String>();
+    Scrubber.startPass(
+        store,
+        0,
+        task -> {
+          var _ = task.getAsLong();
+        },
+        new Scrubber.Listener() {
+          @Override
+          public void onProgress(int nextLeaf, long keyCount) {}
+
+          @Override
+          public void onDamageFound(String cause) {
+            outcome.complete(cause);
+          }
+
+          @Override
+          public void onFinished() {
+            outcome.complete("finished");
+          }
+        });
+    assertThat(outcome.getNow("running")).contains("checksum");
+  }
+
+  @Test
   void corruptBlockFailsReadsAndOneCompactionButKeepsTheDatabase() throws Exception {
     writeRecords(store, 300, 3000);
     waitForFlush(store);
