@@ -51,3 +51,7 @@ A phrase does not enter the sequence model's history, so text with long duplicat
 | zstd | 236 | 229 | 316 | 411 | 516 |
 
 Wrong guess: suspending phrases after a long range would restore that. It gained 2% on POMs and 0.5% on Python, and was removed.
+
+Two sinks also finish less evenly on a very slow link whose capacity changes (`CatchUpScenario writes_per_second=300 players=2500
+partitions=4 link_factor=0.6 later_link_factor=0.8`). The first finishes before 0.8 of the second's time in 9 of 34 seeds, against 2 of 34
+with the old text model and budget. The second finishes slightly sooner, after 37.6 s instead of 38.5 over ten seeds. The cause was not found.
