@@ -1,5 +1,6 @@
 package io.headwater.checker;
 
+import io.headwater.checker.faults.FaultInjector;
 import io.headwater.checker.history.History;
 import io.headwater.checker.load.Site;
 import io.headwater.checker.promises.CheckReport;
@@ -88,7 +89,8 @@ public final class CheckCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     try (PortReservation ports =
         options.basePort == null
-            ? PortReservation.reserveForDeployment(SITE_COUNT, options.nodeCount)
+            ? PortReservation.reserveForGrowth(
+                SITE_COUNT, options.nodeCount, FaultInjector.MAX_ADDED_NODE_COUNT)
             : null) {
       try {
         deployment.start(

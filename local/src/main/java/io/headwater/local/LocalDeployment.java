@@ -196,7 +196,15 @@ public final class LocalDeployment {
 
   /** Adds and starts {@code count} nodes, and returns them once they have their replicas. */
   public List<LocalNode> addNodes(String site, int count) throws IOException {
-    return new SiteResizer(directory, detached).addNodes(site, count);
+    return new SiteResizer(directory, detached).addNodes(site, count, null);
+  }
+
+  /** Replaces the node {@code name}, running or not, and returns the new node. */
+  public LocalNode replaceNode(String name) throws IOException {
+    LocalNode replacement =
+        new SiteResizer(directory, detached).addNodes(getNode(name).site(), 1, name).getFirst();
+    removeNodes(List.of(name));
+    return replacement;
   }
 
   /** Removes nodes, running or not, from their sites, and then deletes their files. */

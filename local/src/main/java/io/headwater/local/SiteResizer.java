@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Runs {@code local node add} and {@code local node remove} through the admin API. */
 final class SiteResizer {
@@ -21,7 +23,9 @@ final class SiteResizer {
     starter = new DeploymentStarter(directory, detached);
   }
 
-  List<LocalNode> addNodes(String site, int count) throws IOException {
+  /** With {@code replacedName}, the one added node takes the replicas of that node. */
+  List<LocalNode> addNodes(String site, int count, @Nullable String replacedName)
+      throws IOException {
     if (count < 1) {
       throw new IllegalArgumentException("count=" + count + " must be at least 1");
     }
@@ -38,7 +42,7 @@ final class SiteResizer {
           }
           var _ = DeploymentStarter.selectStoppedNodes(added); // Fails if a port is in use.
           for (LocalNode node : added) {
-            registerNode(client, node);
+            registerNode(client, node, replacedName);
           }
           starter.saveSettings(settings.withLayout(layout));
         });
@@ -81,20 +85,26 @@ final class SiteResizer {
     }
   }
 
-  private static void registerNode(AdminClient client, LocalNode node) throws IOException {
+  private static void registerNode(
+      AdminClient client, LocalNode node, @Nullable String replacedName) throws IOException {
     Map<String, String> options =
-        Map.of(
-            "node",
-            node.name(),
-            "client_address",
-            node.getClientAddress(),
-            "admin_address",
-            node.getAdminAddress(),
-            "peer_address",
-            node.getPeerAddress(),
-            "link_address",
-            LocalNode.formatAddress(node.getLinkPort()));
-    int nodeId = client.postJson("/v1/node/add", options, CHANGE_TIMEOUT).required("id").asInt();
+        new HashMap<>(
+            Map.of(
+                "node",
+                node.name(),
+                "client_address",
+                node.getClientAddress(),
+                "admin_address",
+                node.getAdminAddress(),
+                "peer_address",
+                node.getPeerAddress(),
+                "link_address",
+                LocalNode.formatAddress(node.getLinkPort())));
+    if (replacedName != null) {
+      options.put("replaces", replacedName);
+    }
+    String path = replacedName == null ? "/v1/node/add" : "/v1/node/replace";
+    int nodeId = client.postJson(path, options, CHANGE_TIMEOUT).required("id").asInt();
     if (nodeId != node.getNodeId()) {
       throw new IOException(
           "%s got id=%d; expected %d. Nodes of this site were added without 'local node add'"

@@ -60,7 +60,10 @@ public final class FailoverRunbook {
     workload.readAllKeys(target, false, operator.timeout());
     operator.awaitRecovery(target);
     operator.printProgress(source.name() + " has rejoined");
-    operator.finishRejoin(source, target, workload);
+    operator.recordRejoin(source);
+    var lostWrites = new LostWriteRunbook(operator, workload);
+    lostWrites.recordConflicts();
+    lostWrites.applyWrites(source, target);
     operator.runSwitchover(target, source);
     operator.printProgress(source.name() + " is the source again");
     recorder.recordEvent(new Event.Fault("failover", sourceLossMicros, recorder.getTimeMicros()));

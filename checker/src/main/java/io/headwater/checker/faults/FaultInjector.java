@@ -2,6 +2,7 @@ package io.headwater.checker.faults;
 
 import io.headwater.checker.history.Event;
 import io.headwater.checker.load.Site;
+import io.headwater.local.LocalDeployment;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,9 +10,13 @@ import java.util.List;
 
 /** Runs faults one after another, and waits for all sites to recover from each. */
 public final class FaultInjector {
+  /** A node's ports are not reused, so a run has a limited number of membership faults. */
+  public static final int MAX_ADDED_NODE_COUNT = 16;
+
   private final FaultContext context;
   private final Operator operator;
   private Site source;
+  private int addedNodeCount;
 
   public FaultInjector(FaultContext context) {
     this.context = context;
@@ -35,6 +40,9 @@ public final class FaultInjector {
       }
       context.sleepRandomly(0.5);
       FaultKind kind = round.removeLast();
+      if (kind == FaultKind.MEMBERSHIP && addedNodeCount == MAX_ADDED_NODE_COUNT) {
+        continue;
+      }
       operator.printProgress("Fault " + (count + 1) + ": " + kind);
       long startMicros = operator.recorder().getTimeMicros();
       injectFault(kind);
@@ -66,16 +74,25 @@ public final class FaultInjector {
       case TRUNCATED_LOG -> new NodeFaults(context).truncateLogs();
       case CORRUPT_LOG -> new NodeFaults(context).corruptLogs();
       case CORRUPT_DATA -> new NodeFaults(context).corruptDataFiles(source);
+      case EMPTY_SINK -> new DataLossFaults(context, source).emptySink();
+      case EMPTY_SOURCE -> source = new DataLossFaults(context, source).emptySource();
+      case EMPTY_MAJORITY -> source = new DataLossFaults(context, source).emptyMajority();
+      case MEMBERSHIP -> changeMembers();
       case SILENT_CUT -> new LinkFaults(context, source).cutLink(false);
       case RESET_CUT -> new LinkFaults(context, source).cutLink(true);
       case FLAPPING -> new LinkFaults(context, source).flapLink();
       case CATCH_UP_KILL -> new LinkFaults(context, source).killDuringCatchUp();
+      case BACKLOG -> new LinkFaults(context, source).writeBacklog();
       case PROMOTE -> source = new SourceFaults(context, source).promoteInSteadyState();
       case PROMOTE_CATCH_UP -> source = new SourceFaults(context, source).promoteDuringCatchUp();
       case PROMOTE_SINK_AHEAD ->
           source = new SourceFaults(context, source).promoteLaggingSink(true);
       case PROMOTE_SINK_UNREACHABLE ->
           source = new SourceFaults(context, source).promoteLaggingSink(false);
+      case PROMOTE_TWICE -> source = new SourceFaults(context, source).promoteTwice();
+      case PROMOTE_UNORDERED -> source = new SourceFaults(context, source).promoteUnordered();
+      case PROMOTE_DECLINE -> source = new SourceFaults(context, source).declineLostWrites();
+      case PROMOTE_REACHABLE -> source = new SourceFaults(context, source).promoteReachable();
       case SWITCHOVER -> source = new SourceFaults(context, source).switchSource();
     }
   }
@@ -88,6 +105,25 @@ public final class FaultInjector {
       context.deployment().killNodes(context.listNodeNames(site));
       context.sleepRandomly(0.3);
       context.deployment().startNodes(context.listNodeNames(site));
+    }
+  }
+
+  /**
+   * At the source and at one sink: adds a node, replaces it, running or dead, and removes that one.
+   */
+  private void changeMembers() throws IOException, InterruptedException {
+    LocalDeployment deployment = context.deployment();
+    for (Site site : List.of(source, context.shuffleSinks(source).getFirst())) {
+      String addedName = deployment.addNodes(site.name(), 1).getFirst().name();
+      if (operator.random().nextBoolean()) {
+        deployment.killNode(addedName);
+      }
+      String replacementName = deployment.replaceNode(addedName).name();
+      addedNodeCount += 2;
+      context.sleepRandomly(0.3);
+      deployment.removeNodes(List.of(replacementName));
+      operator.printProgress(
+          "  added %s, replaced it by %s and removed that".formatted(addedName, replacementName));
     }
   }
 }

@@ -9,6 +9,11 @@ import java.io.IOException;
 final class LinkFaults {
   private static final int FLAP_COUNT = 8;
 
+  /**
+   * These change so many keys of one partition that the source skips the backlog and repairs them.
+   */
+  private static final int BACKLOG_OPERATION_COUNT = 8000;
+
   private final FaultContext context;
   private final Operator operator;
   private final LocalDeployment deployment;
@@ -43,6 +48,20 @@ final class LinkFaults {
       deployment.healLink(site);
       context.sleepRandomly(0.2);
     }
+  }
+
+  /** Writes transactions in one partition during a long cut, and reads them during the catch-up. */
+  void writeBacklog() throws IOException, InterruptedException {
+    context.workload().setHotPartition(true);
+    context.sleepRandomly(0.3);
+    deployment.cutLink(site, true);
+    context.workload().waitForOperations(BACKLOG_OPERATION_COUNT);
+    deployment.setLink(FaultContext.SLOW_LINK_MBPS, null);
+    deployment.healLink(site);
+    context.sleepRandomly(1);
+    deployment.setLink(FaultContext.LINK_MBPS, null);
+    operator.awaitRecovery(source);
+    context.workload().setHotPartition(false);
   }
 
   /** Kills nodes during a cut, and again during the slow catch-up after it. */

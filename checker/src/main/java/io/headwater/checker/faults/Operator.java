@@ -2,25 +2,21 @@ package io.headwater.checker.faults;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.checker.history.Event;
-import io.headwater.checker.history.Operation;
 import io.headwater.checker.history.Recorder;
 import io.headwater.checker.load.Polling;
 import io.headwater.checker.load.Site;
 import io.headwater.checker.load.StatusMonitor;
-import io.headwater.checker.load.Values;
-import io.headwater.checker.load.Workload;
 import io.headwater.client.AdminClient;
-import io.headwater.client.Reply.Outcome;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Runs admin commands, and records those that change the source.
@@ -70,6 +66,11 @@ public record Operator(
             "/v1/switchover at " + from.name(),
             timeout,
             () -> requestSwitchover(client, from, to, replyLost));
+    finishHandover(to, report, startMicros);
+  }
+
+  private void finishHandover(Site to, JsonNode report, long startMicros)
+      throws IOException, InterruptedException {
     recorder.recordEvent(
         new Event.SourceChange(
             to.name(),
@@ -133,53 +134,29 @@ public record Operator(
             steadyState));
   }
 
-  /**
-   * Records that the former {@code source} streams from {@code target}, and applies its lost
-   * writes.
-   */
-  void finishRejoin(Site source, Site target, Workload workload)
-      throws IOException, InterruptedException {
-    recorder.recordEvent(new Event.Rejoin(source.name(), recorder.getTimeMicros()));
-    List<JsonNode> writes = new ArrayList<>();
-    JsonNode page = runCommand(source, "/v1/lost-writes/list", Map.of());
-    page.required("writes").forEach(writes::add);
-    while (page.has("next_cursor")) {
-      page =
-          runCommand(
-              source,
-              "/v1/lost-writes/list",
-              Map.of("cursor", page.required("next_cursor").asText()));
-      page.required("writes").forEach(writes::add);
-    }
+  /** Promotes a sink of a healthy source, which must lose no write. */
+  void promoteWithoutLoss(Site target) throws IOException, InterruptedException {
     long startMicros = recorder.getTimeMicros();
-    JsonNode report = runCommand(source, "/v1/lost-writes/apply", Map.of("yes", true));
-    long endMicros = recorder.getTimeMicros();
-    printProgress("  lost writes: " + report);
-    for (JsonNode write : writes) {
-      // The second key of a pair is recorded under the first key's name.
-      String key = write.required("key").asText().replaceAll("[{}]", "");
-      if (!workload.ownsKey(key)) {
-        continue;
-      }
-      List<byte[]> elements =
-          write
-              .required("elements_base64")
-              .valueStream()
-              .map(element -> Base64.getDecoder().decode(element.asText()))
-              .toList();
-      recorder.recordEvent(
-          new Operation(
-              target.name(),
-              "",
-              key,
-              Operation.Action.RESTORE,
-              Values.decodeState(key, elements),
-              "",
-              Outcome.UNKNOWN,
-              "",
-              "",
-              startMicros,
-              endMicros));
-    }
+    finishHandover(target, runCommand(target, "/v1/promote", Map.of("yes", true)), startMicros);
+  }
+
+  /** Records that {@code formerSource} streams from the promoted site. */
+  void recordRejoin(Site formerSource) {
+    recorder.recordEvent(new Event.Rejoin(formerSource.name(), recorder.getTimeMicros()));
+  }
+
+  /** Returns the first status of {@code site} that meets {@code condition}. */
+  JsonNode waitForStatus(Site site, Predicate<JsonNode> condition)
+      throws IOException, InterruptedException {
+    return Polling.retryUntilSuccess(
+        "the expected status of " + site.name(),
+        timeout,
+        () -> {
+          JsonNode status = monitor.recordStatus(site.adminClients().getFirst());
+          if (!condition.test(status)) {
+            throw new IOException(status.toString());
+          }
+          return status;
+        });
   }
 }

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.SourceChange.class),
   @JsonSubTypes.Type(Event.Rejoin.class),
   @JsonSubTypes.Type(Event.SinkReset.class),
+  @JsonSubTypes.Type(Event.DataLoss.class),
+  @JsonSubTypes.Type(Event.DeclinedWrite.class),
+  @JsonSubTypes.Type(Event.Conflict.class),
   @JsonSubTypes.Type(Event.LostSwitchoverReply.class),
   @JsonSubTypes.Type(Event.VerifyWithGaps.class),
   @JsonSubTypes.Type(Event.FinalPhase.class),
@@ -66,7 +69,7 @@ public interface Event {
   /**
    * A successful {@code promote} or {@code switchover} to {@code site}, with the command's times.
    *
-   * @param lossWindow null for a switchover
+   * @param lossWindow null if the change must lose nothing
    * @param partitionWindowStartsMicros the start of each partition's loss window
    * @param sourceLossMicros when the former source was killed or cut off
    * @param steadyState whether {@code site} was streaming until then
@@ -90,6 +93,15 @@ public interface Event {
    * streamed again.
    */
   record SinkReset(String site, long startMicros, long endMicros) implements Event {}
+
+  /** From the loss of all or most disks of {@code site} until it streamed again. */
+  record DataLoss(String site, long startMicros, long endMicros) implements Event {}
+
+  /** An entry of {@code lost-writes list} that the operator has not applied. */
+  record DeclinedWrite(String key, String state, long timeMicros) implements Event {}
+
+  /** {@code site} reports that an adoption has kept only part of a transaction on {@code key}. */
+  record Conflict(String site, String key) implements Event {}
 
   /** A switchover to {@code site} got no reply, and {@code status} showed that it had committed. */
   record LostSwitchoverReply(String site, long timeMicros) implements Event {}

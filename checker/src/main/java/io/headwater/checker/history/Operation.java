@@ -8,7 +8,8 @@ import java.util.List;
  *
  * <p>A <i>state</i> is the text form of a key's content: {@link #ABSENT}, a register's token, a
  * counter's number, or a list's tokens separated by commas. The two keys of a pair have one token,
- * or two separated by {@code |} if they differ. Every write has a token of its own.
+ * or two separated by {@code |} if they differ. A bank has the sorted tokens of its whole transfers
+ * and, after {@code |}, those whose amounts do not add up to 0. Every write has a token of its own.
  *
  * @param argument the written token; for {@code RESTORE}, the restored state
  * @param expected the state that {@code COMPARE_AND_SET} requires
@@ -29,6 +30,9 @@ public record Operation(
     implements Event {
   public static final String ABSENT = "";
 
+  /** Occurs only in a state that shows part of a transaction. */
+  public static final String PARTIAL_SEPARATOR = "|";
+
   /** The time to live that {@link Action#SET_EXPIRING} sets. */
   public static final long TIME_TO_LIVE_MICROS = 400_000;
 
@@ -46,6 +50,8 @@ public record Operation(
     INCREMENT,
     /** The result is the new length. */
     APPEND,
+    /** Adds the entries of one transfer to a bank. */
+    TRANSFER,
     /** An entry of {@code lost-writes list} during {@code lost-writes apply}. */
     RESTORE
   }

@@ -1,23 +1,33 @@
 package io.headwater.checker.load;
 
 import io.headwater.checker.history.KeyKind;
+import io.headwater.client.ClusterClient;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
- * Selects keys from three populations. A few contended keys of every kind expose races; each is
+ * Selects keys from four populations. A few contended keys of every kind expose races; each is
  * replaced after a fixed number of writes, which bounds lists and preserves its last write for
  * later reads. Warm registers are read often at every site for the whole run. Cold registers keep a
- * lost write or a missed delete visible for a long time.
+ * lost write or a missed delete visible for a long time. Cold banks are written so rarely that a
+ * takeover changes only some of their accounts.
  */
 final class KeySelector {
-  private static final int CONTENDED_KEY_COUNT = 10;
+  private static final int CONTENDED_KEY_COUNT = 13;
   private static final int WRITES_PER_CONTENDED_KEY = 40;
   private static final int WARM_KEY_COUNT = 64;
   private static final int COLD_KEY_COUNT = 3000;
+  private static final int COLD_BANK_COUNT = 150;
+  private static final int WRITES_PER_COLD_BANK = 30;
+
+  /** The slots below this are in one partition, for up to 256 partitions. */
+  private static final int HOT_SLOT_COUNT = 64;
+
   private static final List<KeyKind> KINDS = List.of(KeyKind.values());
 
   private final String runId;
@@ -25,6 +35,10 @@ final class KeySelector {
   private final int[] writeCounts = new int[CONTENDED_KEY_COUNT];
   private final Set<String> writtenKeys = new LinkedHashSet<>();
   private long tokenCount;
+  private long bankWriteCount;
+
+  /** While this is not empty, nearly all operations go to its keys. */
+  private List<String> hotPartitionKeys = List.of();
 
   KeySelector(String runId, SplittableRandom random) {
     this.runId = runId;
@@ -33,15 +47,36 @@ final class KeySelector {
 
   String selectKey(boolean write) {
     String key =
-        switch (random.nextInt(4)) {
-          case 0 -> KeyKind.REGISTER.formatKey(runId, "warm" + random.nextInt(WARM_KEY_COUNT));
-          case 1 -> KeyKind.REGISTER.formatKey(runId, "cold" + random.nextInt(COLD_KEY_COUNT));
-          default -> selectContendedKey(write);
-        };
+        !hotPartitionKeys.isEmpty() && random.nextInt(10) > 0
+            ? hotPartitionKeys.get(random.nextInt(hotPartitionKeys.size()))
+            : switch (random.nextInt(9)) {
+              case 0, 1 ->
+                  KeyKind.REGISTER.formatKey(runId, "warm" + random.nextInt(WARM_KEY_COUNT));
+              case 2, 3 ->
+                  KeyKind.REGISTER.formatKey(runId, "cold" + random.nextInt(COLD_KEY_COUNT));
+              case 4 -> selectColdBank(write);
+              default -> selectContendedKey(write);
+            };
     if (write) {
       writtenKeys.add(key);
     }
     return key;
+  }
+
+  /** Starts or ends a period in which new banks and pairs of one partition get the load. */
+  void setHotPartition(boolean enabled) {
+    hotPartitionKeys =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(
+                index ->
+                    (index % 3 == 0 ? KeyKind.PAIR : KeyKind.BANK)
+                        .formatKey(runId, "hot" + tokenCount + "-" + index))
+            .filter(
+                key ->
+                    ClusterClient.computeSlot(key.getBytes(StandardCharsets.UTF_8))
+                        < HOT_SLOT_COUNT)
+            .limit(enabled ? COLD_BANK_COUNT : 0)
+            .toList();
   }
 
   String createToken() {
@@ -50,6 +85,13 @@ final class KeySelector {
 
   List<String> listWrittenKeys() {
     return new ArrayList<>(writtenKeys);
+  }
+
+  private String selectColdBank(boolean write) {
+    long generation =
+        (write ? bankWriteCount++ : bankWriteCount) / (COLD_BANK_COUNT * WRITES_PER_COLD_BANK);
+    return KeyKind.BANK.formatKey(
+        runId, "cold" + random.nextInt(COLD_BANK_COUNT) + "-" + generation);
   }
 
   private String selectContendedKey(boolean write) {

@@ -53,35 +53,53 @@ final class RequestSender {
   }
 
   /** Returns whether the operation needs its connection for itself. */
-  static boolean isTransaction(String key, Action action) {
-    return KeyKind.parseKind(key) == KeyKind.PAIR
-        && (action == Action.SET || action == Action.COMPARE_AND_SET);
+  static boolean needsOwnConnection(String key, Action action) {
+    return KeyKind.parseKind(key) == KeyKind.PAIR && action == Action.COMPARE_AND_SET;
   }
 
   CompletableFuture<Operation> sendRequest() {
-    return (isTransaction(key, action)
-            ? sendTransaction()
-            : client.sendToNode(node, createCommand()))
+    return (needsOwnConnection(key, action)
+            ? sendWatchedTransaction()
+            : sendCommands(createCommands()))
         .thenApply(this::recordReply);
   }
 
-  private String[] createCommand() {
+  private List<String[]> createCommands() {
     return switch (action) {
-      case READ ->
-          switch (KeyKind.parseKind(key)) {
-            case LIST -> new String[] {"LRANGE", key, "0", "-1"};
-            case PAIR -> createMultiKeyCommand("MGET");
-            case REGISTER, EXPIRING, COUNTER -> new String[] {"GET", key};
-          };
-      case SET -> createSet(key);
+      case READ -> createRead();
+      case SET -> createWrite();
       case SET_EXPIRING ->
-          createSet(key, "PX", Long.toString(Operation.TIME_TO_LIVE_MICROS / 1000));
-      case COMPARE_AND_SET -> createSet(key, "IFEQ", Values.encodeValue(key, expected), "GET");
-      case DELETE -> createMultiKeyCommand("DEL");
-      case INCREMENT -> new String[] {"INCR", key};
-      case APPEND -> new String[] {"RPUSH", key, token};
+          listCommand(createSet(key, "PX", Long.toString(Operation.TIME_TO_LIVE_MICROS / 1000)));
+      case COMPARE_AND_SET ->
+          listCommand(createSet(key, "IFEQ", Values.encodeValue(key, expected), "GET"));
+      case DELETE -> listCommand(createMultiKeyCommand("DEL"));
+      case INCREMENT -> listCommand("INCR", key);
+      case APPEND -> listCommand("RPUSH", key, token);
+      case TRANSFER -> Banks.createTransfer(key, token);
       case RESTORE -> throw new IllegalArgumentException("action RESTORE has no client command");
     };
+  }
+
+  private List<String[]> createRead() {
+    return switch (KeyKind.parseKind(key)) {
+      case REGISTER, EXPIRING, COUNTER -> listCommand("GET", key);
+      case LIST -> listCommand("LRANGE", key, "0", "-1");
+      case HASH -> listCommand("HGETALL", key);
+      case SET -> listCommand("SMEMBERS", key);
+      case SORTED_SET -> listCommand("ZRANGE", key, "0", "-1", "WITHSCORES");
+      case PAIR -> listCommand(createMultiKeyCommand("MGET"));
+      case BANK -> Banks.createRead(key);
+    };
+  }
+
+  private List<String[]> createWrite() {
+    return Values.isCollection(KeyKind.parseKind(key))
+        ? List.of(new String[] {"DEL", key}, Values.createAddCommand(key, token))
+        : storedKeys.stream().map(this::createSet).toList();
+  }
+
+  private static List<String[]> listCommand(String... command) {
+    return List.<String[]>of(command);
   }
 
   private String[] createSet(String storedKey, String... options) {
@@ -94,10 +112,7 @@ final class RequestSender {
     return Stream.concat(Stream.of(name), storedKeys.stream()).toArray(String[]::new);
   }
 
-  private CompletableFuture<Reply> sendTransaction() {
-    if (action == Action.SET) {
-      return sendTransactionBody();
-    }
+  private CompletableFuture<Reply> sendWatchedTransaction() {
     // Each step is sent from the previous step's callback, so it uses the same connection.
     return client
         .sendToNode(node, "WATCH", key)
@@ -113,17 +128,21 @@ final class RequestSender {
                     new Reply(Outcome.NOT_APPLIED, null, read.error()));
               }
               expected = Values.decodeState(key, read.value());
-              return sendTransactionBody();
+              return sendCommands(createWrite());
             });
   }
 
-  private CompletableFuture<Reply> sendTransactionBody() {
+  /** Sends several {@code commands} as a transaction. */
+  private CompletableFuture<Reply> sendCommands(List<String[]> commands) {
+    if (commands.size() == 1) {
+      return client.sendToNode(node, commands.getFirst());
+    }
     CompletableFuture<Reply> multi = client.sendToNode(node, "MULTI");
     if (multi.isDone()) {
       return multi; // The connection has failed; a new one would run the writes without MULTI.
     }
     List<CompletableFuture<Reply>> queued = new ArrayList<>();
-    storedKeys.forEach(storedKey -> queued.add(client.sendToNode(node, createSet(storedKey))));
+    commands.forEach(command -> queued.add(client.sendToNode(node, command)));
     return client
         .sendToNode(node, "EXEC")
         .thenApply(
@@ -131,7 +150,12 @@ final class RequestSender {
               if (reply.isSuccess() && reply.value() == null) {
                 return new Reply(Outcome.NOT_APPLIED, null, "ABORTED by WATCH");
               }
-              if (reply.isSuccess() && !reply.getList().equals(List.of("OK", "OK"))) {
+              if (reply.isSuccess()
+                  && (reply.getList().size() != commands.size()
+                      || reply.getList().stream()
+                          .anyMatch(
+                              element ->
+                                  element == null || element instanceof Reply.ServerError))) {
                 return new Reply(Outcome.UNKNOWN, null, "EXEC returned " + reply.getList());
               }
               Reply first = queued.getFirst().getNow(reply);
@@ -164,12 +188,15 @@ final class RequestSender {
 
   private String decodeResult(Reply reply) {
     return switch (action) {
-      case READ -> Values.decodeState(key, reply.value());
+      case READ ->
+          KeyKind.parseKind(key) == KeyKind.BANK
+              ? Banks.decodeState(reply.getList())
+              : Values.decodeState(key, reply.value());
       case COMPARE_AND_SET ->
-          isTransaction(key, action) ? expected : Values.decodeState(key, reply.value());
+          needsOwnConnection(key, action) ? expected : Values.decodeState(key, reply.value());
       case DELETE -> Long.valueOf(0).equals(reply.value()) ? "0" : "1";
       case INCREMENT, APPEND -> String.valueOf(reply.value());
-      case SET, SET_EXPIRING, RESTORE -> ABSENT;
+      case SET, SET_EXPIRING, TRANSFER, RESTORE -> ABSENT;
     };
   }
 }

@@ -89,7 +89,7 @@ final class SiteLoad implements AutoCloseable {
     String key = keys.selectKey(write);
     String lastState = lastStates.getOrDefault(key, ABSENT);
     Action action = write ? selectWriteAction(KeyKind.parseKind(key), lastState) : Action.READ;
-    boolean transaction = RequestSender.isTransaction(key, action);
+    boolean transaction = RequestSender.needsOwnConnection(key, action);
     // Writes use both connections to a node, so that they are not all ordered by one pipeline.
     boolean replicaConnection = random.nextBoolean();
     InetSocketAddress node = selectNode(key, replicaConnection && !write);
@@ -146,7 +146,10 @@ final class SiteLoad implements AutoCloseable {
     List<InetSocketAddress> replicas =
         leaderClient.listKnownReplicas(key.getBytes(StandardCharsets.UTF_8));
     List<InetSocketAddress> candidates =
-        nodes.size() <= MAX_FULLY_REPLICATED_NODES || replicas.isEmpty() ? nodes : replicas;
+        (nodes.size() <= MAX_FULLY_REPLICATED_NODES && nodes.containsAll(replicas))
+                || replicas.isEmpty()
+            ? nodes
+            : replicas;
     return candidates.get(random.nextInt(candidates.size()));
   }
 
@@ -156,6 +159,8 @@ final class SiteLoad implements AutoCloseable {
       return Action.INCREMENT;
     } else if (kind == KeyKind.LIST) {
       return Action.APPEND;
+    } else if (kind == KeyKind.BANK) {
+      return Action.TRANSFER;
     } else if (choice < 2) {
       return Action.DELETE;
     } else if (choice < 5 && (kind == KeyKind.PAIR || !lastState.isEmpty())) {
@@ -166,7 +171,7 @@ final class SiteLoad implements AutoCloseable {
 
   private void finishOperation(Target target, Operation operation) {
     requestCounts.computeIfPresent(target, (_, count) -> count == 1 ? null : count - 1);
-    if (RequestSender.isTransaction(operation.key(), operation.action())) {
+    if (RequestSender.needsOwnConnection(operation.key(), operation.action())) {
       nodesInTransaction.remove(target.node());
     }
     if (operation.hasAcknowledgedWrite()) {

@@ -35,6 +35,7 @@ public final class Workload implements AutoCloseable {
   private final String runId;
   private final KeySelector keys;
   private final Future<?> ticker;
+  private final int rate;
   private double operationCredit;
 
   /**
@@ -43,6 +44,7 @@ public final class Workload implements AutoCloseable {
    */
   public Workload(List<Site> sites, Recorder recorder, long seed, int rate) {
     this.recorder = recorder;
+    this.rate = rate;
     runId = "check" + Long.toString(recorder.getTimeMicros(), Character.MAX_RADIX);
     var random = new SplittableRandom(seed);
     keys = new KeySelector(runId, random.split());
@@ -56,6 +58,16 @@ public final class Workload implements AutoCloseable {
   /** Returns whether {@code key} belongs to this run rather than to another client. */
   public boolean ownsKey(String key) {
     return key.startsWith(runId + ":");
+  }
+
+  /** Starts or ends a period in which nearly all operations are transactions in one partition. */
+  public void setHotPartition(boolean enabled) {
+    eventLoop.execute(() -> keys.setHotPartition(enabled));
+  }
+
+  /** Sleeps for the time in which each site gets {@code operationCount} operations. */
+  public void waitForOperations(int operationCount) throws InterruptedException {
+    Thread.sleep(operationCount * 1000L / rate);
   }
 
   /** Stops the load and waits until every operation has a reply or has timed out. */

@@ -39,6 +39,9 @@ public record CheckReport(
           new MonotonicSinkReads(),
           new LossWithinReportedWindow(),
           new NothingInventedOrReordered(),
+          new AtomicTransactions(),
+          new NoAnswerWithoutData(),
+          new DeclinedWritesStayLost(),
           new SourceAvailability(),
           new LagNeverUnderstated(),
           new Recovery());

@@ -9,7 +9,7 @@ import io.headwater.checker.history.Operation;
 final class Durability implements Checker {
   @Override
   public void checkHistory(IndexedHistory history, Findings findings) {
-    for (KeyHistory key : history.keys()) {
+    for (KeyHistory key : history.listOrderedKeys()) {
       for (Operation read : key.listSuccessfulReads()) {
         int segment = history.timeline().findSourceSegment(read);
         if (segment >= 0) {

@@ -1,6 +1,7 @@
 package io.headwater.checker.promises;
 
 import io.headwater.checker.history.History;
+import io.headwater.checker.history.KeyKind;
 import io.headwater.checker.history.Operation;
 import java.util.List;
 import java.util.TreeMap;
@@ -21,6 +22,11 @@ record IndexedHistory(History history, Timeline timeline, List<KeyHistory> keys)
                 operations ->
                     new KeyHistory(operations, timeline, history.header().clockToleranceMicros()))
             .toList());
+  }
+
+  /** Returns the keys whose state identifies their last write, which a bank's does not. */
+  List<KeyHistory> listOrderedKeys() {
+    return keys.stream().filter(key -> key.getKind() != KeyKind.BANK).toList();
   }
 
   long getClockToleranceMicros() {

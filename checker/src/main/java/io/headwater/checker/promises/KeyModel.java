@@ -75,8 +75,10 @@ record KeyModel(String value, long minExpiryMicros, long maxExpiryMicros) {
                         .equals(Integer.toString(Operation.splitState(next).size()));
         yield legal ? createPersistent(next) : null;
       }
-      // The source cannot tell an absent key from one that was created and deleted again.
-      case RESTORE -> value.isEmpty() ? createPersistent(INHERITED) : null;
+      // A lost write never replaces a write or delete of the new source, and an inherited value
+      // permits any read.
+      case RESTORE -> null;
+      case TRANSFER -> throw new IllegalArgumentException("action TRANSFER has no model");
     };
   }
 

@@ -29,7 +29,7 @@ final class LagNeverUnderstated implements Checker {
             .toList();
     Map<Subject, NavigableMap<Long, Claim>> claims = collectClaims(history, samples);
     List<Event.SinkReset> resets = history.history().listEvents(Event.SinkReset.class);
-    for (KeyHistory key : history.keys()) {
+    for (KeyHistory key : history.listOrderedKeys()) {
       for (Operation read : key.listSuccessfulReads()) {
         claims.forEach(
             (subject, claimsByTime) -> {

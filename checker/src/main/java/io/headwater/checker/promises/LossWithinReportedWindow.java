@@ -20,7 +20,7 @@ final class LossWithinReportedWindow implements Checker {
   @Override
   public void checkHistory(IndexedHistory history, Findings findings) {
     List<Event.SourceChange> promotions = history.timeline().getPromotions();
-    for (KeyHistory key : history.keys()) {
+    for (KeyHistory key : history.listOrderedKeys()) {
       for (Operation read : key.listSuccessfulReads()) {
         // A write of an earlier segment must have been outside the windows of all later promotions.
         long windowStartMicros = Timeline.MAX_MICROS;

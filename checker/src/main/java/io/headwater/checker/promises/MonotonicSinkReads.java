@@ -27,7 +27,7 @@ final class MonotonicSinkReads implements Checker {
   @Override
   public void checkHistory(IndexedHistory history, Findings findings) {
     List<Timeline.Demotion> demotions = history.timeline().getDemotions();
-    for (KeyHistory key : history.keys()) {
+    for (KeyHistory key : history.listOrderedKeys()) {
       key.listSuccessfulReads().stream()
           .collect(
               Collectors.groupingBy(

@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 final class SourceLinearizability implements Checker {
   @Override
   public void checkHistory(IndexedHistory history, Findings findings) {
-    for (KeyHistory key : history.keys()) {
+    for (KeyHistory key : history.listOrderedKeys()) {
       key.getOperations().stream()
           .filter(operation -> operation.hasSucceeded() || operation.mayHaveWritten())
           .collect(Collectors.groupingBy(history.timeline()::findSourceSegment))

@@ -63,14 +63,18 @@ final class Timeline {
               change.endMicros()));
     }
     for (Event.SinkReset reset : history.listEvents(Event.SinkReset.class)) {
-      int segment =
-          (int)
-              promotions.stream()
-                  .filter(change -> change.startMicros() < reset.startMicros())
-                  .count();
       demotions.add(
-          new Demotion(reset.site(), segment - 1, reset.startMicros(), reset.endMicros()));
+          new Demotion(
+              reset.site(),
+              findSegmentAt(reset.startMicros()) - 1,
+              reset.startMicros(),
+              reset.endMicros()));
     }
+  }
+
+  /** Returns the last segment whose promotion began before {@code timeMicros}. */
+  int findSegmentAt(long timeMicros) {
+    return (int) promotions.stream().filter(change -> change.startMicros() < timeMicros).count();
   }
 
   static long createPosition(int segment, long timeMicros) {

@@ -8,6 +8,7 @@ import static io.headwater.checker.history.Operation.Action.SET_EXPIRING;
 import static io.headwater.checker.promises.HistoryBuilder.toMicros;
 
 import io.headwater.checker.history.Event;
+import io.headwater.checker.history.Operation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -181,6 +182,72 @@ final class CheckersTest {
         .assertAccepted(checker)
         .addRead("b", 20, "x,y")
         .assertRejected(checker, "the order of");
+  }
+
+  @Test
+  void rejectsPartOfATransactionUnlessTwoSourcesWroteItAndItIsReported() {
+    var checker = new AtomicTransactions();
+    var conflict = new Event.Conflict("b", "run:pair:0");
+    new HistoryBuilder("bank")
+        .addRead("b", 20, "x,y")
+        .assertAccepted(checker)
+        .addRead("b", 30, "x,y|z")
+        .assertRejected(checker, "part of a transaction");
+    var history =
+        new HistoryBuilder("pair")
+            .addSet("a", 1, "x")
+            .addPromotion(10, 0)
+            .addSet("b", 30, "y")
+            .addRead("b", 40, "x|y");
+    history.assertRejected(checker, "no reported conflict");
+    history
+        .addEvent(conflict)
+        .assertAccepted(checker)
+        .addRead("b", 20, "x|")
+        .assertRejected(checker, "part of a transaction");
+  }
+
+  @Test
+  void rejectsAnAnswerOfAnEmptiedSite() {
+    var checker = new NoAnswerWithoutData();
+    createTwoWrites()
+        .addEvent(new Event.DataLoss("b", toMicros(20), toMicros(90)))
+        .addRead("b", 40, "y")
+        .assertAccepted(checker)
+        .addRead("b", 30, "x")
+        .assertRejected(checker, "misses");
+    createTwoWrites()
+        .addEvent(new Event.DataLoss("a", toMicros(20), toMicros(90)))
+        .addPromotion(30, 5)
+        .addRead("a", 50, "x")
+        .assertAccepted(checker)
+        .addRead("a", 40, "")
+        .assertRejected(checker, "misses");
+  }
+
+  @Test
+  void rejectsADeclinedWriteThatAppearsLater() {
+    var checker = new DeclinedWritesStayLost();
+    createTwoWrites()
+        .addPromotion(20, 5)
+        .addEvent(new Event.DeclinedWrite("run:register:0", "y", toMicros(30)))
+        .addRead("b", 40, "x")
+        .assertAccepted(checker)
+        .addRead("b", 50, "y")
+        .assertRejected(checker, "DeclinedWrite");
+  }
+
+  @Test
+  void rejectsALostWriteThatUndoesADelete() {
+    var checker = new SourceLinearizability();
+    new HistoryBuilder("register")
+        .addSet("a", 1, "x")
+        .addPromotion(10, 0)
+        .addOperation("b", 30, 31, Operation.Action.RESTORE, "x", "", null)
+        .addRead("b", 40, "x")
+        .assertAccepted(checker)
+        .addOperation("b", 20, 21, DELETE, "", "", "0")
+        .assertRejected(checker, "no linearization");
   }
 
   @Test
