@@ -61,7 +61,7 @@ final class AtomicTransactions {
         .map(key -> key.bank)
         .filter(Objects::nonNull)
         .distinct()
-        .filter(bank -> !bank.unchecked && !bank.validSums.contains(bank.computeSum(log.site)))
+        .filter(bank -> !bank.validSums.contains(bank.computeSum(log.site)))
         .forEach(
             bank ->
                 checkNewSum(
@@ -92,12 +92,7 @@ final class AtomicTransactions {
           !adoptedWrites.isEmpty()
               ? "an adoption without a concurrent write"
               : repeatedWrites.isEmpty() ? "replication" : "lost-writes apply";
-      bank.unchecked =
-          !(cause.equals("replication") ? OpenFault.PARTIAL_REPAIR : OpenFault.PARTIAL_LOST_WRITES)
-              .isChecked();
-      if (!bank.unchecked) {
-        reportViolation("after " + cause + ", " + description);
-      }
+      reportViolation("after " + cause + ", " + description);
     }
     bank.validSums.add(sum);
   }
@@ -124,7 +119,7 @@ final class AtomicTransactions {
 
   private void checkReadSum(ClientOperation operation) {
     Bank bank = operation.keys.getFirst().bank;
-    if (bank == null || bank.unchecked || !operation.keys.equals(bank.accounts)) {
+    if (bank == null || !operation.keys.equals(bank.accounts)) {
       return;
     }
     history.log.countEvent("sums read");
@@ -158,9 +153,7 @@ final class AtomicTransactions {
   void checkFinalState() {
     earlyReads.forEach(this::checkReadSum);
     for (Conflict conflict : unreportedConflicts) {
-      if (OpenFault.PARTIAL_LOST_WRITES.isChecked() && !conflict.keys.getFirst().bank.unchecked) {
-        reportViolation("no conflict was reported although, " + conflict.description);
-      }
+      reportViolation("no conflict was reported although, " + conflict.description);
     }
   }
 

@@ -15,9 +15,6 @@ final class Bank {
   /** 0, and each sum that a conflict has left at a source. */
   final Set<Long> validSums = new TreeSet<>(List.of(0L));
 
-  /** Whether an {@link OpenFault} has changed the sum. */
-  boolean unchecked;
-
   Bank(List<KeyHistory> accounts) {
     this.accounts = accounts;
   }

@@ -104,6 +104,17 @@ final class Clients {
     }
   }
 
+  /** Reads {@code key}, or its bank, at every running node of {@code site} while the load runs. */
+  void readAtAllNodes(Site site, KeyHistory key) {
+    site.nodes.stream()
+        .filter(node -> loadRunning && node.isRunning())
+        .forEach(node -> submitRead(node, key));
+  }
+
+  private void submitRead(SiteNode node, KeyHistory key) {
+    submitOperation(node, Kind.READ, key.bank != null ? key.bank.accounts : List.of(key));
+  }
+
   private void repeatAction(int ratePerSecond, Runnable action) {
     deployment.simulator.scheduleAfterNanos(
         (long) (random.nextExponential() * 1e9 / ratePerSecond),
@@ -156,8 +167,7 @@ final class Clients {
             random, RunParameters.pickElement(random, deployment.sites).nodes);
     if (node.isRunning()) {
       NoAnswerWithoutData.checkReadiness(node, history);
-      KeyHistory key = pickKey(random.nextInt(deployment.parameters.partitionCount()));
-      submitOperation(node, Kind.READ, key.bank == null ? List.of(key) : key.bank.accounts);
+      submitRead(node, pickKey(random.nextInt(deployment.parameters.partitionCount())));
     }
   }
 

@@ -94,6 +94,10 @@ final class CommitHistory {
     }
   }
 
+  KeyHistory getKey(Key key) {
+    return keys.get(key);
+  }
+
   PartitionLog getLog(Site site, int partition) {
     return partitions.get(partition).logs.get(site.index);
   }
@@ -201,6 +205,7 @@ final class CommitHistory {
       PartitionLog partitionLog, AppliedHeader header, StoredReplicationState replication) {
     PartitionState state = header.state();
     if (state.role() == Role.SOURCE) {
+      partitionLog.sourcePeriod += partitionLog.role == Role.SINK ? 1 : 0;
       partitions
           .get(partitionLog.partition)
           .epochs

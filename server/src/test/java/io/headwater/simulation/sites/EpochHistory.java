@@ -11,6 +11,9 @@ final class EpochHistory {
   final PartitionLog source;
   final Version start;
 
+  /** The source's {@link PartitionLog#sourcePeriod}. */
+  final int sourcePeriod;
+
   /** Whether the source has lost its disks since it started this epoch. */
   boolean sourceDataLost;
 
@@ -26,6 +29,7 @@ final class EpochHistory {
   EpochHistory(PartitionLog source, Version start) {
     this.source = source;
     this.start = start;
+    this.sourcePeriod = source.sourcePeriod;
     this.previousEpochs = List.of(source.replication.epoch(), source.position.epoch());
     long knownEpoch = source.replication.epoch();
     this.passesEpochs =
@@ -38,6 +42,7 @@ final class EpochHistory {
   /** Returns whether the loss window of this epoch must cover the writes of {@code epoch}. */
   boolean coversEpoch(long epoch) {
     return previousEpochs.contains(epoch)
+        || (epoch < start.epoch() && Epochs.getNumber(epoch) == Epochs.getNumber(start.epoch()))
         || (passesEpochs && epoch > previousEpochs.getFirst() && epoch < start.epoch());
   }
 

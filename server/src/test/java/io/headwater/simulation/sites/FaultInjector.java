@@ -6,6 +6,7 @@ import io.headwater.simulation.SimulatedDisk;
 import io.headwater.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -47,6 +48,7 @@ final class FaultInjector {
     FULLSYNC,
     SWITCHOVER,
     PROMOTION,
+    FORCED_PROMOTION,
     SIMULTANEOUS_PROMOTIONS,
     UNORDERED_PROMOTIONS,
     SOURCE_LOSS,
@@ -78,11 +80,13 @@ final class FaultInjector {
     for (Fault fault : Fault.values()) {
       if (random.nextDouble()
           < switch (fault) {
-            case BACKLOG, SINK_RESET -> 0.06;
+            case SINK_RESET -> 0.06;
+            case BACKLOG -> 0.1;
             case MAJORITY_DISK_LOSS, SITE_DISK_LOSS, NODE_ADD, NODE_REPLACE -> share / 2;
             default -> share;
           }) {
-        faults.add(fault);
+        // A run writes at most one backlog, so its weight only makes that one likely.
+        faults.addAll(Collections.nCopies(fault == Fault.BACKLOG ? 4 : 1, fault));
       }
     }
     if (random.nextInt(3) == 0) {
@@ -186,6 +190,9 @@ final class FaultInjector {
         var _ = deployment.operator.switchSource(source, sink);
       }
       case PROMOTION -> promoteSite(random.nextInt(4) == 0 ? site : sink);
+      case FORCED_PROMOTION -> {
+        var _ = deployment.operator.forcePromotion(site, pickAboveEpoch());
+      }
       case SIMULTANEOUS_PROMOTIONS -> deployment.getOtherSites(source).forEach(this::promoteSite);
       case UNORDERED_PROMOTIONS -> promoteBothSinks(source, sink);
       case LOST_WRITES_APPLY -> {
@@ -284,11 +291,15 @@ final class FaultInjector {
   }
 
   private void promoteSite(Site site) {
+    var _ = deployment.operator.promoteSite(site, pickAboveEpoch());
+  }
+
+  private int pickAboveEpoch() {
     int highestNumber =
         deployment.history.partitions.getFirst().epochs.keySet().stream()
             .mapToInt(Epochs::getNumber)
             .max()
             .orElse(0);
-    var _ = deployment.operator.promoteSite(site, random.nextInt(3) == 0 ? highestNumber : 0);
+    return random.nextInt(3) == 0 ? highestNumber : 0;
   }
 }

@@ -64,8 +64,7 @@ final class FollowedSourceWins {
         epoch != next.firstEpoch
             && history.partitions.get(log.partition).logs.stream()
                 .anyMatch(other -> other.site.resetRequested);
-    if (OpenFault.UNORDERED_PROMOTIONS.isChecked()
-        && previous.acceptedRivals != null
+    if (previous.acceptedRivals != null
         && !previous.acceptedRivals.contains(next)
         && !raisedByOperator) {
       history.log.reportViolation(

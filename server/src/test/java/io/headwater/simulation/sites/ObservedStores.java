@@ -38,7 +38,7 @@ final class ObservedStores {
             return observePartition(
                 deployment.storeDecorator.apply(opened),
                 deployment.history.getLog(site, (int) arguments[0]),
-                deployment.history);
+                deployment);
           }
           return result;
         });
@@ -56,23 +56,23 @@ final class ObservedStores {
   }
 
   private static PartitionStore observePartition(
-      PartitionStore store, PartitionLog log, CommitHistory history) {
+      PartitionStore store, PartitionLog log, Deployment deployment) {
     return decorate(
         PartitionStore.class,
         store,
         (methodName, _, proceed) -> {
           if (methodName.equals("finishImport")) {
-            history.log.countEvent("Raft snapshots installed");
+            deployment.log.countEvent("Raft snapshots installed");
           }
           Object result = proceed.get();
           return result instanceof StoreBatch batch
-              ? observeBatch(batch, store, log, history)
+              ? observeBatch(batch, store, log, deployment)
               : result;
         });
   }
 
   private static StoreBatch observeBatch(
-      StoreBatch batch, PartitionStore store, PartitionLog log, CommitHistory history) {
+      StoreBatch batch, PartitionStore store, PartitionLog log, Deployment deployment) {
     long startIndex = AppliedHeader.loadHeader(store).index();
     List<CommitHistory.KeyChange> changes = new ArrayList<>();
     List<CommitHistory.KeyChange> recorded = listPublishedChanges(store);
@@ -86,20 +86,25 @@ final class ObservedStores {
                 changes.add(
                     new CommitHistory.KeyChange((Key) arguments[0], (KeyState) arguments[2]));
             case "commit" -> {
-              changes.addAll(listPublishedChanges(store));
+              boolean publishing = changes.addAll(listPublishedChanges(store));
               assertThat(changes.subList(0, recorded.size()))
                   .map(DurableLinearizableSource::hashChange)
                   .isEqualTo(recorded.stream().map(DurableLinearizableSource::hashChange).toList());
-              history.recordBatch(
+              deployment.history.recordBatch(
                   log,
                   startIndex,
                   changes.subList(recorded.size(), changes.size()),
                   AppliedHeader.loadHeader(store),
                   store.getTombstoneBytes());
+              if (publishing) {
+                // Random reads would rarely fall between a publication and the last move.
+                deployment.clients.readAtAllNodes(
+                    log.site, deployment.history.getKey(changes.getLast().key()));
+              }
             }
             case "deleteRow" -> {
               if (arguments[0] == Table.STAGED_CHANGES) {
-                history.log.countEvent("published staged changes");
+                deployment.log.countEvent("published staged changes");
               }
             }
             case "putRow" -> {

@@ -6,11 +6,7 @@ package io.headwater.simulation.sites;
  */
 enum OpenFault {
   EMPTY_SINK_ANSWERS(1),
-  EMPTY_SOURCE_ANSWERS(2),
-  UNORDERED_PROMOTIONS(3),
-  PARTIAL_REPAIR(4),
-  PARTIAL_LOST_WRITES(5),
-  LOSSY_PROMOTION(6);
+  EMPTY_SOURCE_ANSWERS(2);
 
   private final boolean checked;
 

@@ -148,8 +148,7 @@ final class Operator {
   CompletableFuture<ReplicationControl.ApplyResult> applyLostWrites(Site site, boolean overwrite) {
     deployment.log.traceEvent(
         () -> "apply the lost writes of " + site + ", overwrite=" + overwrite);
-    deployment.history.lostWrites.applyRequested = true;
-    deployment.history.lostWrites.overwriteRequested |= overwrite;
+    deployment.history.lostWrites.recordRequest(site, overwrite);
     return submitCommand(
         site,
         operations -> operations.getLostWrites().applyWrites(WriteSelection.DEFAULT, overwrite));

@@ -6,6 +6,7 @@ import io.headwater.record.Version;
 import io.headwater.replication.StoredReplicationState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.BitSet;
 
 /** What the replicas of one partition at one site have applied. */
 final class PartitionLog {
@@ -30,6 +31,12 @@ final class PartitionLog {
 
   /** The epoch of {@link #position} when the site last lost its data. */
   long lostEpoch;
+
+  /** How often the partition has become the source while it had no unreplicated writes. */
+  int sourcePeriod;
+
+  /** The values of {@link #sourcePeriod} at which an operator has run {@code lost-writes apply}. */
+  final BitSet appliedPeriods = new BitSet();
 
   long maxQueueRowBytes;
 

@@ -4,8 +4,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * A source repeats a write only after {@code lost-writes apply}. Without {@code --overwrite}, that
- * never replaces a newer write or delete of a client, a delete of an absent key included.
+ * A source repeats a write only if its site ran {@code lost-writes apply} before it was the source
+ * again. Without {@code --overwrite}, that never replaces a newer write or delete of a client, a
+ * delete of an absent key included.
  */
 final class SafeLostWriteRecovery {
   boolean applyRequested;
@@ -15,6 +16,15 @@ final class SafeLostWriteRecovery {
 
   SafeLostWriteRecovery(CommitHistory history) {
     this.history = history;
+  }
+
+  void recordRequest(Site site, boolean overwrite) {
+    applyRequested = true;
+    overwriteRequested |= overwrite;
+    for (CommitHistory.Partition partition : history.partitions) {
+      PartitionLog log = partition.logs.get(site.index);
+      log.appliedPeriods.set(log.sourcePeriod);
+    }
   }
 
   /**
@@ -36,19 +46,29 @@ final class SafeLostWriteRecovery {
     }
     history.log.countEvent("lost writes repeated");
     write.repeated = true;
-    if (OpenFault.PARTIAL_LOST_WRITES.isChecked()
-        && !overwriteRequested
+    if (candidates.stream().noneMatch(this::wasRequested)) {
+      history.log.reportViolation(
+          SafeLostWriteRecovery.class,
+          "the declined %s was repeated as %s".formatted(candidates.getLast(), write));
+    }
+    if (!overwriteRequested
         && !Arrays.equals(write.record, write.key.getRecord(write.site))
         && candidates.stream().allMatch(lost -> hasNewerChange(write.site, lost))) {
       history.log.reportViolation(
           SafeLostWriteRecovery.class,
-          "%s repeats %s over a client's newer %s"
+          "the change %s repeats %s over a client's newer %s"
               .formatted(
                   write,
                   candidates.getLast(),
                   Values.describeRecord(write.key.getRecord(write.site))));
     }
     return true;
+  }
+
+  private boolean wasRequested(SourceWrite lost) {
+    EpochHistory epoch =
+        history.partitions.get(lost.key.partition).epochs.get(lost.version.epoch());
+    return epoch.source.appliedPeriods.get(epoch.sourcePeriod);
   }
 
   /** A change is newer if it has a higher version, or if {@code source} made it later. */

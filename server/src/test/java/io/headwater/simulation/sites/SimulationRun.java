@@ -33,7 +33,14 @@ final class SimulationRun {
       writeAllKeys();
     }
     // Most runs start their faults after the first fullsync; the others disturb it.
-    deployment.runFor(Duration.ofMillis(random.nextInt(5) == 0 ? random.nextInt(1000) : 1800));
+    if (random.nextInt(5) == 0) {
+      deployment.runFor(Duration.ofMillis(random.nextInt(3000)));
+    } else {
+      boolean _ =
+          deployment.tryRunUntil(
+              () -> deployment.sites.stream().allMatch(deployment.history::hasData),
+              Duration.ofSeconds(10));
+    }
     var injector = new FaultInjector(deployment, faults);
     int meanGapMillis = RunParameters.pickElement(random, List.of(250, 600, 1200));
     long endNanos =
@@ -47,7 +54,7 @@ final class SimulationRun {
     injector.repairFaults();
     deployment.log.traceEvent(() -> "all faults have ended");
     var convergence = new Convergence(deployment);
-    if (random.nextInt(5) == 0 && OpenFault.LOSSY_PROMOTION.isChecked()) {
+    if (random.nextInt(5) == 0) {
       LosslessHandover.checkHandover(deployment, convergence.waitUntilStreaming());
     }
     convergence.checkConvergence();

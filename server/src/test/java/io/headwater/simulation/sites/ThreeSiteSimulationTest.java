@@ -33,6 +33,12 @@ final class ThreeSiteSimulationTest {
             "sink resets",
             "Raft snapshots installed",
             "lost writes exported",
+            "lost writes repeated",
+            "adoptions with a conflict",
+            "sums read",
+            "nodes added",
+            "nodes removed",
+            "handovers without a fault",
             "switchovers",
             "power losses during a sync");
   }

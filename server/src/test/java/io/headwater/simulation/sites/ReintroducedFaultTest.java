@@ -1,0 +1,90 @@
+package io.headwater.simulation.sites;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.lang.classfile.CodeBuilder;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Random seeds, not scripts, find each fault of release 0.1.0 when one method brings it back. */
+final class ReintroducedFaultTest {
+  private static final int MAX_SEED_COUNT = 1000;
+
+  @Test
+  void findsARepairThatShowsPartOfATransaction() throws ReflectiveOperationException {
+    assertFound(
+        "AtomicTransactions: after replication",
+        new MethodReplacingLoader(
+            "replication.StagingArea", "isStagingRequired", code -> code.iconst_0().ireturn()));
+  }
+
+  @Test
+  void findsAFollowedSourceThatATieBreakDemotes() throws ReflectiveOperationException {
+    assertFound(
+        "FollowedSourceWins:",
+        new MethodReplacingLoader(
+            "replication.protocol.EpochClaim", "isFollowed", code -> code.iconst_1().ireturn()));
+  }
+
+  @Test
+  void findsALostTransactionThatIsAppliedInPart() throws ReflectiveOperationException {
+    assertFound(
+        "AtomicTransactions: after lost-writes apply",
+        new MethodReplacingLoader(
+            "replication.RestorePage", "isSameGroup", code -> code.iconst_0().ireturn()));
+  }
+
+  @Test
+  void findsALostWriteThatUndoesADelete() throws ReflectiveOperationException {
+    assertFound(
+        "SafeLostWriteRecovery: the change",
+        new MethodReplacingLoader(
+            "replication.MissedRemovals", "recordRemoval", CodeBuilder::return_));
+  }
+
+  @Test
+  void findsADeclinedWriteThatIsAppliedLater() throws ReflectiveOperationException {
+    assertFound(
+        "SafeLostWriteRecovery: the declined",
+        new MethodReplacingLoader(
+            "replication.LostWriteRequests", "isApplicable", code -> code.iconst_1().ireturn()));
+  }
+
+  @Test
+  void findsAnUnreportedConflict() throws ReflectiveOperationException {
+    assertFound(
+        "AtomicTransactions: no conflict was reported",
+        new MethodReplacingLoader(
+            "replication.OfferPublisher", "isConflict", code -> code.iconst_0().ireturn()));
+  }
+
+  static void runSeed(long seed) {
+    new SimulationRun(seed, false).runSimulation();
+  }
+
+  /** Asserts that a seed which passes on the real classes fails with {@code messagePrefix}. */
+  private static void assertFound(String messagePrefix, MethodReplacingLoader loader)
+      throws ReflectiveOperationException {
+    Method runFaultySeed =
+        loader
+            .loadClass(ReintroducedFaultTest.class.getName())
+            .getDeclaredMethod("runSeed", long.class);
+    runFaultySeed.setAccessible(true);
+    OptionalLong failingSeed =
+        LongStream.range(0, MAX_SEED_COUNT)
+            .filter(
+                seed ->
+                    catchThrowable(() -> runFaultySeed.invoke(null, seed))
+                            instanceof InvocationTargetException failure
+                        && String.valueOf(failure.getCause().getMessage())
+                            .startsWith(messagePrefix))
+            .findFirst();
+    assertThat(loader.getReplacedCount()).as("replaced methods").isEqualTo(1);
+    assertThat(failingSeed).as("a seed that fails with %s", messagePrefix).isPresent();
+    runSeed(failingSeed.getAsLong());
+  }
+}
