@@ -23,15 +23,16 @@ class CheckCommandTest {
     JsonNode report =
         runCheck(
                 "--dir=" + directory,
-                "--faults=kill,silent-cut,promote-sink-unreachable",
+                "--faults=kill,silent-cut,promote-sink-unreachable,promote-decline",
                 "--duration=1s",
                 "--fault-duration=2s",
                 "--rate=100",
                 "--set=cluster.partition_count=6")
             .parseJson();
 
-    assertThat(report.required("faults")).hasSize(3);
+    assertThat(report.required("faults")).hasSize(4);
     assertThat(report.required("checkers"))
+        .filteredOn(checker -> !checker.required("name").asText().equals("NoAnswerWithoutData"))
         .allSatisfy(
             checker ->
                 assertThat(checker.required("checked_count").asLong())

@@ -14,7 +14,10 @@ final class BoundedResources {
 
   static void checkQueue(
       PartitionLog log, PartitionState state, RunParameters parameters, RunLog runLog) {
-    long maxBytes = parameters.queueMaxBytes();
+    // The bound is a node's, and with added nodes the fullest one has fewer replicas to share it.
+    int replicaCount =
+        Math.ceilDiv(parameters.partitionCount() * log.site.initialNodeCount, log.site.nextNodeId);
+    long maxBytes = parameters.queueMaxBytes() * parameters.partitionCount() / replicaCount;
     long inFlightBytes = ROWS_BEFORE_TRIM * (log.maxQueueRowBytes + ROW_OVERHEAD_BYTES);
     if (state.getQueueBytes() > Math.max(maxBytes, maxBytes * 3 / 4 + inFlightBytes)) {
       runLog.reportViolation(

@@ -3,6 +3,7 @@ package io.headwater.simulation.sites;
 import io.headwater.cluster.MembershipOperations;
 import io.headwater.cluster.SiteStatus;
 import io.headwater.partition.Role;
+import io.headwater.record.Key;
 import io.headwater.replication.ReplicationStatus.State;
 import io.headwater.replication.UnresolvedWrite;
 import io.headwater.simulation.sites.ClientOperation.Kind;
@@ -60,6 +61,7 @@ final class Convergence {
       history.transactions.recordReportedConflicts(
           site, deployment.operator.listWrites(site, UnresolvedWrite.Kind.CONFLICT));
       if (!exported.isEmpty() && !site.equals(source) && deployment.random.nextBoolean()) {
+        deleteAbsentKeys(source, exported);
         deployment
             .operator
             .awaitResult(
@@ -71,6 +73,18 @@ final class Convergence {
     history.transactions.checkFinalState();
     BoundedResources.checkIdleSnapshots(deployment);
     deployment.log.throwIfViolated();
+  }
+
+  /** Gives {@code lost-writes apply} deletes to preserve that change nothing at the source. */
+  private void deleteAbsentKeys(Site source, List<UnresolvedWrite> lostWrites) {
+    for (UnresolvedWrite write : lostWrites) {
+      KeyHistory key = history.getKey(new Key(write.key()));
+      SiteNode leader = source.findLeader(key.partition, deployment.random);
+      if (leader != null && key.getRecord(source) == null && deployment.random.nextBoolean()) {
+        deployment.clients.submitOperation(leader, Kind.DELETE_IF_EMPTY, List.of(key));
+      }
+    }
+    deployment.runFor(POLL_INTERVAL);
   }
 
   /** Returns the source once all sites report that every sink streams in its epoch. */
