@@ -21,12 +21,15 @@ final class DataLossFaults {
     deployment = context.deployment();
   }
 
-  /** Empties a sink during a cut, and refills it over a link that is slow at first. */
-  void emptySink() throws IOException, InterruptedException {
+  /**
+   * Empties a sink, or all but a stale survivor, during a cut, and refills it over a link that is
+   * slow at first.
+   */
+  void emptySink(boolean hasSurvivor) throws IOException, InterruptedException {
     Site sink = context.shuffleSinks(source).getFirst();
     operator.printProgress("  site " + sink.name());
     deployment.cutLink(sink.name(), true);
-    long lossMicros = emptySite(sink);
+    long lossMicros = hasSurvivor ? emptyMajority(sink) : emptySite(sink);
     deployment.setLink(FaultContext.SLOW_LINK_MBPS, null);
     deployment.healLink(sink.name());
     context.sleepRandomly(0.7);
@@ -47,8 +50,14 @@ final class DataLossFaults {
    * Empties all nodes of the source but one, which has missed writes. The operator then empties
    * that one too and promotes a sink, which this returns.
    */
-  Site emptyMajority() throws IOException, InterruptedException {
-    List<String> names = operator.shuffleList(context.listNodeNames(source));
+  Site emptySourceMajority() throws IOException, InterruptedException {
+    long lossMicros = emptyMajority(source);
+    long _ = emptySite(source);
+    return replaceSource(lossMicros);
+  }
+
+  private long emptyMajority(Site site) throws IOException, InterruptedException {
+    List<String> names = operator.shuffleList(context.listNodeNames(site));
     String survivor = names.removeLast();
     operator.printProgress("  survivor " + survivor);
     deployment.killNode(survivor);
@@ -57,9 +66,8 @@ final class DataLossFaults {
     // This start deletes the high-water marks of the missing directories, as a reboot does.
     deployment.startNode(survivor);
     deployment.startNodes(names);
-    requireNotReady(source);
-    var _ = emptySite(source);
-    return replaceSource(lossMicros);
+    requireNotReady(site);
+    return lossMicros;
   }
 
   private Site replaceSource(long lossMicros) throws IOException, InterruptedException {

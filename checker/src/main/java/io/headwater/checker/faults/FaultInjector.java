@@ -74,9 +74,11 @@ public final class FaultInjector {
       case TRUNCATED_LOG -> new NodeFaults(context).truncateLogs();
       case CORRUPT_LOG -> new NodeFaults(context).corruptLogs();
       case CORRUPT_DATA -> new NodeFaults(context).corruptDataFiles(source);
-      case EMPTY_SINK -> new DataLossFaults(context, source).emptySink();
+      case EMPTY_SINK -> new DataLossFaults(context, source).emptySink(false);
       case EMPTY_SOURCE -> source = new DataLossFaults(context, source).emptySource();
-      case EMPTY_MAJORITY -> source = new DataLossFaults(context, source).emptyMajority();
+      case EMPTY_SINK_MAJORITY -> new DataLossFaults(context, source).emptySink(true);
+      case EMPTY_SOURCE_MAJORITY ->
+          source = new DataLossFaults(context, source).emptySourceMajority();
       case MEMBERSHIP -> changeMembers();
       case SILENT_CUT -> new LinkFaults(context, source).cutLink(false);
       case RESET_CUT -> new LinkFaults(context, source).cutLink(true);

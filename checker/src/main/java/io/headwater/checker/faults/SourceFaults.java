@@ -242,7 +242,8 @@ final class SourceFaults {
       if (report.path("cause").asText().contains("tombstone_max_bytes")
           && resetStarts.putIfAbsent(name, recorder.getTimeMicros()) == null) {
         operator.printProgress("  reset of " + name);
-        operator.runCommand(newSource, "/v1/sink/reset", Map.of("sink", name, "yes", true, "force", true));
+        operator.runCommand(
+            newSource, "/v1/sink/reset", Map.of("sink", name, "yes", true, "force", true));
       }
     }
     if (!reports.stream().allMatch(report -> report.path("state").asText().equals("streaming"))) {

@@ -23,16 +23,15 @@ class CheckCommandTest {
     JsonNode report =
         runCheck(
                 "--dir=" + directory,
-                "--faults=kill,silent-cut,promote-sink-unreachable,promote-decline",
+                "--faults=kill,silent-cut,promote-sink-unreachable,promote-decline,empty-sink",
                 "--duration=1s",
                 "--fault-duration=2s",
                 "--rate=100",
                 "--set=cluster.partition_count=6")
             .parseJson();
 
-    assertThat(report.required("faults")).hasSize(4);
+    assertThat(report.required("faults")).hasSize(5);
     assertThat(report.required("checkers"))
-        .filteredOn(checker -> !checker.required("name").asText().equals("NoAnswerWithoutData"))
         .allSatisfy(
             checker ->
                 assertThat(checker.required("checked_count").asLong())

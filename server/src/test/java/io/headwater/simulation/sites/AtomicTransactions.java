@@ -107,9 +107,6 @@ final class AtomicTransactions {
   }
 
   void checkRead(ClientOperation operation) {
-    if (!OpenFault.EMPTY_SINK_ANSWERS.isChecked() && !operation.partitionLog.hasData) {
-      return;
-    }
     if (operation.readUnappliedEntry || operation.kind != ClientOperation.Kind.READ) {
       earlyReads.add(operation);
     } else {

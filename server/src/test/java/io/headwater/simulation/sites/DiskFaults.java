@@ -32,9 +32,9 @@ final class DiskFaults {
   }
 
   /**
-   * Stops a minority of {@code site}, empties the other nodes later, and starts all of them. The
-   * survivors are stale, so the checkers reject any answer from their data. In the end the operator
-   * empties them too.
+   * Stops a minority of the source {@code site}, empties the other nodes later, and starts all of
+   * them. The survivors are stale, so the checkers reject any answer from their data. In the end
+   * the operator empties them too.
    */
   void loseMajority(Site site) {
     if (site.initialNodeCount == 1 || !mayLoseData(site)) {
@@ -67,8 +67,7 @@ final class DiskFaults {
 
   /** A site that is being reset may be about to discard its data. */
   private boolean mayLoseData(Site site) {
-    return OpenFault.EMPTY_SOURCE_ANSWERS.isChecked()
-        && !majorityLost
+    return !majorityLost
         && deployment.getOtherSites(site).stream()
             .allMatch(other -> deployment.history.hasData(other) && !other.resetRequested);
   }

@@ -65,6 +65,7 @@ final class FollowedSourceWins {
             && history.partitions.get(log.partition).logs.stream()
                 .anyMatch(other -> other.site.resetRequested);
     if (previous.acceptedRivals != null
+        && Epochs.hasSameIdentifier(log.position.epoch(), previous.firstEpoch)
         && !previous.acceptedRivals.contains(next)
         && !raisedByOperator) {
       history.log.reportViolation(

@@ -1,7 +1,5 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.partition.Role;
-
 /**
  * A site that has lost its data, or has not received it yet, answers no client and is not ready. A
  * partition has its data from its creation at the first source, or once it has equalled a source.
@@ -11,7 +9,7 @@ final class NoAnswerWithoutData {
 
   /** Checks a successful {@code operation}. */
   static void checkAnswer(ClientOperation operation, RunLog log) {
-    if (!operation.partitionLog.hasData && isChecked(operation.partitionLog)) {
+    if (!operation.partitionLog.hasData) {
       log.reportViolation(
           NoAnswerWithoutData.class,
           "%s succeeded with role=%s before the site had its data"
@@ -20,16 +18,9 @@ final class NoAnswerWithoutData {
   }
 
   static void checkReadiness(SiteNode node, CommitHistory history) {
-    if (OpenFault.EMPTY_SINK_ANSWERS.isChecked()
-        && !history.hasData(node.site)
-        && node.core.isReady()) {
+    if (!history.hasData(node.site) && node.core.isReady()) {
       history.log.reportViolation(
           NoAnswerWithoutData.class, node + " is ready before its site has its data");
     }
-  }
-
-  private static boolean isChecked(PartitionLog log) {
-    return (log.role == Role.SOURCE ? OpenFault.EMPTY_SOURCE_ANSWERS : OpenFault.EMPTY_SINK_ANSWERS)
-        .isChecked();
   }
 }

@@ -85,9 +85,11 @@ final class Operator {
   void createSource() {
     Site source = deployment.sites.getFirst();
     sourceCreated |=
-        IntStream.range(0, deployment.parameters.partitionCount())
-            .allMatch(
-                partition -> deployment.history.getLog(source, partition).position.epoch() != 0);
+        source.dataLossNanos >= 0
+            || IntStream.range(0, deployment.parameters.partitionCount())
+                .allMatch(
+                    partition ->
+                        deployment.history.getLog(source, partition).position.epoch() != 0);
     if (!sourceCreated) {
       var _ = submitCommand(source, operations -> operations.getCreation().createSite(false));
       deployment.simulator.schedule(Duration.ofSeconds(1), this::createSource);

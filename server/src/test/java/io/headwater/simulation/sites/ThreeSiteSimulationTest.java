@@ -39,6 +39,9 @@ final class ThreeSiteSimulationTest {
             "nodes added",
             "nodes removed",
             "handovers without a fault",
+            "losses of a majority's disks",
+            "losses of a source's disks",
+            "losses of a sink's disks",
             "switchovers",
             "power losses during a sync");
   }
