@@ -52,7 +52,8 @@ final class LagNeverUnderstated {
         PartitionLog sinkLog = partition.logs.get(sink.index);
         if (!reporter.equals(sink)
             && timeNanos < sink.dataLossNanos + reporter.getClockSpreadNanos()
-            && (progress.state() != ReplicationStatus.State.FULLSYNC
+            && (!sinkLog.hasData
+                || progress.state() != ReplicationStatus.State.FULLSYNC
                 || sinkLog.position.epoch() != epoch.start.epoch())) {
           continue;
         }
