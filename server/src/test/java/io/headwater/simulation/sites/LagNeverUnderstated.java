@@ -51,6 +51,7 @@ final class LagNeverUnderstated {
         }
         PartitionLog sinkLog = partition.logs.get(sink.index);
         if (!reporter.equals(sink)
+            && sink.dataLossNanos >= 0
             && timeNanos < sink.dataLossNanos + reporter.getClockSpreadNanos()
             && (!sinkLog.hasData
                 || progress.state() != ReplicationStatus.State.FULLSYNC

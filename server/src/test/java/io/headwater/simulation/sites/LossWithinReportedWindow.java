@@ -117,7 +117,7 @@ final class LossWithinReportedWindow {
 
   /** An applied write leaves the list. A delete of a key that is absent needs no new write. */
   private boolean mayHaveBeenApplied(SourceWrite lost) {
-    return history.lostWrites.applyRequested
+    return history.lostWrites.wasRequested(lost)
         && (lost.record == null
             || lost.key.writes.stream()
                 .anyMatch(write -> write.repeated && Arrays.equals(write.record, lost.record)));

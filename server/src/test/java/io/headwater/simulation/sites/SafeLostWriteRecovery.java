@@ -65,7 +65,7 @@ final class SafeLostWriteRecovery {
     return true;
   }
 
-  private boolean wasRequested(SourceWrite lost) {
+  boolean wasRequested(SourceWrite lost) {
     EpochHistory epoch =
         history.partitions.get(lost.key.partition).epochs.get(lost.version.epoch());
     return epoch.source.appliedPeriods.get(epoch.sourcePeriod);
