@@ -196,6 +196,7 @@ final class OutboundSession {
 
   private void receiveHello(SinkMessage.Hello received) {
     hello = received;
+    sink.checkForLostData(received.coverage().getCompletePosition(received.position()));
     LossWindows.recordHello(context, sink.getName(), received);
     answerHello(received);
   }

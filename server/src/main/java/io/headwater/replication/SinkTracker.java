@@ -213,13 +213,7 @@ final class SinkTracker {
     lostWriteReceiver.recordAck(ack);
     refusal = null;
     record.streamPosition = Version.max(record.streamPosition, ack.position());
-    if (record.completePosition.isAfter(ack.completePosition())
-        || (ack.completePosition().equals(Version.ZERO)
-            && !context.state().previousSource.isEmpty())) {
-      // The sink has lost data that it had confirmed to this source or its predecessor.
-      record.completeThroughMillis = 0;
-      completeThrough = Watermark.convertWallTime(0, context.getClock());
-    }
+    checkForLostData(ack.completePosition());
     record.completePosition = ack.completePosition();
     StreamSender stream = getStream();
     if (stream != null) {
@@ -231,6 +225,17 @@ final class SinkTracker {
         && marks.element().position.compareTo(ack.completePosition()) < (gapFree ? 1 : 0)) {
       completeThrough = marks.remove().time;
       record.completeThroughMillis = completeThrough.wallMillis();
+    }
+  }
+
+  /**
+   * Withdraws the sink's completeness if it lacks what it confirmed to this or an earlier source.
+   */
+  void checkForLostData(Version completePosition) {
+    if (record.completePosition.isAfter(completePosition)
+        || (completePosition.equals(Version.ZERO) && !context.state().previousSource.isEmpty())) {
+      record.completeThroughMillis = 0;
+      completeThrough = Watermark.convertWallTime(0, context.getClock());
     }
   }
 
