@@ -16,7 +16,8 @@ The options below were compared by their failure cases; none has a measurable co
 | A `created` flag in the site's metadata | A partition can lose all its replicas while the metadata survives. It would be created again. |
 | **`create` calls each partition's leader** | Chosen. No stored permission exists that a node could use twice. |
 
-An interrupted `create` looks like lost partitions, so it may be repeated only while no partition has had a write.
+An interrupted `create` first looked like lost partitions once a client had written, and two simulation seeds never converged.
+It now marks all partitions before it creates one. A lost partition loses its mark, so a marked one is known to be new.
 A partition without data at the source also refuses a former source's stream. Otherwise it would be filled with
 stale data and then follow its site's directive to become the source.
 

@@ -76,6 +76,8 @@ final class Procedures {
     server.registerProcedure(
         SiteCreation.CREATE_PARTITION,
         (partition, epoch) -> getControl(partition).createPartition(epoch));
+    server.registerProcedure(
+        SiteCreation.PREPARE_CREATION, (partition, _) -> getControl(partition).prepareCreation());
     server.registerProcedure(OVERRIDE_RECOVERY, (_, _) -> node.overrideRecovery());
     server.registerProcedure(SCRUB_REPLICAS, (_, _) -> scrubs.scrubAllReplicas());
   }

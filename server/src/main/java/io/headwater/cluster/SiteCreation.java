@@ -19,6 +19,8 @@ public final class SiteCreation {
   /** The number of partitions of {@code site} that lacked their data and now answer clients. */
   public record Report(String site, int createdPartitionCount) {}
 
+  static final Procedure<String, Boolean> PREPARE_CREATION =
+      new Procedure<>("prepare_creation", String.class, Boolean.class);
   static final Procedure<Long, Boolean> CREATE_PARTITION =
       new Procedure<>("create_partition", Long.class, Boolean.class);
 
@@ -85,9 +87,20 @@ public final class SiteCreation {
       }
       return CompletableFuture.completedFuture(new Report(context.getSiteName(), 0));
     }
-    return force
+    // Clients may have written to the partitions that an interrupted creation has reached.
+    boolean interrupted =
+        partitions.stream()
+            .map(statuses::get)
+            .allMatch(
+                status ->
+                    status.epoch() == Epochs.NONE
+                        && status.sourceSite().equals(context.getSiteName()));
+    return force || interrupted
         ? createPartitions(partitions)
-        : requireNewDeployment(document, statuses).thenCompose(_ -> createPartitions(partitions));
+        : requireNewDeployment(document, statuses)
+            .thenCompose(_ -> calls.callLeaders(PREPARE_CREATION, "", partitions, TIMEOUT))
+            .thenApply(CallResults::requireAll)
+            .thenCompose(_ -> createPartitions(partitions));
   }
 
   private static boolean isCreatable(ReplicationStatus status) {

@@ -146,6 +146,14 @@ final class PartitionReplicator implements LeaderListener {
     context.commitState(() -> result.complete(true));
   }
 
+  /** See {@link ReplicationControl#prepareCreation}. */
+  void prepareCreation(CompletableFuture<Boolean> result) {
+    if (state.epoch == Epochs.NONE) {
+      state.sourceSite = context.getConfig().siteName();
+    }
+    context.commitState(() -> result.complete(true));
+  }
+
   /** See {@link ReplicationControl#createPartition}. */
   void createPartition(long epoch, CompletableFuture<Boolean> result) {
     if (restore.isLoading()) {

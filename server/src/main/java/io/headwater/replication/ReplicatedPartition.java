@@ -145,6 +145,11 @@ public final class ReplicatedPartition implements ReplicationControl {
   }
 
   @Override
+  public CompletableFuture<Boolean> prepareCreation() {
+    return submitRequest(PartitionReplicator::prepareCreation);
+  }
+
+  @Override
   public CompletableFuture<Boolean> createPartition(long epoch) {
     return submitRequest((leading, result) -> leading.createPartition(epoch, result));
   }

@@ -65,6 +65,11 @@ public interface ReplicationControl {
   CompletableFuture<Boolean> createPartition(long epoch);
 
   /**
+   * Makes a partition without an epoch name this site as its source, which proves that it is new.
+   */
+  CompletableFuture<Boolean> prepareCreation();
+
+  /**
    * Returns the page after {@code cursor}, which is empty at first. A group's keys are consecutive.
    */
   CompletableFuture<WritePage> listUnresolvedWrites(

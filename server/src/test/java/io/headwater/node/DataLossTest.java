@@ -69,6 +69,32 @@ class DataLossTest {
   }
 
   @Test
+  void interruptedCreationCanBeRepeatedAfterClientsHaveWritten() {
+    deployment =
+        new CoreDeployment(
+            1,
+            List.of("a"),
+            3,
+            3,
+            text -> text.replace("[cluster]", "[cluster]\nreplication_factor = 1"),
+            _ -> {});
+    deployment.network.setLatency("a-1", "a-3", Duration.ofMillis(100), Duration.ofMillis(1));
+    deployment.simulator.runUntil(
+        () ->
+            deployment.getCore("a-1").findPartition(0) != null
+                && deployment.getCore("a-1").findPartition(0).getReplica().isServing(),
+        CoreDeployment.TIMEOUT);
+    List.of("a-1", "a-3").forEach(deployment::crashNode);
+    List.of("a-1", "a-3").forEach(deployment::startNode);
+    deployment.simulator.runFor(SETTLING_TIME);
+    deployment.writeKey("a-1", findKeyLedBy("a-1"));
+
+    assertThat(createSite("a-1", false)).isPositive();
+
+    deployment.waitUntilReady();
+  }
+
+  @Test
   void formerSourceDoesNotFillALostPartitionOfItsSuccessor() {
     startWithOneReplica();
     deployment.cutSite("a");
