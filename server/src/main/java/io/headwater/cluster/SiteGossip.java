@@ -3,6 +3,7 @@ package io.headwater.cluster;
 import io.headwater.binary.ByteReader;
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
+import io.headwater.record.Epochs;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -13,7 +14,8 @@ import java.util.stream.Stream;
 
 /**
  * Tells the other sites which sites exist and which link addresses this one has. The leaders of
- * partition 0 exchange the messages. A deployment that has never changed sends none.
+ * partition 0 exchange the messages. A deployment that has never changed sends none once its sites
+ * have an epoch.
  *
  * <p>After its header, a message holds the sender's own {@link SiteEntry}, and the list of its
  * other ones.
@@ -66,7 +68,8 @@ final class SiteGossip {
     SiteMetadata document = metadata.getDocument();
     pendingMessages.values().removeIf(message -> mergeMessage(document, message).equals(document));
     if (directory.findLeader(0) != context.getLocalNodeId()
-        || (document.layout().hasInitialMembers()
+        || (document.epoch() != Epochs.NONE
+            && document.layout().hasInitialMembers()
             && document.sites().stream().allMatch(site -> site.version() == 0))) {
       return;
     }
@@ -137,7 +140,8 @@ final class SiteGossip {
                 address ->
                     sender.linkAddresses().contains(address)
                         || sender.formerAddresses().contains(address));
-    return direct
+    // A site that was installed again may have returned to an earlier address.
+    return direct || sender.linkAddresses().stream().anyMatch(known.formerAddresses()::contains)
         ? result.putSite(known.withAddresses(sender.linkAddresses(), sender.formerAddresses()))
         : result;
   }

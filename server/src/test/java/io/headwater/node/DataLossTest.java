@@ -95,6 +95,22 @@ class DataLossTest {
   }
 
   @Test
+  void sinkThatIsInstalledAgainAtAFormerAddressIsRefilled() {
+    startWithKey(1);
+    deployment.addNode("b-1", "b-2", "b-1");
+    deployment.startNode("b-2");
+    deployment.awaitResult(deployment.getCore("b-1").getRemoval());
+    deployment.simulator.runFor(SETTLING_TIME);
+    deployment.crashNode("b-2");
+    deployment.siteMarkers.clear();
+
+    wipeNodes("b-1");
+
+    deployment.waitUntilReady();
+    assertThat(deployment.hasKey("b-1", "old")).isTrue();
+  }
+
+  @Test
   void formerSourceDoesNotFillALostPartitionOfItsSuccessor() {
     startWithOneReplica();
     deployment.cutSite("a");
