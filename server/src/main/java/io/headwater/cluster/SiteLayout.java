@@ -180,7 +180,8 @@ public record SiteLayout(
         new Placement(List.copyOf(replicas), placement.metadataVoters()),
         plan,
         moves.stream().filter(other -> !other.equals(move)).toList(),
-        markMoved(partition));
+        // A move can be undone before the log has any entry with a membership.
+        move.isReverting(voters) ? movedGroupIds : markMoved(partition));
   }
 
   /** Records the committed {@code voters} of the metadata group. */
