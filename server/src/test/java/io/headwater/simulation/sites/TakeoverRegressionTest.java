@@ -168,9 +168,14 @@ final class TakeoverRegressionTest {
     sites.runForSeconds(1);
 
     sites.promoteSite(sites.siteA, 0);
-    sites.checkConvergence();
+    sites.deployment.network.healAll();
+    sites.deployment.packets.filter = (_, _, _, _) -> false;
+    sites.runForSeconds(10);
+    sites.waitUntilStreaming();
 
     assertThat(sites.readKey(sites.siteC, sites.getKey(0))).isEqualTo(-1);
+    // This may apply the lost write with `overwrite`, so it follows the assertion.
+    sites.checkConvergence();
   }
 
   @Test
