@@ -8,6 +8,7 @@ import io.headwater.transport.Refusals;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One connection to a gateway, which sends frames as paced chunks. Runs on the I/O scheduler. */
 final class OutboundConnection implements Network.Listener {
@@ -28,8 +29,10 @@ final class OutboundConnection implements Network.Listener {
   private static final int HANDSHAKE_TIMEOUT_TICKS = 12;
   private static final int SILENCE_TIMEOUT_TICKS = 8;
 
-  /** After this many silent ticks, any other gateway that answers takes over. */
-  private static final int UNRESPONSIVE_TICKS = 3;
+  /**
+   * After this many silent ticks and the interval below, any other gateway that answers takes over.
+   */
+  private static final int UNRESPONSIVE_TICKS = 2;
 
   /** A healthy gateway's statuses are at most two of its ticks apart. */
   private static final long MAX_STATUS_INTERVAL_NANOS = 520_000_000;
@@ -136,8 +139,16 @@ final class OutboundConnection implements Network.Listener {
   }
 
   boolean isUnresponsive() {
-    return silentTickCount >= UNRESPONSIVE_TICKS
-        && node.clock().getNanoTime() - lastMessageNanos > MAX_STATUS_INTERVAL_NANOS;
+    Duration remaining = getTimeUntilUnresponsive();
+    return remaining != null && remaining.isZero();
+  }
+
+  /** Returns null unless the gateway has missed a tick. */
+  @Nullable Duration getTimeUntilUnresponsive() {
+    return silentTickCount < UNRESPONSIVE_TICKS
+        ? null
+        : Duration.ofNanos(
+            Math.max(0, lastMessageNanos + MAX_STATUS_INTERVAL_NANOS - node.clock().getNanoTime()));
   }
 
   boolean hasHandshakeTimedOut() {

@@ -167,8 +167,9 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
 
       pump.getConnection().handleTick();
     }
-    if (pump != null && successor == null && pump.getConnection().isUnresponsive()) {
-      dialer.dialOtherGateway(pump.getConnection());
+    Duration remaining = pump == null ? null : pump.getConnection().getTimeUntilUnresponsive();
+    if (remaining != null) {
+      node.ioScheduler().schedule(remaining, this::dialIfUnresponsive);
     }
     backlogShare += ((queue.isBacklogged() ? 1 : 0) - backlogShare) * BACKLOG_WEIGHT_PER_TICK;
     publishPathState();
@@ -260,6 +261,12 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
         node.ioScheduler().schedule(REPLACEMENT_DELAY, this::replaceUnresponsiveGateway);
       }
       advance();
+    }
+  }
+
+  private void dialIfUnresponsive() {
+    if (pump != null && successor == null && pump.getConnection().isUnresponsive()) {
+      dialer.dialOtherGateway(pump.getConnection());
     }
   }
 

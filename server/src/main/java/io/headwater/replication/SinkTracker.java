@@ -113,6 +113,7 @@ final class SinkTracker {
     boolean enabled = site != null && !site.paused() && link.isConnected();
     if (session != null && (!enabled || session.isLinkReplaced())) {
       closeSession();
+      nextOpenNanos = context.getNanoTime();
       openTimeout = FIRST_OPEN_TIMEOUT;
     } else if (session != null && session.isUnansweredFor(openTimeout)) {
       closeSession();

@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The lag that the source reports, in virtual time, on a link with a round trip of 150 ms. */
 class HungNodeLagTest {
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, 60);
+  }
+
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  @MethodSource("listSeeds")
   void staysWithinTwoSecondsWhileOneSinkNodeHangs(long seed) {
     var deployment = new CoreDeployment(seed, List.of("a", "b"), 3, 6);
     for (String source : deployment.configs.getNodeNames("a")) {
