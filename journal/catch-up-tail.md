@@ -26,6 +26,7 @@ One hung sink node raised the lag to 2.2 to 2.4 s, because a silent gateway was 
 drop all sessions at every short stall of the link. Now a sender dials the next gateway after three silent ticks, and moves only
 if that one answers. That left peaks of up to 2.13 s in `HungNodeLagTest`, with a round trip of 150 ms. A new sink leader
 now ends the source's stalled session at once (2.01 s), and elections start after 0.8 to 1.0 s instead of 0.9 to 1.15 (1.48 to 1.79 s in 12 seeds).
+Twelve seeds were too few: 6 of 60 still reached 2 s. With a timer for the dial instead of the next tick, 60 seeds give 1.54 to 1.83 s.
 The rest is that election and the new session's round trips, so the goal of 1.5 s is missed.
 
 A healthy gateway's statuses can be two ticks apart, which started needless dials, so the silence must also exceed that time.

@@ -38,7 +38,9 @@ final class GatewayDialerTest {
 
     handshakesStall = false;
     sites.simulator.runFor(Duration.ofSeconds(40));
-    assertThat(measureAttemptsPerSecond()).isGreaterThanOrEqualTo(silentCutRate);
+    // Ticks drift, so the two attempts of one tick may fall just outside the measured time.
+    assertThat(measureAttemptsPerSecond())
+        .isGreaterThanOrEqualTo(silentCutRate - 2.0 / MEASURED_SECONDS);
   }
 
   private void startSitesAndCutLink(int nodeCount) {

@@ -3,6 +3,7 @@ package io.headwater.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.keyspace.Topology;
 import io.headwater.partition.AppliedHeader;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
@@ -26,15 +27,16 @@ class AtomicRepairTest {
   private static final int LAST_ROUND = 8;
 
   private CoreDeployment deployment;
+  private boolean publicationSeen;
 
   @ParameterizedTest
   @ValueSource(strings = {"1GiB", "16KiB"})
   void readsSeeWholeTransactionsDuringTheRepair(String queueBound) {
     healAfterTransactions(queueBound);
-    boolean publicationSeen = false;
+
     Set<Integer> rounds;
     do {
-      publicationSeen |= isPublishing();
+
       rounds = readRounds();
       assertThat(rounds).hasSize(1);
       long endNanos = deployment.simulator.getNanoTime() + Duration.ofMillis(5).toNanos();
@@ -128,6 +130,12 @@ class AtomicRepairTest {
                 names.stream()
                     .map(name -> keyspace.getRecord(createKey(name)))
                     .forEach(record -> rounds.add((int) record[record.length - 1])));
+    deployment.simulator.runUntil(
+        () -> {
+          publicationSeen |= isPublishing();
+          return read.isDone();
+        },
+        CoreDeployment.TIMEOUT);
     assertThat(deployment.awaitResult(read)).isNull();
     return rounds;
   }
@@ -148,7 +156,12 @@ class AtomicRepairTest {
   }
 
   private PartitionStore getSinkStore() {
-    return deployment.getCore("b-1").findPartition(0).getReplica().getStore();
+    Topology.Node leader = deployment.getCore("b-1").getTopology().partitions().getFirst().leader();
+    return deployment
+        .getCore(leader == null ? "b-1" : leader.name())
+        .findPartition(0)
+        .getReplica()
+        .getStore();
   }
 
   private static Key createKey(String name) {

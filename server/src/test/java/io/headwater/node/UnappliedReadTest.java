@@ -27,6 +27,7 @@ class UnappliedReadTest {
   void startNode() {
     deployment.partitionSchedulerFactory =
         process -> new HoldingScheduler(process.createScheduler());
+    deployment.waitUntilStreaming(NODE);
     deployment.crashNode(NODE);
     deployment.startNode(NODE);
     deployment.waitUntilStreaming(NODE);

@@ -6,6 +6,7 @@ import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,9 +29,10 @@ class CoverageUpgradeTest {
     assertThat(ReplicationState.decodeState(state.encodeState()).coverage.hasGap(0)).isFalse();
   }
 
-  /** Format 2 only appends fields. */
+  /** Format 2 has two more bytes after its version, and appends fields. */
   private static Coverage decodeAsFormat1(ReplicationState state) {
-    byte[] encoded = state.encodeState();
+    byte[] current = state.encodeState();
+    byte[] encoded = Arrays.copyOfRange(current, 2, current.length);
     encoded[0] = 1;
     return ReplicationState.decodeState(encoded).coverage;
   }

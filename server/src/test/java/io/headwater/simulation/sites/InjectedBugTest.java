@@ -220,6 +220,7 @@ final class InjectedBugTest {
   void writeWithoutSinks() {
     var sites = new ScriptedSites(1, RunParameters.createDefault(1, 1, 12));
     sites.siteA.nodes.forEach(SiteNode::startProcess);
+    sites.deployment.operator.createSource();
     sites.deployment.clients.startLoad(40);
     sites.runForSeconds(10);
   }
