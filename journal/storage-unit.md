@@ -47,6 +47,43 @@ The target's node has 32 replicas, so each partition gets a database. **The pric
 partitions**: 60% more CPU for this load. Flush threads took 30% of the samples, because each flush creates and syncs
 up to five small files. Fewer column families would reduce that; it was not built.
 
+## One node with 256 replicas
+
+`bench --mode steady --sites 1 --nodes 1 --set cluster.partition_count=256 --set node.cores=4`, with 10,000 players,
+8,000 reads/s and `ulimit -n` 20,000. The last CPU column is the whole node's, reads included, per write.
+
+That limit leaves each database 10 open table files, while two families kept up to 12 and 20 sorted runs. Opening and
+closing files took 57% of the samples in RocksDB's lookups. The number of runs now follows the descriptors, here 4 and 4.
+
+| 2 GiB; 300,000 keys; 4,000 writes/s | Preload, s | Its CPU, s | Peak resident MiB | CPU µs/write |
+|---|--:|--:|--:|--:|
+| 0.1.0 | 35 | 62 | 1,233 | 375 |
+| 12 and 20 runs | 29 | 105 | 1,517 | 515 |
+| The same with 60 open table files, which the limit does not allow | 21 | 83 | 1,588 | 301 |
+| **4 and 4 runs** | 38 | 105 | 1,589 | 270 |
+| 4 and 4 runs, one shard in the table cache | 21 | 87 | 1,643 | 293 |
+| That with twice the memtables | 20 | 77 | 1,741 | 288 |
+
+The chosen row ran later, beside builds and tests, so its preload is not comparable, and the shard's effect is not isolated.
+With a million keys and 32 cores the peak was 1,757 MiB; in a site of three it was 1,464.
+
+Below 2 GiB the flushes stay small, and a bulk load remains more expensive than in 0.1.0. At 384 MiB most table files had
+2 to 20 KiB. Larger memtables help, but were rejected because they raise resident memory even when the caches pay for them.
+
+| `node.memory`; replicas; keys | Variant | Preload, s | Its CPU, s | Peak resident MiB |
+|---|---|--:|--:|--:|
+| 1 GiB; 256; 200,000 | 0.1.0 | 28 | 64 | 765 |
+| | Current, two runs | 53, 39 | 195, 158 | 851, 881 |
+| | Twice the memtables, taken from the caches | 27 | 104 | 912 |
+| 768 MiB; 256; 80,000 | Current | 30 | 103 | 662 |
+| 384 MiB; 256; 80,000 | Current | 63 | 161 | 671 |
+| | Ten times the memtables | 18 | 57 | 738 |
+| 536 MiB; 24; 120,000 | Current | 19 | 53 | 403 |
+| 384 MiB; 24; 80,000 | Current | 12 | 40 | 415 |
+| | Twice the memtables, taken from the caches | 10 | 35 | 461 |
+
+So the manual gives 512 MiB plus 1 MiB per replica as the minimum.
+
 ## Recovery from a failed flush or compaction
 
 In 0.1.0 a write could wait inside RocksDB forever: a compaction's lack of space aborted a flush, and RocksDB's
