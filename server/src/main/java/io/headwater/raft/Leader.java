@@ -140,7 +140,7 @@ final class Leader implements Role {
   void noteEntriesDispatched(long dispatchedIndex) {
     if (!serving && !handingOver && dispatchedIndex >= firstIndexOfTerm) {
       serving = true;
-      replica.machine.runOnMachine(machine -> machine.onLeadershipGained(term));
+      replica.machine.reportLeadershipGained(term);
     }
   }
 
@@ -273,7 +273,7 @@ final class Leader implements Role {
     followers.forEach(FollowerProgress::releaseMemory);
     if (serving) {
       serving = false;
-      replica.machine.runOnMachine(StateMachine::onLeadershipLost);
+      replica.machine.reportLeadershipLost();
     }
     if (snapshotSender != null) {
       snapshotSender.close();

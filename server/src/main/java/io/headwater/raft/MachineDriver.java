@@ -48,6 +48,9 @@ final class MachineDriver {
   /** Counts invalidations; results of work started before the last one are ignored. */
   private int generation;
 
+  /** Confined to the machine's scheduler. */
+  private boolean leadershipReported;
+
   private volatile boolean stopped;
   private volatile long appliedIndex;
 
@@ -100,6 +103,25 @@ final class MachineDriver {
       payloads.removeIf(StateMachine.Entry::isLossMarkerPayload);
       machine.prepareEntries(payloads);
     }
+  }
+
+  /** A stopped machine has skipped entries, so it must not start to lead. */
+  void reportLeadershipGained(long term) {
+    runUnlessStopped(
+        () -> {
+          leadershipReported = true;
+          machine.onLeadershipGained(term);
+        });
+  }
+
+  void reportLeadershipLost() {
+    machineScheduler.execute(
+        () -> {
+          if (leadershipReported) {
+            leadershipReported = false;
+            machine.onLeadershipLost();
+          }
+        });
   }
 
   void runOnMachine(Consumer<StateMachine> action) {

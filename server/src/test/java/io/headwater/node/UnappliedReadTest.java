@@ -30,6 +30,7 @@ class UnappliedReadTest {
     deployment.waitUntilStreaming(NODE);
     deployment.crashNode(NODE);
     deployment.startNode(NODE);
+    deployment.createSource(NODE);
     deployment.waitUntilStreaming(NODE);
     KEYS.forEach(key -> deployment.writeKey(NODE, key));
   }

@@ -54,6 +54,12 @@ final class ReleaseNodes implements AutoCloseable {
             .start());
   }
 
+  void createSite(String nodeName) {
+    awaitCondition()
+        .ignoreExceptions()
+        .untilAsserted(() -> createAdminClient(nodeName, "admin").postJson("/v1/create", Map.of()));
+  }
+
   void awaitReady(String nodeName) throws IOException {
     AdminClient client = createAdminClient(nodeName, "monitor");
     awaitCondition().until(() -> client.isReady() || !processes.get(nodeName).isAlive());

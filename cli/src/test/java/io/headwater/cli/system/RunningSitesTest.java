@@ -31,6 +31,7 @@ class RunningSitesTest {
         var otherClient = createSourceClient(deployment)) {
       nodes.startNode(SOURCE_NODE);
       nodes.startNode(SINK_NODE);
+      nodes.createSite(SOURCE_NODE);
       AdminClient source = nodes.createAdminClient(SOURCE_NODE, "monitor");
       AdminClient sink = nodes.createAdminClient(SINK_NODE, "monitor");
       var check =
@@ -67,6 +68,7 @@ class RunningSitesTest {
         var nodes = new ReleaseNodes(directory, deployment)) {
       nodes.startNode(SOURCE_NODE);
       nodes.startNode(SINK_NODE);
+      nodes.createSite(SOURCE_NODE);
       nodes.awaitReady(SOURCE_NODE);
       try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
         var first = executor.submit(() -> runGenerator(deployment, nodes, 0));

@@ -67,10 +67,7 @@ class SecureDeploymentTest {
     for (String node : NODES) {
       nodes.startNode(node);
     }
-    awaitCondition()
-        .ignoreExceptions()
-        .untilAsserted(
-            () -> nodes.createAdminClient(SOURCE, "admin").postJson("/v1/create", Map.of()));
+    nodes.createSite(SOURCE);
     for (String node : NODES) {
       nodes.awaitReady(node);
     }

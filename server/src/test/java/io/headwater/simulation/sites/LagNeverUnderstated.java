@@ -53,8 +53,7 @@ final class LagNeverUnderstated {
         if (!reporter.equals(sink)
             && sink.dataLossNanos >= 0
             && timeNanos < sink.dataLossNanos + reporter.getClockSpreadNanos()
-            && (!sinkLog.hasData
-                || progress.state() != ReplicationStatus.State.FULLSYNC
+            && (progress.state() != ReplicationStatus.State.FULLSYNC
                 || sinkLog.position.epoch() != epoch.start.epoch())) {
           continue;
         }
