@@ -248,7 +248,7 @@ final class Leader implements Role {
   void startHandover(int nodeId) {
     handingOver = true;
     handoverNodeId = nodeId;
-    close();
+    stopServing();
   }
 
   private void tryFinishHandover() {
@@ -268,9 +268,13 @@ final class Leader implements Role {
     }
   }
 
-  /** Ends the state machine's leadership and any snapshot transfer. */
   void close() {
     followers.forEach(FollowerProgress::releaseMemory);
+    stopServing();
+  }
+
+  /** Ends the state machine's leadership and any snapshot transfer. Entries are still sent. */
+  private void stopServing() {
     if (serving) {
       serving = false;
       replica.machine.reportLeadershipLost();
