@@ -178,7 +178,7 @@ connection. The strict rule would accept only a transport error, and record it.
 | `d8095f3` | 21000, 22000 | Passed | Failed after fault 11: `verify` during a fullsync |
 | `aff0efb` | 21000, 22000 | Passed | Passed |
 
-`9024151`, `f52ea32` and `d8095f3` have the same server. [The guarantees](../docs/guarantees.md#results) have the figures of `aff0efb`.
+`9024151`, `f52ea32` and `d8095f3` have the same server.
 
 ## Two passes at `f52ea32`
 

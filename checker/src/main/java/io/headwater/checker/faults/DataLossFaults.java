@@ -4,7 +4,9 @@ import io.headwater.checker.history.Event;
 import io.headwater.checker.load.Site;
 import io.headwater.client.AdminClient;
 import io.headwater.local.LocalDeployment;
+import io.headwater.local.LocalNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 
 /** The loss of all disks of a site, at once or after those of a majority. */
@@ -82,6 +84,10 @@ final class DataLossFaults {
   /** Restarts {@code site} with empty disks, and returns the time of the loss. */
   private long emptySite(Site site) throws IOException, InterruptedException {
     long lossMicros = deleteData(context.listNodeNames(site));
+    // The manual requires this before a site that has had added nodes is created again.
+    for (LocalNode node : deployment.getNodes(site.name())) {
+      Files.deleteIfExists(node.directory().resolve(site.name() + "." + node.name() + ".joined"));
+    }
     deployment.startNodes(context.listNodeNames(site));
     requireNotReady(site);
     return lossMicros;

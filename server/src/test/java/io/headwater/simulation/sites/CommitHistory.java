@@ -189,7 +189,7 @@ final class CommitHistory {
                 == changedKeys.size();
     recordHeader(partitionLog, header, replication);
     if (wasHidden && !partitionLog.isHidden()) {
-      log.countEvent(hadData ? "rejoins" : "refills");
+      log.countEvent(hadData ? "rejoins" : "first fullsyncs");
       monotonicReads.checkRejoinedPartition(partitionLog, !hadData);
       partitionLog.resetInProgress = false;
     }

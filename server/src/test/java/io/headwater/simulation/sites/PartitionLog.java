@@ -63,7 +63,7 @@ final class PartitionLog {
 
   /** Returns whether the partition may hold states that no client is allowed to see. */
   boolean isHidden() {
-    return role == Role.REJOINING || (!hasData && site.dataLossNanos >= 0);
+    return role == Role.REJOINING || !hasData;
   }
 
   boolean isStreaming() {

@@ -1,0 +1,52 @@
+# Faults that the checkers missed
+
+## Problem
+
+Release 0.1.0 passed 100,000 simulation seeds and `check`. A review then reproduced six faults under default settings.
+
+| Fault | Why the simulation missed it | Why `check` missed it |
+|---|---|---|
+| 1. An empty sink answers | Absence was every key's valid first state, and no site lost all disks. | Load began after the first fullsync; only minorities lost disks. |
+| 2. An emptied source answers | Only a fixed minority lost disks. The scripts that wiped a site turned the checkers off. | Only minorities lost disks. |
+| 3. A tie-break demotes the live source | Writes were ordered by the product's own epochs, so either winner counted as newer. | One promotion at a time. |
+| 4. Fullsync shows part of a transaction | Sinks with a gap were exempt. | Only a pair's first key was compared at sinks, and no backlog was long enough to be skipped. |
+| 5. Lost writes split transactions | Adopted and reapplied keys were exempt, and transactions never overlapped in part. | Likewise, and the model let a lost write replace any absence. |
+| 6. `promote` loses writes of a healthy source | Any loss inside the window was valid. | The source was always cut off first. |
+
+The exemptions matched the manual's caveats. The new rules come from the promises.
+
+## The new checkers on the faulty code
+
+Simulation: seeds 0 to 999, with one fault's rules enabled at a time. `check`: one fault per run, on nodes of 0.1.0.
+
+| Fault | Failing seeds (examples) | `check --faults` | Violations |
+|---|---|---|---|
+| 1 | 1,000 | `empty-sink` | 262 `NoAnswerWithoutData`, 165 `MonotonicSinkReads` |
+| 2 | 21 at a source (74, 222, 306), 54 at a sink | `empty-source`; `empty-source-majority` | 210; 391 `Durability` |
+| 3 | 10 (12, 137, 168) | `promote-unordered`, seeds 1 to 4 | 0, 7,652, 8,014 and 7,922 `MonotonicSinkReads`; the tie-break is random |
+| 4 | 145 (2, 3, 4) | `backlog` | 448 `AtomicTransactions` |
+| 5 | 20 split by `apply` (106), 43 by adoption (105), 6 undone changes (23) | `promote`; `promote-decline` | 207 `AtomicTransactions`, 1 `SourceLinearizability`; 18 `DeclinedWritesStayLost` |
+| 6 | 97 (8, 14, 16) | `promote-reachable` | 11 `Durability` |
+
+## Decisions
+
+- **A conserved sum, not equal values.** Equal values need every transaction to write all keys of a group, so a
+  takeover changes all or none of them. Transfers overlap in part. In `check` each transfer leaves its own entries, so
+  a violation names the transaction.
+- **A conflict needs a report and a concurrent write.** A report alone would let a site excuse every split.
+- **An emptied majority is simulated only at the source.** A sink continues from its survivor and reuses log indexes,
+  which the commit history cannot represent. `check` covers that case.
+
+## Wrong guesses
+
+- Faults began at 1.8 s, "after the first fullsync", which ends at about 3.3 s. Waiting for it raised the
+  completed promotions from 1.2 to 2.3 per seed.
+- With the record of deletes of absent keys removed again, 1,000 seeds found nothing. Clients now delete absent keys
+  of the list just before `lost-writes apply`, and a seed finds it.
+- The queue's bound is a node's. After `node add` a partition's share grows, which the checker first reported as a violation.
+
+## Further faults found
+
+- A `sink pause` survived in a former source's metadata, and a later switchover to that site hung.
+- After an emptied sink's handshake, the source kept its old `complete_through` until the stream's first acknowledgement.
+- After consecutive `node replace` commands in a site of one node, a removed node did not learn of its removal.
