@@ -15,6 +15,22 @@ final class ReintroducedFaultTest {
   private static final int MAX_SEED_COUNT = 1000;
 
   @Test
+  void findsAnEmptySiteThatAnswers() throws ReflectiveOperationException {
+    assertFound(
+        "NoAnswerWithoutData:",
+        new MethodReplacingLoader(
+            "replication.ReplicationState$1", "hasData", code -> code.iconst_1().ireturn()));
+  }
+
+  @Test
+  void findsAStaleSurvivorThatLeads() throws ReflectiveOperationException {
+    assertFound(
+        "DurableLinearizableSource:",
+        new MethodReplacingLoader(
+            "raft.Candidate", "hasLostMajority", code -> code.iconst_0().ireturn()));
+  }
+
+  @Test
   void findsARepairThatShowsPartOfATransaction() throws ReflectiveOperationException {
     assertFound(
         "AtomicTransactions: after replication",
