@@ -34,7 +34,7 @@ Simulation: seeds 0 to 999, with one fault's rules enabled at a time. `check`: o
   takeover changes all or none of them. Transfers overlap in part. In `check` each transfer leaves its own entries, so
   a violation names the transaction.
 - **A conflict needs a report and a concurrent write.** A report alone would let a site excuse every split.
-- **An emptied majority is simulated only at the source.** A sink continues from its survivor and reuses log indexes,
+- **A sink's recovery from an emptied majority is not simulated.** It continues from its survivor and reuses log indexes,
   which the commit history cannot represent. `check` covers that case.
 
 ## Wrong guesses

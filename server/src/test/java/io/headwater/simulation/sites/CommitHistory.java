@@ -155,9 +155,8 @@ final class CommitHistory {
     }
     Partition partition = partitions.get(partitionLog.partition);
     partition.tombstoneBoundExceeded |= tombstoneBytes > parameters.tombstoneMaxBytes();
-    int recordedCount =
-        durability.checkReplicaAgreement(partitionLog, startIndex, changes, header.index());
-    if (header.index() <= partitionLog.appliedIndex) {
+    int recordedCount = durability.checkReplicaAgreement(partitionLog, startIndex, changes, header);
+    if (recordedCount < 0 || header.index() <= partitionLog.appliedIndex) {
       return;
     }
     var replication = StoredReplicationState.decodeState(header.replicationState());
@@ -224,7 +223,7 @@ final class CommitHistory {
                       replication.gapFree()));
     }
     if (replication.epoch() != partitionLog.replication.epoch()) {
-      promotions.checkEpochChange(partitionLog, replication.epoch());
+      promotions.checkEpochChange(partitionLog, replication.epoch(), replication.sourceSite());
     }
     partitionLog.appliedIndex = header.index();
     partitionLog.role = state.role();

@@ -32,9 +32,9 @@ final class DiskFaults {
   }
 
   /**
-   * Stops a minority of the source {@code site}, empties the other nodes later, and starts all of
-   * them. The survivors are stale, so the checkers reject any answer from their data. In the end
-   * the operator empties them too.
+   * Stops a minority of {@code site}, empties the other nodes later, and starts all of them. The
+   * survivors are stale, so the checkers reject any answer from their data. In the end the operator
+   * empties them too.
    */
   void loseMajority(Site site) {
     if (site.initialNodeCount == 1 || !mayLoseData(site)) {
@@ -49,6 +49,7 @@ final class DiskFaults {
     Runnable reinstall =
         () -> {
           majorityLost = false;
+          site.pendingReinstall = null;
           site.activeFaultCount--;
           reinstallSite(site);
         };
@@ -57,6 +58,11 @@ final class DiskFaults {
         () -> {
           deployment.log.countEvent("losses of a majority's disks");
           site.dataLossNanos = deployment.simulator.getNanoTime();
+          site.pendingReinstall =
+              () -> {
+                site.nodes.forEach(SiteNode::killProcess);
+                repairs.scheduleRepair(Duration.ZERO, reinstall);
+              };
           nodes
               .subList(survivorCount, nodes.size())
               .forEach(pickStopMethod().andThen(SiteNode::wipeData));

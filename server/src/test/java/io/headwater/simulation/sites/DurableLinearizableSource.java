@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.partition.AppliedHeader;
 import io.headwater.partition.Role;
 import io.headwater.record.Records;
 import java.util.ArrayList;
@@ -29,9 +30,17 @@ final class DurableLinearizableSource {
         + (change.next() == null ? 0 : change.next().metadata().hashCode());
   }
 
-  /** Returns how many of {@code changes} another replica has applied already. */
+  /**
+   * Returns how many of {@code changes} another replica has applied already, or -1 if a sink that
+   * has lost most disks reuses log indexes. The history cannot represent that, so the site is
+   * emptied.
+   */
   int checkReplicaAgreement(
-      PartitionLog log, long startIndex, List<CommitHistory.KeyChange> changes, long endIndex) {
+      PartitionLog log,
+      long startIndex,
+      List<CommitHistory.KeyChange> changes,
+      AppliedHeader header) {
+    long endIndex = header.index();
     int startCount = log.changeCountsByIndex.get(startIndex);
     int endCount = startCount + changes.size();
     int recordedCount = Math.min(changes.size(), log.changeHashes.size() - startCount);
@@ -42,6 +51,12 @@ final class DurableLinearizableSource {
                 : endCount <= log.changeHashes.size());
     for (int index = 0; index < recordedCount; index++) {
       agrees &= log.changeHashes.getInt(startCount + index) == hashChange(changes.get(index));
+    }
+    if (!agrees
+        && log.site.pendingReinstall != null
+        && (header.state().role() != Role.SOURCE || !log.site.equals(history.findNewestSource()))) {
+      log.site.pendingReinstall.run();
+      return -1;
     }
     if (!agrees) {
       reportViolation(

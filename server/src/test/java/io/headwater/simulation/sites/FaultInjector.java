@@ -133,7 +133,7 @@ final class FaultInjector {
         repairs.scheduleRepair(() -> deployment.operator.resumeSink(source, sink));
       }
       case WIPE, ROLLBACK, LOG_DAMAGE, RECORD_DAMAGE -> disks.damageMinority(site, fault);
-      case MAJORITY_DISK_LOSS -> disks.loseMajority(source);
+      case MAJORITY_DISK_LOSS -> disks.loseMajority(site);
       case SITE_DISK_LOSS -> disks.loseSite(site);
       case NODE_ADD -> membership.addNode(site, null);
       case NODE_REMOVE -> membership.removeNode(node);

@@ -50,11 +50,11 @@ final class FollowedSourceWins {
   }
 
   /** {@code log} is about to accept {@code epoch} in place of its current one. */
-  void checkEpochChange(PartitionLog log, long epoch) {
+  void checkEpochChange(PartitionLog log, long epoch, String sourceSite) {
     Promotion previous = getPromotion(log.replication.epoch());
     Promotion next = getPromotion(epoch);
     next.acceptingSites.add(log.site);
-    if (previous.equals(next)
+    if (sourceSite.equals(log.replication.sourceSite())
         || Epochs.getNumber(previous.firstEpoch) != Epochs.getNumber(next.firstEpoch)) {
       return;
     }

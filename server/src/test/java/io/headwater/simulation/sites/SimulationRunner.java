@@ -49,6 +49,8 @@ public final class SimulationRunner {
       LongStream.range(firstSeed, firstSeed + seedCount)
           .forEach(seed -> executor.execute(() -> runSeed(seed, traced)));
     }
+    // A seed that another Error ends, such as an exhausted heap, has not passed.
+    failureCount += seedCount - completedCount;
     counts.forEach((name, count) -> System.out.printf("%12d %s%n", count, name));
     double cpuSeconds =
         ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
