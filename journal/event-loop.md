@@ -39,3 +39,18 @@ event loop now pins itself.
   millisecond and, by estimate, little CPU.
 - **Probing only a minimal majority for reads.** It halves those messages, but one slow follower would then set the read latency.
 - Partitions still have their own threads, because a cache miss can block them. Forwarded link packets still pass through the consensus loop, which only copies them.
+
+## Result, with the write-back store and the faster codec
+
+Three alternating runs each of `bench --mode cpu --keys 120000 --warm-up 40s --steady 20s`, at `2c8db1a`:
+
+| | 0.1.0 | Now | Ratio of medians |
+|---|---|---|---|
+| µs per write, nine nodes | 671, 646, 614 | 404, 422, 445 | 0.654 |
+| µs per read at a sink | 76, 69, 68 | 40, 46, 42 | 0.603 |
+| Worst read p99, ms | 76 on a busy host, 4.2, 4.2 | 6.3, 5.6, 6.2 | |
+
+The write profile is now flat: partition threads have 40% of a source node, the loop 18% and the link codec 15%.
+
+Three alternating 45 s cuts on a busy host, before the background limit changed, caught up in 9.6, 9.0 and 8.3 s with 0.1.0, and in 12.5, 10.1 and
+7.9 s with this design. So with 120,000 keys in memory the new fullsync showed no gain.
