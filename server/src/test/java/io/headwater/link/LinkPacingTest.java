@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.link.LinkLoad.Result;
 import io.headwater.link.LinkLoad.Sender;
 import io.headwater.link.SiteLink.Traffic;
+import io.headwater.simulation.Seeds;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Tag;

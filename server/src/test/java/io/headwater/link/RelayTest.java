@@ -6,6 +6,7 @@ import io.headwater.codec.Packet;
 import io.headwater.codec.Statement;
 import io.headwater.link.SiteLink.Traffic;
 import io.headwater.record.Version;
+import io.headwater.simulation.Seeds;
 import io.headwater.simulation.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;

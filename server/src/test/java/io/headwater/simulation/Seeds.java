@@ -1,4 +1,4 @@
-package io.headwater.link;
+package io.headwater.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -10,12 +10,12 @@ import java.util.stream.LongStream;
 /**
  * For measurements over a few seconds, whose result depends on when the link's queue is drained.
  */
-final class Seeds {
+public final class Seeds {
   private static final int SEED_COUNT = 15;
 
   private Seeds() {}
 
-  static void assertMostSeedsPass(LongConsumer test) {
+  public static void assertMostSeedsPass(LongConsumer test) {
     assertThat(
             LongStream.rangeClosed(1, SEED_COUNT)
                 .mapToObj(
