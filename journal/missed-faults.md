@@ -50,3 +50,21 @@ Simulation: seeds 0 to 999, with one fault's rules enabled at a time. `check`: o
 - A `sink pause` survived in a former source's metadata, and a later switchover to that site hung.
 - After an emptied sink's handshake, the source kept its old `complete_through` until the stream's first acknowledgement.
 - After consecutive `node replace` commands in a site of one node, a removed node did not learn of its removal.
+
+## Rules that failing seeds corrected
+
+Each of these demanded something that no site can know, or that no client can see.
+
+- States of a sink's first fullsync are not shown, since it answers `LOADING`.
+- `FollowedSourceWins` applies only to a site that has followed the epoch, not between two epochs of one source, and not
+  after that source has lost all its disks.
+- A loss window need not cover an unordered epoch whose source has lost all its disks.
+
+## The check on the fixed code
+
+| `check` at `0199d88`, with the markers deleted in an emptied site | Seconds | Successful operations | Violations |
+|---|---|---|---|
+| `--seed 1` | 648 | 924,358 | 0 |
+| `--seed 2 --nodes 5 --small-bounds` | 738 | 1,067,822 | 0 |
+
+The first attempt with seed 1 failed `Recovery`: `check` emptied a site after `node add` and kept its marker files.

@@ -39,10 +39,16 @@ final class EpochHistory {
     changeCounts.add(source.changeHashes.size());
   }
 
-  /** Returns whether the loss window of this epoch must cover the writes of {@code epoch}. */
-  boolean coversEpoch(long epoch) {
+  /**
+   * Returns whether the loss window of this epoch must cover the writes of {@code other}. An
+   * unordered epoch whose source has lost its disks may have left no trace at any site.
+   */
+  boolean coversEpoch(EpochHistory other) {
+    long epoch = other.start.epoch();
     return previousEpochs.contains(epoch)
-        || (epoch < start.epoch() && Epochs.getNumber(epoch) == Epochs.getNumber(start.epoch()))
+        || (!other.sourceDataLost
+            && epoch < start.epoch()
+            && Epochs.getNumber(epoch) == Epochs.getNumber(start.epoch()))
         || (passesEpochs && epoch > previousEpochs.getFirst() && epoch < start.epoch());
   }
 

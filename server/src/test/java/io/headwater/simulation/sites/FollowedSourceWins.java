@@ -67,7 +67,8 @@ final class FollowedSourceWins {
     if (previous.acceptedRivals != null
         && Epochs.hasSameIdentifier(log.position.epoch(), previous.firstEpoch)
         && !previous.acceptedRivals.contains(next)
-        && !raisedByOperator) {
+        && !raisedByOperator
+        && !history.partitions.get(log.partition).epochs.get(log.position.epoch()).sourceDataLost) {
       history.log.reportViolation(
           FollowedSourceWins.class,
           "%s left epoch=%s, which had a streaming sink, for epoch=%s, which no sink had accepted"

@@ -44,7 +44,7 @@ final class LossWithinReportedWindow {
         }
         partition.epochs.forEach(
             (epoch, previous) -> {
-              if (promoted.coversEpoch(epoch)) {
+              if (promoted.coversEpoch(previous)) {
                 checkWindow(
                     site,
                     previous,
