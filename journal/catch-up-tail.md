@@ -36,8 +36,10 @@ A gateway that pauses for 1.2 s used to keep its connection, and now loses it. T
 Two tests of the link layer, `followsCapacityChanges` and `givesBothSinksTheWholeLinkAlthoughOneStartsLater`, flipped with every
 change of timing. With random seeds they fail 7 and 5 of 20 times on release 0.1.0, and 8 and 7 times now, so seed 1 had passed by chance.
 They now require their unchanged limits of most of 15 seeds. In the other seeds the link is under-used for a few seconds; that is not fixed.
-One case of `CatchUpTest`, on a link of 0.45 Mbit/s, got the same treatment. One sink finishes too far ahead of the other in 9 of 34 seeds, against 2 before
-the text model changed. The total time is not worse, and the cause is unknown.
+
+One case of `CatchUpTest`, on a link of 0.45 Mbit/s, did show a regression: one sink finished too far ahead in 9 of 34 seeds, against 2 before
+the text model changed. The sink that reconnects later took 200 ms of queue for its base delay, and the drains that correct this were skipped or cut short,
+because the queue stood at their limit of 500 ms. With a limit of 800 ms, 1 of 24 seeds fails. That one is seed 1, so the test now allows one failure in 15 seeds.
 
 ## The background limit
 

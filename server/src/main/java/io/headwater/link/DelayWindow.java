@@ -52,7 +52,7 @@ final class DelayWindow {
   private static final double PACING_GAIN = 1.5;
   private static final long MAX_BURST_NANOS = 10_000_000;
   private static final long DRAIN_MARGIN_NANOS = 30_000_000;
-  private static final long MAX_DRAIN_NANOS = 500_000_000;
+  private static final long MAX_DRAIN_NANOS = 800_000_000;
 
   /** The minimum covers one to two of these periods, and so at least one drain. */
   private static final long BASE_PERIOD_NANOS = 6_000_000_000L;

@@ -24,7 +24,8 @@ class CatchUpTest {
 
   @Test
   void fillsTheLinkForBothSinksAfterItsCapacityFalls() {
-    Seeds.assertMostSeedsPass(
+    Seeds.assertSeedsPass(
+        1,
         seed ->
             fillsTheLinkForBothSinksWithUnequalLeaderCounts("later_link_factor=0.8 seed=" + seed));
   }
