@@ -32,12 +32,9 @@ the record, or a crash just after a new group's first election would look like a
 
 | Option | Result |
 |---|---|
-| Elect nobody | A sink waits for an operator although its source has all the data. |
+| **Elect nobody** | Chosen. A sink waits for an operator although its source has all the data. |
 | Elect the best log, and mark the loss in the first entry | If the disks were only unmounted, the new term overwrites their acknowledged writes when they return. |
-| **The first at a source, the second at a sink** | Chosen. |
-
-The sink serves again at the first lag mark of a new session, not when its hashes are equal: a replay from the
-queue can make them equal at a position older than what the sink had shown.
+| The first at a source, the second at a sink | Built in `c6ad5eb` and removed. A survivor that had missed its site's promotion took itself for a sink, served the former source's older values, and could overwrite returning disks. |
 
 A majority that is rolled back and rebooted leaves no evidence inside the site. The sink's position is the evidence,
 and 0.1.0 used it only to refuse the sink. The partition now also stops answering.

@@ -31,9 +31,12 @@ public final class NodeJvmOptions {
       "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=1048576"
           + ":glibc.malloc.trim_threshold=134217728:glibc.malloc.top_pad=67108864";
 
-  /** Maps each memtable block by itself, in small pages, and unmaps it when it is freed. */
+  /**
+   * Maps each memtable block by itself, in small pages, and unmaps it when it is freed. Few arenas
+   * keep little free memory.
+   */
   private static final String RELEASING_ALLOCATOR_SETTINGS =
-      "glibc.malloc.mmap_threshold=262144:glibc.malloc.trim_threshold=4194304";
+      "glibc.malloc.mmap_threshold=262144:glibc.malloc.trim_threshold=4194304:glibc.malloc.arena_max=4";
 
   /** A smaller node has no reserve for freed memory. */
   private static final long MIN_REUSING_MEMORY_BYTES = 4L << 30;
@@ -93,7 +96,9 @@ public final class NodeJvmOptions {
           "-XX:+UseG1GC",
           formatSize("-Xms", memoryBytes / 5),
           formatSize("-XX:MaxNewSize=", memoryBytes / 12),
-          "-XX:GCTimeRatio=1");
+          "-XX:GCTimeRatio=1",
+          "-XX:MinHeapFreeRatio=15",
+          "-XX:MaxHeapFreeRatio=35");
     }
     return List.of(
         limit,

@@ -271,11 +271,7 @@ public final class ControlPlane {
                   .toList());
     }
 
-    node.applySettings(
-        new LocalNode.Settings(
-            linkAddresses,
-            layout.getMaxReplicasPerNode(),
-            !document.sourceSite().equals(context.getSiteName())));
+    node.applySettings(new LocalNode.Settings(linkAddresses, layout.getMaxReplicasPerNode()));
     directory.publishChanges();
     context.scheduler().execute(replicas::reconcileReplicas);
     schedulePublication();

@@ -51,10 +51,8 @@ public interface LocalNode {
    * What the data plane takes from the site's metadata.
    *
    * @param linkAddresses for each other site; empty for a removed one
-   * @param sink whether this site is a sink, whose source can replace lost data
    */
-  record Settings(
-      SortedMap<String, List<String>> linkAddresses, int maxReplicasPerNode, boolean sink) {}
+  record Settings(SortedMap<String, List<String>> linkAddresses, int maxReplicasPerNode) {}
 
   void applySettings(Settings settings);
 

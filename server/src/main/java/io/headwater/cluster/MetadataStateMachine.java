@@ -67,7 +67,7 @@ final class MetadataStateMachine implements StateMachine {
 
     for (Entry entry : entries) {
       position = entry.position();
-      if (entry.payload().length > 0 && !entry.isLossMarker()) {
+      if (entry.payload().length > 0) {
         var reader = new ByteReader(entry.payload());
         reader.readFormatVersion("metadata entry", FORMAT_VERSION);
         long proposalId = reader.readLong();

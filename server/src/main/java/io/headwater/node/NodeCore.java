@@ -289,7 +289,6 @@ public final class NodeCore implements KeyValueService {
     @Override
     public void applySettings(Settings settings) {
       settings.linkAddresses().forEach(links::setLinkAddresses);
-      raftHost.setStateReplaceable(settings.sink());
 
       replicationConfig = createReplicationConfig(config, settings.maxReplicasPerNode());
     }

@@ -288,14 +288,7 @@ public final class Replica {
         next = new StoreHeader(raftEntry.position(), next.state(), next.replicationState());
         continue;
       }
-      if (raftEntry.isLossMarker()) {
-        next =
-            new StoreHeader(
-                raftEntry.position(),
-                next.state(),
-                stateFormat.markEntriesLost(next.replicationState()));
-        continue;
-      }
+
       if (current != null && raftEntry.position().term() != current.leader.getTerm()) {
         throw new IllegalStateException(
             "partition=%d leads in term=%d but applies %s"

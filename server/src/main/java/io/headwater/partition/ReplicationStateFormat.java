@@ -4,7 +4,4 @@ package io.headwater.partition;
 public interface ReplicationStateFormat {
   /** Returns whether a partition in {@code state} holds its data, and so may answer clients. */
   boolean hasData(byte[] state);
-
-  /** Returns {@code state} after the partition's group may have lost committed entries. */
-  byte[] markEntriesLost(byte[] state);
 }

@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
  * must show the same recovery identifier in the pre-vote and in the election.
  *
  * <p>If a majority is known to have lost records, the winner may lack committed entries. It then
- * needs an operator's override or, where the state is replaceable, starts its term with the {@link
- * StateMachine.Entry#isLossMarker loss marker}.
+ * needs an operator's override. That holds at a sink too, because the survivor may have missed a
+ * promotion.
  */
 final class Candidate implements Role {
   private static final Logger LOGGER = LoggerFactory.getLogger(Candidate.class);
@@ -119,8 +119,7 @@ final class Candidate implements Role {
     if (unanimous) {
       responses.forEach((nodeId, vote) -> confirmedRecoveryIds.put(nodeId, vote.recoveryId()));
     }
-    Leader.startLeading(
-        replica, confirmedRecoveryIds, targetMembership, unanimous && mayLackCommittedEntries());
+    Leader.startLeading(replica, confirmedRecoveryIds, targetMembership);
   }
 
   private boolean hasWonMajority() {
@@ -143,7 +142,7 @@ final class Candidate implements Role {
         return false;
       }
     }
-    if (!mayLackCommittedEntries() || replica.context.stateReplaceable) {
+    if (!mayLackCommittedEntries()) {
       return true;
     }
     if (!damageReported) {

@@ -58,9 +58,6 @@ final class HostContext {
   private long snapshotIdleNanos;
   private long slowStartNanos;
 
-  /** See {@link RaftHost#setStateReplaceable}. */
-  volatile boolean stateReplaceable;
-
   /** See {@link RaftHost#prepareStop}. */
   volatile boolean stopping;
 

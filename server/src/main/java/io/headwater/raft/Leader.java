@@ -65,13 +65,11 @@ final class Leader implements Role {
    * Makes {@code replica} the leader.
    *
    * @param confirmedRecoveryIds the voters of a unanimous election, or else empty
-   * @param entriesLost whether the log may lack committed entries
    */
   static void startLeading(
       GroupReplica replica,
       Map<Integer, Long> confirmedRecoveryIds,
-      @Nullable Membership targetMembership,
-      boolean entriesLost) {
+      @Nullable Membership targetMembership) {
     LOGGER.info("{} leads in term {}", replica, replica.getTerm());
     replica.voter.noteLeaderElected();
     replica.machine.reconcileWithLeaderLog();
@@ -82,7 +80,7 @@ final class Leader implements Role {
           confirmedRecoveryIds.getOrDefault(follower.nodeId, 0L), leader.firstIndexOfTerm);
     }
     replica.setRole(leader);
-    leader.appendEntry(false, entriesLost ? StateMachine.Entry.createLossMarker() : NO_PAYLOAD);
+    leader.appendEmptyEntry();
     // In this order, a crash cannot erase the evidence of a loss without leaving its marker.
     if (replica.isRecovering()) {
       replica.finishRecovery(replica.context.localNodeId);

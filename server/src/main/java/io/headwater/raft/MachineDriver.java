@@ -100,7 +100,7 @@ final class MachineDriver {
     if (state == State.VALID && !entries.isEmpty()) {
       List<byte[]> payloads = new ArrayList<>(entries.size());
       entries.forEach(entry -> payloads.add(getPayload(entry)));
-      payloads.removeIf(StateMachine.Entry::isLossMarkerPayload);
+
       machine.prepareEntries(payloads);
     }
   }

@@ -126,14 +126,6 @@ public final class RaftHost implements Consensus {
     return result;
   }
 
-  /**
-   * Sets whether the state machines can get lost data from elsewhere. Their groups then continue
-   * without an operator after a majority has lost its logs.
-   */
-  public void setStateReplaceable(boolean replaceable) {
-    context.stateReplaceable = replaceable;
-  }
-
   /** Limits the disk space of the entries that are kept only for lagging replicas; 0 at first. */
   public void setMaxRetainedBytes(long maxBytes) {
     maxRetainedBytes = maxBytes;

@@ -13,25 +13,9 @@ public interface StateMachine {
   /**
    * A committed entry.
    *
-   * @param payload empty for entries that Raft created, except the loss marker
+   * @param payload empty for entries that Raft created
    */
-  record Entry(LogPosition position, byte[] payload) {
-    static byte[] createLossMarker() {
-      return new byte[1];
-    }
-
-    /**
-     * Returns whether this entry tells that the group may have lost committed entries before it.
-     * Only groups with {@link RaftHost#setStateReplaceable replaceable state} get one.
-     */
-    public boolean isLossMarker() {
-      return isLossMarkerPayload(payload);
-    }
-
-    static boolean isLossMarkerPayload(byte[] payload) {
-      return payload.length == 1 && payload[0] == 0;
-    }
-  }
+  record Entry(LogPosition position, byte[] payload) {}
 
   /** A consistent copy of the state. Its methods run on any one thread at a time, and may block. */
   interface SnapshotReader extends AutoCloseable {

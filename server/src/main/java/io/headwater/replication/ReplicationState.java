@@ -31,13 +31,6 @@ final class ReplicationState {
         public boolean hasData(byte[] state) {
           return state.length > 0 && (state[0] == 1 ? decodeState(state).hasData() : state[1] != 0);
         }
-
-        @Override
-        public byte[] markEntriesLost(byte[] state) {
-          ReplicationState marked = decodeState(state);
-          marked.entriesLost = true;
-          return marked.encodeState();
-        }
       };
 
   /**
@@ -54,7 +47,8 @@ final class ReplicationState {
   boolean seeded;
 
   /**
-   * Whether a sink lost most of its replicas, and so may have shown newer records than it holds.
+   * Whether a former source was behind one of its sinks, and so may have shown newer records than
+   * it holds.
    */
   boolean entriesLost;
 

@@ -3,7 +3,8 @@ package io.headwater.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.node.CatchUpScenario.Result;
-import io.headwater.simulation.Seeds;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,10 +25,23 @@ class CatchUpTest {
 
   @Test
   void fillsTheLinkForBothSinksAfterItsCapacityFalls() {
-    Seeds.assertSeedsPass(
-        1,
-        seed ->
-            fillsTheLinkForBothSinksWithUnequalLeaderCounts("later_link_factor=0.8 seed=" + seed));
+    List<Result> results =
+        IntStream.rangeClosed(1, 15)
+            .mapToObj(
+                seed ->
+                    measureCatchUp(
+                        "partitions=4 link_factor=0.6 later_link_factor=0.8 seed=" + seed))
+            .toList();
+
+    assertThat(results)
+        .allSatisfy(
+            result -> {
+              assertThat(result.utilization()).isBetween(0.95, 1.01);
+              assertThat(result.firstSinkSeconds()).isGreaterThan(0.6 * result.seconds());
+            });
+    assertThat(results)
+        .filteredOn(result -> result.firstSinkSeconds() <= 0.8 * result.seconds())
+        .hasSizeLessThanOrEqualTo(1);
   }
 
   @Test

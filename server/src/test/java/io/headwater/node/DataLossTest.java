@@ -166,15 +166,29 @@ class DataLossTest {
   }
 
   @Test
-  void sinkThatLostAMajorityIsLoadingUntilItHasCaughtUpByItself() {
+  void survivorThatMissedThePromotionDoesNotServeAsASink() {
     writeWithoutThirdNode("b");
-    deployment.cutSite("b");
+    deployment.cutSite("a");
+    promoteSite("b-1");
+    deployment.deleteKey("b-1", "old");
+
+    loseMajority("b");
+    deployment.network.healAll();
+    deployment.simulator.runFor(SETTLING_TIME);
+
+    assertThat(tryRead("b-3", "old")).isNotNull();
+  }
+
+  @Test
+  void sinkThatLostAMajorityWaitsUntilItsSurvivorIsEmptied() {
+    writeWithoutThirdNode("b");
 
     loseMajority("b");
 
-    assertThat(tryRead("b-3", "new")).isEqualTo(Failure.LOADING);
-    assertOutage("b-3", "waiting to catch up");
-    deployment.network.healAll();
+    assertThat(tryRead("b-3", "new")).isNotNull();
+    assertOutage("b-3", "most replicas have lost their data");
+    deployment.configs.getNodeNames("b").forEach(deployment::crashNode);
+    wipeNodes("b-1", "b-2", "b-3");
     deployment.waitUntilReady();
     assertThat(deployment.hasKey("b-3", "new")).isTrue();
   }

@@ -16,15 +16,12 @@ public final class Seeds {
   private Seeds() {}
 
   public static void assertMostSeedsPass(LongConsumer test) {
-    assertSeedsPass(SEED_COUNT / 2, test);
-  }
 
-  public static void assertSeedsPass(int maxFailureCount, LongConsumer test) {
     assertThat(
             LongStream.rangeClosed(1, SEED_COUNT)
                 .mapToObj(
                     seed -> catchThrowableOfType(AssertionError.class, () -> test.accept(seed)))
                 .filter(Objects::nonNull))
-        .hasSizeLessThanOrEqualTo(maxFailureCount);
+        .hasSizeLessThanOrEqualTo(SEED_COUNT / 2);
   }
 }

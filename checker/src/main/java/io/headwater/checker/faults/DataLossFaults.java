@@ -24,14 +24,17 @@ final class DataLossFaults {
   }
 
   /**
-   * Empties a sink, or all but a stale survivor, during a cut, and refills it over a link that is
-   * slow at first.
+   * Empties a sink, perhaps at first without a stale survivor, during a cut, and refills it over a
+   * link that is slow at first.
    */
   void emptySink(boolean hasSurvivor) throws IOException, InterruptedException {
     Site sink = context.shuffleSinks(source).getFirst();
     operator.printProgress("  site " + sink.name());
     deployment.cutLink(sink.name(), true);
     long lossMicros = hasSurvivor ? emptyMajority(sink) : emptySite(sink);
+    if (hasSurvivor) {
+      long _ = emptySite(sink);
+    }
     deployment.setLink(FaultContext.SLOW_LINK_MBPS, null);
     deployment.healLink(sink.name());
     context.sleepRandomly(0.7);

@@ -156,7 +156,7 @@ final class CommitHistory {
     Partition partition = partitions.get(partitionLog.partition);
     partition.tombstoneBoundExceeded |= tombstoneBytes > parameters.tombstoneMaxBytes();
     int recordedCount = durability.checkReplicaAgreement(partitionLog, startIndex, changes, header);
-    if (recordedCount < 0 || header.index() <= partitionLog.appliedIndex) {
+    if (header.index() <= partitionLog.appliedIndex) {
       return;
     }
     var replication = StoredReplicationState.decodeState(header.replicationState());

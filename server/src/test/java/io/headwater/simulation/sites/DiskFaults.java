@@ -49,7 +49,7 @@ final class DiskFaults {
     Runnable reinstall =
         () -> {
           majorityLost = false;
-          site.pendingReinstall = null;
+
           site.activeFaultCount--;
           reinstallSite(site);
         };
@@ -58,11 +58,7 @@ final class DiskFaults {
         () -> {
           deployment.log.countEvent("losses of a majority's disks");
           site.dataLossNanos = deployment.simulator.getNanoTime();
-          site.pendingReinstall =
-              () -> {
-                site.nodes.forEach(SiteNode::killProcess);
-                repairs.scheduleRepair(Duration.ZERO, reinstall);
-              };
+
           nodes
               .subList(survivorCount, nodes.size())
               .forEach(pickStopMethod().andThen(SiteNode::wipeData));

@@ -30,11 +30,7 @@ final class DurableLinearizableSource {
         + (change.next() == null ? 0 : change.next().metadata().hashCode());
   }
 
-  /**
-   * Returns how many of {@code changes} another replica has applied already, or -1 if a sink that
-   * has lost most disks reuses log indexes. The history cannot represent that, so the site is
-   * emptied.
-   */
+  /** Returns how many of {@code changes} another replica has applied already. */
   int checkReplicaAgreement(
       PartitionLog log,
       long startIndex,
@@ -52,12 +48,7 @@ final class DurableLinearizableSource {
     for (int index = 0; index < recordedCount; index++) {
       agrees &= log.changeHashes.getInt(startCount + index) == hashChange(changes.get(index));
     }
-    if (!agrees
-        && log.site.pendingReinstall != null
-        && (header.state().role() != Role.SOURCE || !log.site.equals(history.findNewestSource()))) {
-      log.site.pendingReinstall.run();
-      return -1;
-    }
+
     if (!agrees) {
       reportViolation(
           log,

@@ -25,9 +25,6 @@ final class Site {
 
   int nextNodeId;
 
-  /** While the site runs without most of its disks, stops it and empties the others; else null. */
-  Runnable pendingReinstall;
-
   /** When the site last lost the disks of a majority or of all nodes, or -1. */
   long dataLossNanos = -1;
 
