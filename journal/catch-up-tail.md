@@ -47,3 +47,19 @@ With nine nodes on one busy machine, quick catch-ups used 51 to 72% of the link,
 limit's target in those runs, and at its minimum of 10 MiB/s a target node's sink would need a calculated 450 s: it was charged 4 KiB per repaired
 key, although 39% are deletes, which now read no record. The charge is now 1.5 KiB and the minimum 20 MiB/s, which gives a calculated 125 s
 at the source and 85 s at a sink. The link bounds a catch-up's work anyway. The effect on latency is not measured by itself.
+
+## The 20-minute run
+
+`bench --profile slice --recovery overflow`, one run of each build on the same 32-core machine, with `site-c` on tmpfs. The new build is that of `ebf4a50`.
+
+| | 0.1.0 | New |
+|---|---|---|
+| Catch-up | 251.7 s | 166.6 s |
+| Link use; in the last tenth | 78%; 78% | 96%; 97% |
+| Gross bytes per missed write | 32.4 | 26.3 |
+| CPU seconds of the catch-up, by site | 1,809; 1,089; 790 | 1,209; 848; 612 |
+| CPU seconds of the cut, by site | 5,788; 2,036; 1,692 | 5,907; 2,251; 1,936 |
+| Worst phase's write p99; worst window's read p99 | 63 ms; 16 ms | 27 ms; 68 ms |
+
+The link is now the limit: 150 s needs 23.7 bytes. Exact bases give 23, so the rest is the repairs that still use signatures.
+The CPU gain of nodes with cached data does not show here, and the worst read window is worse. Neither has been examined.

@@ -34,8 +34,8 @@ Simulation: seeds 0 to 999, with one fault's rules enabled at a time. `check`: o
   takeover changes all or none of them. Transfers overlap in part. In `check` each transfer leaves its own entries, so
   a violation names the transaction.
 - **A conflict needs a report and a concurrent write.** A report alone would let a site excuse every split.
-- **A sink's recovery from an emptied majority is not simulated.** It continues from its survivor and reuses log indexes,
-  which the commit history cannot represent. `check` covers that case.
+- **Tolerating reused log indexes after a sink lost its majority hid a real fault** ([site-creation.md](site-creation.md#a-lost-majority)).
+  Such a sink now elects nobody, and the rule is strict again.
 
 ## Wrong guesses
 

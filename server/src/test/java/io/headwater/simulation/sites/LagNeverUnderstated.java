@@ -49,15 +49,16 @@ final class LagNeverUnderstated {
         if (!Epochs.formatEpoch(epoch.start.epoch()).equals(epochId)) {
           continue;
         }
+        long toleranceNanos = partition.getClockToleranceNanos(reporter, epoch.start.epoch());
         PartitionLog sinkLog = partition.logs.get(sink.index);
         if (!reporter.equals(sink)
             && sink.dataLossNanos >= 0
-            && timeNanos < sink.dataLossNanos + reporter.getClockSpreadNanos()
+            && timeNanos < sink.dataLossNanos + toleranceNanos
             && (progress.state() != ReplicationStatus.State.FULLSYNC
                 || sinkLog.position.epoch() != epoch.start.epoch())) {
           continue;
         }
-        long toleranceNanos = partition.getClockToleranceNanos(reporter, epoch.start.epoch());
+
         for (KeyHistory key : partition.keys) {
           SourceWrite write = epoch.findAcknowledgedWrite(key, timeNanos - toleranceNanos);
           if (write != null && !key.hasReceived(sink, write)) {

@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.record.Epochs;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,6 +27,16 @@ final class LosslessHandover {
             : deployment.operator.switchSource(source, target);
     String description = (promotes ? "promote at " : "switchover to ") + target;
     if (deployment.operator.awaitResult(command).isEmpty()) {
+      long formerEpoch = formerEpochs.getFirst().start.epoch();
+      long epoch = deployment.history.getLog(source, 0).position.epoch();
+      if (epoch != formerEpoch
+          && Epochs.hasSameIdentifier(epoch, formerEpoch)
+          && deployment.sites.stream().anyMatch(site -> site.resetRequested)) {
+        // An earlier `sink reset` has raised the source's epoch, which cancels a drain.
+        new Convergence(deployment).waitUntilStreaming();
+        checkHandover(deployment, source);
+        return;
+      }
       deployment.log.reportViolation(LosslessHandover.class, description + " failed: " + command);
     }
     deployment.log.throwIfViolated();
