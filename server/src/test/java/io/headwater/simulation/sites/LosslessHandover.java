@@ -13,6 +13,10 @@ final class LosslessHandover {
 
   /** Moves the role of {@code source}, whose sinks are streaming, to one of them under load. */
   static void checkHandover(Deployment deployment, Site source) {
+    checkHandover(deployment, source, true);
+  }
+
+  private static void checkHandover(Deployment deployment, Site source, boolean mayRetry) {
     Site target = RunParameters.pickElement(deployment.random, deployment.getOtherSites(source));
     List<EpochHistory> formerEpochs =
         deployment.history.partitions.stream()
@@ -29,12 +33,15 @@ final class LosslessHandover {
     if (deployment.operator.awaitResult(command).isEmpty()) {
       long formerEpoch = formerEpochs.getFirst().start.epoch();
       long epoch = deployment.history.getLog(source, 0).position.epoch();
-      if (epoch != formerEpoch
+      if (mayRetry
+          && command.isCompletedExceptionally()
+          && epoch != formerEpoch
           && Epochs.hasSameIdentifier(epoch, formerEpoch)
           && deployment.sites.stream().anyMatch(site -> site.resetRequested)) {
         // An earlier `sink reset` has raised the source's epoch, which cancels a drain.
         new Convergence(deployment).waitUntilStreaming();
-        checkHandover(deployment, source);
+        deployment.log.countEvent("handovers cancelled by a sink reset");
+        checkHandover(deployment, source, false);
         return;
       }
       deployment.log.reportViolation(LosslessHandover.class, description + " failed: " + command);
