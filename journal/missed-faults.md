@@ -68,3 +68,18 @@ Each of these demanded something that no site can know, or that no client can se
 | `--seed 2 --nodes 5 --small-bounds` | 738 | 1,067,822 | 0 |
 
 The first attempt with seed 1 failed `Recovery`: `check` emptied a site after `node add` and kept its marker files.
+
+## 30,000 seeds at `19fd7db`
+
+26 failed, in 11,220 CPU-seconds. Five (6219, 6298, 7867, 29125, 29553) pass after two checker corrections, which an
+independent review accepted once the handover's retry was bounded. Only the 26 were repeated at `8b78c5a`; 21 still fail.
+
+- 13722: a former source keeps the tombstone of a lost transaction, because the new source lacks that key too, and takes
+  back the other key. A third site is promoted and adopts the tombstone alone.
+- 11983: a site that is still rejoining from epoch 2 offers its writes to epoch 6. Two keys are adopted; the third, which
+  epoch 3 had rewritten by adoption, is not.
+- 12294: the source hands over to site-c, whose command fails as superseded. Site-b promotes itself and site-c follows it.
+  The handover's epoch arrives later and wins.
+- 11344: an emptied site-b is filled from a rival epoch, then learns that its own old epoch is higher and resumes it.
+- 10267: one stale survivor and one emptied node that returns with an older copy form a quorum. All seven seeds of that row
+  combine a majority's loss with another disk fault; the other six were not traced to a cause, nor were the other rows' seeds.
