@@ -29,3 +29,15 @@ then filters it. It lists a deleted key even after its tombstone is purged, whic
 - A new source has no index for the previous epoch, so the first fullsync after a takeover scans the leaves that changed.
 - A replay extends the index although nobody reads it.
 - The bound, 64 bytes per stored key, needs no setting: above it a scan reads less.
+
+## `key-count` with the index
+
+One run on an idle 32-core machine: 300,000 differences after an overflow, both sinks exact. The page cache was not limited.
+
+| Keys | Catch-up | Source CPU | Source bytes read | Sink CPU | Sink bytes read |
+|---|---|---|---|---|---|
+| 400,000 | 5.8 s | 10.6 s | 0.16 MB | 27.5 s | 274 MB |
+| 50,000,000 | 7.3 s | 12.1 s | 46 MB | 35.7 s | 2,313 MB |
+| Ratio | 1.26 | 1.15 | 283 | 1.30 | 8.5 |
+
+0.1.0's ratios were 11.1, 12.2 and 136. The sink's reads, 7.7 KB per difference, are the next cost to examine.
