@@ -54,6 +54,10 @@ class ArchitectureTest {
       slices().matching("io.headwater.(*)..").should().beFreeOfCycles();
 
   @ArchTest
+  static final ArchRule SUBPACKAGES_ARE_ACYCLIC =
+      slices().matching("io.headwater.(**)").should().beFreeOfCycles();
+
+  @ArchTest
   static final ArchRule TIME_AND_RANDOMNESS_ARE_INJECTED =
       noClasses()
           .that(DETERMINISTIC)

@@ -1,8 +1,8 @@
 package io.headwater.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.headwater.cluster.DrainResult;
-import io.headwater.cluster.Json;
+import io.headwater.cluster.model.DrainResult;
+import io.headwater.cluster.model.Json;
 import java.util.List;
 import java.util.Locale;
 

@@ -2,9 +2,9 @@ package io.headwater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.cluster.DrainResult;
-import io.headwater.cluster.Json;
-import io.headwater.cluster.PromotionReport;
+import io.headwater.cluster.model.DrainResult;
+import io.headwater.cluster.model.Json;
+import io.headwater.cluster.model.PromotionReport;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,12 +1,12 @@
 package io.headwater.admin;
 
-import io.headwater.cluster.DataOperations;
-import io.headwater.cluster.LostWriteOperations;
-import io.headwater.cluster.MembershipOperations;
-import io.headwater.cluster.SiteOperations;
+import io.headwater.cluster.membership.MembershipOperations;
+import io.headwater.cluster.operations.DataOperations;
+import io.headwater.cluster.operations.LostWriteOperations;
+import io.headwater.cluster.operations.SiteOperations;
 import io.headwater.config.Addresses;
 import io.headwater.config.NodeConfig;
-import io.headwater.replication.UnresolvedWrite;
+import io.headwater.replication.state.UnresolvedWrite;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;

@@ -2,8 +2,8 @@ package io.headwater.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.headwater.cluster.Json;
-import io.headwater.cluster.OperationException;
+import io.headwater.cluster.model.Json;
+import io.headwater.cluster.model.OperationException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Map;
 import org.slf4j.Logger;

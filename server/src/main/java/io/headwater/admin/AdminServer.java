@@ -1,6 +1,6 @@
 package io.headwater.admin;
 
-import io.headwater.cluster.SiteOperations;
+import io.headwater.cluster.operations.SiteOperations;
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
 import io.headwater.resp.ClientMetrics;

@@ -1,10 +1,10 @@
 package io.headwater.admin;
 
-import io.headwater.cluster.LostWriteOperations;
+import io.headwater.cluster.operations.LostWriteOperations;
 import io.headwater.command.RecordContents;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
-import io.headwater.replication.UnresolvedWrite;
+import io.headwater.replication.state.UnresolvedWrite;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;

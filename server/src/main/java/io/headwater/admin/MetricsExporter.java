@@ -1,7 +1,7 @@
 package io.headwater.admin;
 
-import io.headwater.cluster.SiteStatus;
-import io.headwater.replication.ReplicationStatus.State;
+import io.headwater.cluster.model.SiteStatus;
+import io.headwater.replication.state.ReplicationStatus.State;
 import io.headwater.resp.ClientMetrics;
 import io.headwater.security.NodeSecurity;
 import io.netty.handler.codec.http.HttpResponseStatus;

@@ -1,7 +1,7 @@
 package io.headwater.admin;
 
-import io.headwater.cluster.SiteOperations;
-import io.headwater.cluster.SiteStatus;
+import io.headwater.cluster.model.SiteStatus;
+import io.headwater.cluster.operations.SiteOperations;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.time.Instant;

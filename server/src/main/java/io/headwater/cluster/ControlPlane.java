@@ -2,15 +2,52 @@ package io.headwater.cluster;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.MalformedDataException;
-import io.headwater.cluster.ControlMessage.Announcement;
-import io.headwater.cluster.ControlMessage.Request;
-import io.headwater.cluster.ControlMessage.Response;
+import io.headwater.cluster.leadership.LeaderDirectory;
+import io.headwater.cluster.leadership.LeadershipObserver;
+import io.headwater.cluster.leadership.LocalLeadership;
+import io.headwater.cluster.membership.MembershipController;
+import io.headwater.cluster.membership.MembershipOperations;
+import io.headwater.cluster.membership.MetadataDiscovery;
+import io.headwater.cluster.membership.MetadataReconciler;
+import io.headwater.cluster.membership.MoveExecutor;
+import io.headwater.cluster.membership.ReplicaReconciler;
+import io.headwater.cluster.membership.SiteGossip;
+import io.headwater.cluster.metadata.MetadataClient;
+import io.headwater.cluster.metadata.MetadataGroup;
+import io.headwater.cluster.metadata.StoredMetadata;
+import io.headwater.cluster.model.ControlContext;
+import io.headwater.cluster.model.LocalNode;
+import io.headwater.cluster.model.Member;
+import io.headwater.cluster.model.Placement;
+import io.headwater.cluster.model.SiteEntry;
+import io.headwater.cluster.model.SiteLayout;
+import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.operations.DataOperations;
+import io.headwater.cluster.operations.DrainMessages;
+import io.headwater.cluster.operations.EpochArbiter;
+import io.headwater.cluster.operations.ForwardedScans;
+import io.headwater.cluster.operations.KeyLookup;
+import io.headwater.cluster.operations.Procedures;
+import io.headwater.cluster.operations.ScrubScheduler;
+import io.headwater.cluster.operations.SiteOperations;
+import io.headwater.cluster.operations.SwitchoverCoordinator;
+import io.headwater.cluster.rpc.CallClient;
+import io.headwater.cluster.rpc.CallServer;
+import io.headwater.cluster.rpc.ControlMessage;
+import io.headwater.cluster.rpc.ControlMessage.Announcement;
+import io.headwater.cluster.rpc.ControlMessage.Request;
+import io.headwater.cluster.rpc.ControlMessage.Response;
+import io.headwater.cluster.rpc.RemoteCalls;
+import io.headwater.cluster.rpc.SiteMessageType;
+import io.headwater.cluster.status.LagReports;
+import io.headwater.cluster.status.RemoteKeyCounts;
+import io.headwater.cluster.status.StatusCollector;
 import io.headwater.command.PartitionScan;
 import io.headwater.config.Address;
 import io.headwater.keyspace.Topology;
 import io.headwater.raft.Consensus;
-import io.headwater.replication.SiteDirective;
 import io.headwater.replication.protocol.EpochClaim;
+import io.headwater.replication.state.SiteDirective;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.NodeStore;
 import io.headwater.transport.PeerNetwork;
@@ -88,7 +125,7 @@ public final class ControlPlane {
         new MetadataGroup(
             context,
             consensus,
-            store.openPartition(MetadataGroup.GROUP_ID),
+            store.openPartition(SiteLayout.METADATA_GROUP_ID),
             storeScheduler,
             stored == null ? null : stored.document(),
             this::handleNewDocument);

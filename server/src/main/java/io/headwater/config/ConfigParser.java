@@ -8,7 +8,6 @@ import io.headwater.config.NodeConfig.ClusterNode;
 import io.headwater.config.NodeConfig.Rebalancing;
 import io.headwater.config.NodeConfig.RemoteSite;
 import io.headwater.record.Slots;
-import io.headwater.replication.ReplicationConfig.CatchUp;
 import io.headwater.runtime.CoreAffinity;
 import io.headwater.runtime.CpuAssignment;
 import io.headwater.security.SecurityFiles;

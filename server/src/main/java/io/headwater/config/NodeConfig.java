@@ -1,6 +1,5 @@
 package io.headwater.config;
 
-import io.headwater.replication.ReplicationConfig.CatchUp;
 import io.headwater.resp.ClientLimits;
 import io.headwater.runtime.CpuAssignment;
 import io.headwater.runtime.LargeAllocations;

@@ -1,5 +1,6 @@
 package io.headwater.link;
 
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -19,6 +20,9 @@ public record LinkConfig(
     List<RemoteSite> remoteSites,
     long maxBytesPerSecond,
     boolean relay) {
+  /** The period of heartbeats. Timeouts count ticks, so that a local pause does not expire them. */
+  public static final Duration TICK_PERIOD = Duration.ofMillis(250);
+
   /** Another site, and the link addresses of its nodes. */
   public record RemoteSite(String name, List<String> linkAddresses) {
     public RemoteSite {
@@ -38,7 +42,7 @@ public record LinkConfig(
   }
 
   /** Returns whether {@code site} relays this site's packets while this site is the source. */
-  boolean isRelaySite(String site) {
+  public boolean isRelaySite(String site) {
     return relay && remoteSites.size() > 1 && remoteSites.getFirst().name().equals(site);
   }
 }

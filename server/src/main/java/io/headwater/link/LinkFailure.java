@@ -18,7 +18,7 @@ public record LinkFailure(Kind kind, String cause) {
   private static final Pattern REFUSED_CONNECTION =
       Pattern.compile("refused|reset|Broken pipe|closed by the other end");
 
-  static LinkFailure classifyFailure(String cause, boolean handshakeRefused) {
+  public static LinkFailure classifyFailure(String cause, boolean handshakeRefused) {
     if (handshakeRefused) {
       return new LinkFailure(Kind.HANDSHAKE_REFUSED, cause);
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param relaySite the site that relays this node's packets, or null if they go direct; the
  *     gateway, queue, delays and rate are then those of the connection to that site
  * @param bytesSent bytes above TCP, acknowledgements and heartbeats included
- * @param uncompressedBytesSent the sum of {@link io.headwater.codec.Packet#estimateBytes}
+ * @param uncompressedBytesSent the sum of {@link io.headwater.link.Packet#estimateBytes}
  * @param queuedBytes uncompressed bytes that wait to be encoded
  * @param roundTripMillis queueing delay included; 0 while disconnected
  * @param queueDelayMillis the queueing delay between this node and the gateway

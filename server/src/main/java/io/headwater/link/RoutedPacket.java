@@ -1,6 +1,5 @@
 package io.headwater.link;
 
-import io.headwater.codec.Packet;
 import io.headwater.link.SiteLink.Traffic;
 
 /**
@@ -10,10 +9,10 @@ import io.headwater.link.SiteLink.Traffic;
  * @param traffic not transmitted; {@code STREAM} in a received packet
  * @param byteCount the value of {@link Packet#estimateBytes}
  */
-record RoutedPacket(Route route, Packet packet, Traffic traffic, long byteCount) {
-  record Route(String originSite, String destinationSite) {}
+public record RoutedPacket(Route route, Packet packet, Traffic traffic, long byteCount) {
+  public record Route(String originSite, String destinationSite) {}
 
-  RoutedPacket(Route route, Packet packet, Traffic traffic) {
+  public RoutedPacket(Route route, Packet packet, Traffic traffic) {
     this(route, packet, traffic, packet.estimateBytes());
   }
 }

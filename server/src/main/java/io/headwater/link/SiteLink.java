@@ -1,7 +1,5 @@
 package io.headwater.link;
 
-import io.headwater.codec.Packet;
-
 /**
  * This node's channel to the partition leaders of one other site. Packets may be lost, or reordered
  * when a route changes; sessions detect both by offset. Thread-safe.

@@ -1,6 +1,6 @@
 package io.headwater.node;
 
-import io.headwater.cluster.Json;
+import io.headwater.cluster.model.Json;
 import io.headwater.config.ConfigException;
 import io.headwater.config.NodeConfig;
 import java.io.IOException;

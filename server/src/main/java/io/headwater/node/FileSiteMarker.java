@@ -1,6 +1,6 @@
 package io.headwater.node;
 
-import io.headwater.cluster.SiteMarker;
+import io.headwater.cluster.model.SiteMarker;
 import io.headwater.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package io.headwater.node;
 
-import io.headwater.cluster.LocalNode;
-import io.headwater.cluster.LocalNode.ScrubTotals;
+import io.headwater.cluster.model.LocalNode;
+import io.headwater.cluster.model.LocalNode.ScrubTotals;
 import io.headwater.partition.Replica;
 import io.headwater.raft.RaftGroup;
 import io.headwater.replication.ReplicatedPartition;

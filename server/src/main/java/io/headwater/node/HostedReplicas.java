@@ -1,10 +1,10 @@
 package io.headwater.node;
 
-import io.headwater.cluster.LocalNode;
+import io.headwater.cluster.model.LocalNode;
 import io.headwater.partition.ReplicaContext;
 import io.headwater.raft.Membership;
 import io.headwater.replication.ReplicatedPartition;
-import io.headwater.replication.ReplicationContext;
+import io.headwater.replication.state.ReplicationContext;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.NodeStore;
 import java.util.Collections;

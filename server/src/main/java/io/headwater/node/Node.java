@@ -1,7 +1,7 @@
 package io.headwater.node;
 
 import io.headwater.admin.AdminServer;
-import io.headwater.cluster.SiteMarker;
+import io.headwater.cluster.model.SiteMarker;
 import io.headwater.config.Address;
 import io.headwater.config.ConfigException;
 import io.headwater.config.NodeConfig;
@@ -12,7 +12,7 @@ import io.headwater.runtime.DescriptorBudget;
 import io.headwater.runtime.SystemClock;
 import io.headwater.security.NodeSecurity;
 import io.headwater.storage.NodeStore;
-import io.headwater.storage.RocksEngineProvider;
+import io.headwater.storage.rocks.RocksEngineProvider;
 import io.headwater.transport.Network;
 import io.headwater.wal.FileDisk;
 import io.headwater.wal.LogEnvironment;

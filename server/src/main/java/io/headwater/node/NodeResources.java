@@ -1,6 +1,6 @@
 package io.headwater.node;
 
-import io.headwater.cluster.SiteMarker;
+import io.headwater.cluster.model.SiteMarker;
 import io.headwater.raft.RaftConfig;
 import io.headwater.runtime.BackgroundExecutor;
 import io.headwater.runtime.Scheduler;

@@ -1,6 +1,6 @@
 package io.headwater.partition;
 
-import io.headwater.codec.Deltas;
+import io.headwater.delta.Deltas;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;

@@ -2,7 +2,7 @@ package io.headwater.partition;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
-import io.headwater.codec.Deltas;
+import io.headwater.delta.Deltas;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;

@@ -4,11 +4,18 @@ import io.headwater.binary.MalformedDataException;
 import io.headwater.partition.PartitionState;
 import io.headwater.partition.Role;
 import io.headwater.record.Version;
+import io.headwater.replication.lostwrites.LostWriteExporter;
 import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.History;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.replication.session.InboundBatches;
+import io.headwater.replication.session.SessionScope;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.Watermark;
+import io.headwater.replication.takeover.OfferReader;
 import org.jspecify.annotations.Nullable;
 
 /** The sink's side of a session until its stream starts: Open, Pull and Start. */
@@ -71,7 +78,7 @@ final class InboundHandshake {
                     state.history,
                     context.getAppliedState().position(),
                     state.coverage.createCopy(),
-                    state.runId,
+                    state.sink.runId,
                     offers.hasOffer(),
                     offers.getTombstoneHorizon());
           }
@@ -99,19 +106,19 @@ final class InboundHandshake {
     LostWriteExporter.beginExport(context, open.history());
     PartitionState partition = context.leader().getState();
     if (reset) {
-      state.resetId = open.resetId();
+      state.sink.resetId = open.resetId();
       state.seeded = false;
       if (state.history.getRootEpoch() != open.history().getRootEpoch()) {
-        state.forgetOwnEpochs();
+        state.takeover.forgetOwnEpochs();
       }
-      state.completeThroughMillis = 0;
+      state.sink.completeThroughMillis = 0;
       state.agreementMillis = 0;
       state.inheritedHorizon = start.position();
       role.setCompleteThrough(Watermark.convertWallTime(0, context.getClock()));
     }
     hello.openStartGap(state.coverage, open.history(), start.position());
     state.history = open.history();
-    state.runId = start.runId();
+    state.sink.runId = start.runId();
     context
         .leader()
         .setState(partition.withRole(reset ? Role.REJOINING : partition.role(), start.position()));

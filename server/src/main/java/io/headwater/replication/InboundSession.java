@@ -1,13 +1,24 @@
 package io.headwater.replication;
 
 import io.headwater.binary.MalformedDataException;
-import io.headwater.codec.Packet;
-import io.headwater.codec.Statement;
+import io.headwater.link.Packet;
+import io.headwater.link.Statement;
 import io.headwater.partition.EntryReservation;
+import io.headwater.replication.fullsync.FullsyncReceiver;
+import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.lostwrites.LostWriteRestore;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
+import io.headwater.replication.session.InboundBatches;
+import io.headwater.replication.session.SessionScope;
+import io.headwater.replication.session.StreamLiveness;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.RequestRefusedException;
+import io.headwater.replication.stream.StagingArea;
+import io.headwater.replication.stream.StatementApplier;
+import io.headwater.replication.stream.StreamReceiver;
 import io.headwater.runtime.HeapBudget;
 import io.headwater.storage.KeyReads;
 import java.util.ArrayDeque;
@@ -126,9 +137,8 @@ final class InboundSession {
   }
 
   /** Returns a restore that receives this session's replies and fails when it ends. */
-  LostWriteRestore createRestore(
-      boolean overwrite, CompletableFuture<ReplicationControl.ApplyResult> result) {
-    if (!handshake.isStarted() || !context.state().ownEpochs.isEmpty()) {
+  LostWriteRestore createRestore(boolean overwrite, CompletableFuture<ApplyResult> result) {
+    if (!handshake.isStarted() || !context.state().takeover.ownEpochs.isEmpty()) {
       throw new RequestRefusedException(LostWriteRestore.NOT_REJOINED);
     }
     restore = new LostWriteRestore(context, channel, scope, overwrite, result);

@@ -5,6 +5,8 @@ import io.headwater.partition.Role;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Records;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.ReplicationState;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,18 @@
 package io.headwater.replication;
 
-import io.headwater.replication.ReplicationControl.ApplyResult;
 import io.headwater.replication.ReplicationControl.WritePage;
-import io.headwater.replication.UnresolvedWriteTable.Groups;
+import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.lostwrites.LostWriteExporter;
+import io.headwater.replication.lostwrites.LostWriteMigration;
+import io.headwater.replication.lostwrites.LostWriteRestore;
+import io.headwater.replication.lostwrites.UnresolvedWriteTable;
+import io.headwater.replication.lostwrites.UnresolvedWriteTable.Groups;
+import io.headwater.replication.state.Incident;
+import io.headwater.replication.state.Incidents;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.RequestRefusedException;
+import io.headwater.replication.state.UnresolvedWrite;
+import io.headwater.replication.state.WriteSelection;
 import io.headwater.storage.PartitionView;
 import io.headwater.storage.Table;
 import java.util.ArrayDeque;
@@ -50,7 +60,8 @@ final class LostWriteRequests {
       context.commitState(this::resumePreparation);
     } else if (LostWriteExporter.isExportingDeletes(context.state())) {
       preparing = true;
-      Objects.requireNonNull(incidents.exporter).exportDeletes(context, this::resumePreparation);
+      new LostWriteExporter(Objects.requireNonNull(incidents.export))
+          .exportDeletes(context, this::resumePreparation);
     }
     while (!preparing && !waitingRequests.isEmpty()) {
       waitingRequests.remove().run();
@@ -120,7 +131,7 @@ final class LostWriteRequests {
     Consumer<List<CountedGroups>> onCounted =
         counted -> {
           // Rows are only added meanwhile, so equal counts mean that the read saw all of them.
-          if (before.equals(incidents.countWrites()) && incidents.exporter == null) {
+          if (before.equals(incidents.countWrites()) && incidents.export == null) {
             deleteGroups(counted, result);
           } else {
             tryDiscard(selection, result);
@@ -230,7 +241,7 @@ final class LostWriteRequests {
   }
 
   private void requireRejoined() {
-    if (incidents.exporter != null) {
+    if (incidents.export != null) {
       throw new RequestRefusedException(LostWriteRestore.NOT_REJOINED);
     }
   }

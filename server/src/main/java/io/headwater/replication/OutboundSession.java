@@ -1,13 +1,23 @@
 package io.headwater.replication;
 
 import io.headwater.binary.MalformedDataException;
-import io.headwater.codec.Packet;
+import io.headwater.link.Packet;
 import io.headwater.record.Epochs;
 import io.headwater.record.Version;
+import io.headwater.replication.fullsync.Fullsync;
 import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
+import io.headwater.replication.session.SendWindow;
+import io.headwater.replication.session.StreamLiveness;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.stream.CatchUpPolicy;
+import io.headwater.replication.stream.GapTracker;
+import io.headwater.replication.stream.StreamSender;
+import io.headwater.replication.takeover.Adoption;
+import io.headwater.replication.takeover.LossWindows;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +83,7 @@ final class OutboundSession {
   /** Returns whether the sink has confirmed a packet that was sent after the last drain began. */
   boolean isDrainConfirmed() {
     return probedDrainRevision != 0
-        && probedDrainRevision == context.state().drainRevision
+        && probedDrainRevision == context.state().source.drainRevision
         && confirmedOffset > drainProbeOffset;
   }
 
@@ -114,8 +124,8 @@ final class OutboundSession {
     if (stream != null && fullsync != null) {
       stream.sendStream(false);
       fullsync.advanceFullsync();
-      if (probedDrainRevision != context.state().drainRevision) {
-        probedDrainRevision = context.state().drainRevision;
+      if (probedDrainRevision != context.state().source.drainRevision) {
+        probedDrainRevision = context.state().source.drainRevision;
         drainProbeOffset = window.sendMessage(SourceMessage.Stream.HEARTBEAT);
       }
     }
@@ -218,7 +228,7 @@ final class OutboundSession {
         received.runId() == 0 && !received.position().isAfter(context.getAppliedState().position());
     boolean aheadOfSource =
         !restored
-            && state.isOwnEpoch(received.position().epoch())
+            && state.takeover.isOwnEpoch(received.position().epoch())
             && !sink.getRecord().isKnownPosition(received.runId(), received.position());
     sink.setAheadOfSource(aheadOfSource);
     if (aheadOfSource) {
@@ -237,7 +247,7 @@ final class OutboundSession {
   private void beginStream(SinkMessage.Hello received) {
     long runId = context.createRandomId();
     sink.getRecord().beginRun(received.runId(), runId);
-    if (context.state().isOwnEpoch(received.position().epoch())) {
+    if (context.state().takeover.isOwnEpoch(received.position().epoch())) {
       // A sink that later loses entries may return to a run that is no longer listed.
       sink.getRecord().streamPosition =
           Version.max(sink.getRecord().streamPosition, received.position());

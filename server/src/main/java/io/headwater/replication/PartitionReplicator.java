@@ -1,8 +1,8 @@
 package io.headwater.replication;
 
 import io.headwater.binary.MalformedDataException;
-import io.headwater.codec.Packet;
 import io.headwater.keyspace.Failure;
+import io.headwater.link.Packet;
 import io.headwater.partition.Leader;
 import io.headwater.partition.LeaderListener;
 import io.headwater.partition.PartitionState;
@@ -10,10 +10,27 @@ import io.headwater.partition.Role;
 import io.headwater.partition.StagedChangePublisher;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
+import io.headwater.replication.backup.PartitionRestore;
+import io.headwater.replication.backup.RestoreStep;
+import io.headwater.replication.lostwrites.LostWriteExporter;
+import io.headwater.replication.lostwrites.MissedRemovals;
 import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.Message;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.LoadingCause;
+import io.headwater.replication.state.ReplicationContext;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.ReplicationStatus;
+import io.headwater.replication.state.RequestRefusedException;
+import io.headwater.replication.state.SiteDirective;
+import io.headwater.replication.state.TakeoverStatus;
+import io.headwater.replication.state.Watermark;
+import io.headwater.replication.takeover.ClaimGate;
+import io.headwater.replication.takeover.EpochTransitions;
+import io.headwater.replication.takeover.ExclusiveAdoption;
+import io.headwater.replication.takeover.LossWindows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +69,7 @@ final class PartitionReplicator implements LeaderListener {
     this.context = new LeaderContext(leader, state, site);
     this.onStopped = onStopped;
     this.lastEpochReportNanos = context.getNanoTime() - EPOCH_REPORT_INTERVAL.toNanos();
-    state.sinks.values().forEach(sink -> sink.closeRuns(leader.getState().position()));
+    state.source.sinks.values().forEach(sink -> sink.closeRuns(leader.getState().position()));
     restore = new PartitionRestore(context);
     publisher =
         new StagedChangePublisher(
@@ -142,7 +159,7 @@ final class PartitionReplicator implements LeaderListener {
   }
 
   void recordDrain(long revision, CompletableFuture<Boolean> result) {
-    state.drainRevision = Math.max(state.drainRevision, revision);
+    state.source.drainRevision = Math.max(state.source.drainRevision, revision);
     context.commitState(() -> result.complete(true));
   }
 
@@ -238,7 +255,7 @@ final class PartitionReplicator implements LeaderListener {
           SinkRole.describeProgress(
               ReplicationStatus.State.DISCONNECTED,
               restore.isLoading() ? "a restore is loading a backup" : "the epoch is changing",
-              Watermark.convertWallTime(durable.completeThroughMillis, context.getClock()),
+              Watermark.convertWallTime(durable.sink.completeThroughMillis, context.getClock()),
               durable.coverage,
               context.getClock(),
               null);
@@ -271,7 +288,7 @@ final class PartitionReplicator implements LeaderListener {
     return new TakeoverStatus(
         getStatus(),
         role == null ? List.of() : role.listPeers(),
-        state.holdsOwnWrites(context.leader().getState().position()),
+        state.takeover.holdsOwnWrites(context.leader().getState().position()),
         LossWindows.forecastPromotion(context, durable, getClockStepMillis()));
   }
 
@@ -344,7 +361,7 @@ final class PartitionReplicator implements LeaderListener {
    */
   private boolean isSourceWithoutData() {
     return !state.seeded
-        && state.resetId == 0
+        && state.sink.resetId == 0
         && context.getDirective().sourceSite().equals(context.getConfig().siteName());
   }
 
@@ -385,11 +402,11 @@ final class PartitionReplicator implements LeaderListener {
     // A former source that was re-created empty has nothing to lose, and rejoins without an
     // operator.
     boolean unwritten =
-        state.isOwnEpoch(state.history.getLastEpoch())
+        state.takeover.isOwnEpoch(state.history.getLastEpoch())
             && context.leader().getState().position().sequence() == 0
             && Epochs.getNumber(epoch) > Epochs.getNumber(state.history.getLastEpoch());
     boolean reset =
-        (open.resetId() != 0 && open.resetId() != state.resetId) || (foreign && unwritten);
+        (open.resetId() != 0 && open.resetId() != state.sink.resetId) || (foreign && unwritten);
     SiteDirective directive = context.getDirective();
     if (isSourceWithoutData() && epoch < directive.epoch()) {
       // A former source must not fill this partition with its stale data.

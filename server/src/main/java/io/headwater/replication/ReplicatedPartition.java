@@ -1,10 +1,23 @@
 package io.headwater.replication;
 
-import io.headwater.codec.Packet;
+import io.headwater.link.Packet;
 import io.headwater.partition.Replica;
 import io.headwater.partition.ReplicaContext;
 import io.headwater.raft.Membership;
 import io.headwater.record.Key;
+import io.headwater.replication.backup.BackupReader;
+import io.headwater.replication.backup.RestoreStep;
+import io.headwater.replication.fullsync.FullsyncResult;
+import io.headwater.replication.fullsync.VerifyResult;
+import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.state.ReplicationContext;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.ReplicationStatus;
+import io.headwater.replication.state.TakeoverStatus;
+import io.headwater.replication.state.UnresolvedWrite;
+import io.headwater.replication.state.WriteSelection;
+import io.headwater.replication.takeover.AdoptedKey;
+import io.headwater.replication.takeover.AdoptedKeys;
 import io.headwater.runtime.HeapBudget;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.PartitionStore;

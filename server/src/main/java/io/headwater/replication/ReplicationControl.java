@@ -1,6 +1,15 @@
 package io.headwater.replication;
 
-import io.headwater.record.Version;
+import io.headwater.replication.backup.BackupReader;
+import io.headwater.replication.backup.RestoreStep;
+import io.headwater.replication.fullsync.FullsyncResult;
+import io.headwater.replication.fullsync.VerifyResult;
+import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.state.ReplicationStatus;
+import io.headwater.replication.state.TakeoverStatus;
+import io.headwater.replication.state.UnresolvedWrite;
+import io.headwater.replication.state.WriteSelection;
+import io.headwater.replication.takeover.AdoptedKey;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,41 +27,8 @@ public interface ReplicationControl {
     }
   }
 
-  /** What one fullsync sent; {@code bytesSent} is in compressed link bytes. */
-  record FullsyncResult(long keysSent, long bytesSent) {}
-
-  /**
-   * One comparison of a partition with a sink.
-   *
-   * @param knownGap whether the sink was known to lack changes at the compared position. A
-   *     divergence that a fullsync of the current session has found is not a known gap.
-   */
-  record VerifyResult(boolean equal, boolean knownGap) {}
-
   /** Unresolved writes, and the cursor that continues after them. Only the last page is empty. */
   record WritePage(List<UnresolvedWrite> writes, byte[] cursor) {}
-
-  /**
-   * What happened to a site's lost writes, in keys.
-   *
-   * @param conflictCount kept because a key of their group may have changed since
-   * @param refusedCount kept because their group exceeds the limits of one write, or may be
-   *     incomplete
-   * @param unselectedCount kept because they were not selected
-   */
-  record ApplyResult(
-      long appliedCount, long conflictCount, long refusedCount, long unselectedCount) {
-    public ApplyResult addResult(ApplyResult other) {
-      return new ApplyResult(
-          appliedCount + other.appliedCount,
-          conflictCount + other.conflictCount,
-          refusedCount + other.refusedCount,
-          unselectedCount + other.unselectedCount);
-    }
-  }
-
-  /** A key that a promoted site took from another sink, and the position of the adopted change. */
-  record AdoptedKey(byte[] key, Version origin) {}
 
   CompletableFuture<ReplicationStatus> getStatus();
 

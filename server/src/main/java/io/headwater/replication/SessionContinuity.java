@@ -1,8 +1,10 @@
 package io.headwater.replication;
 
-import io.headwater.replication.ReplicationStatus.Progress;
-import io.headwater.replication.ReplicationStatus.State;
 import io.headwater.replication.protocol.Coverage;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.ReplicationStatus.Progress;
+import io.headwater.replication.state.ReplicationStatus.State;
+import io.headwater.replication.state.Watermark;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,21 @@
 package io.headwater.replication;
 
-import io.headwater.codec.Packet;
+import io.headwater.link.Packet;
 import io.headwater.partition.TombstonePurger;
 import io.headwater.record.Version;
+import io.headwater.replication.lostwrites.LostWriteExporter;
 import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.replication.session.StreamLiveness;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.ReplicationStatus;
+import io.headwater.replication.state.SiteDirective;
+import io.headwater.replication.state.TakeoverStatus;
+import io.headwater.replication.state.Watermark;
+import io.headwater.replication.stream.StreamReceiver;
 import io.headwater.runtime.Clock;
 import java.time.Duration;
 import java.util.List;
@@ -16,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * The leader of a sink partition: it accepts one session at a time from the source, and knows how
  * current it is.
  */
-final class SinkRole implements SiteRole {
+final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
   private static final Duration ANNOUNCE_INTERVAL = Duration.ofMillis(500);
 
   /** How far the stored completeness time may trail the known one on an idle stream. */
@@ -36,7 +45,7 @@ final class SinkRole implements SiteRole {
     this.purger =
         new TombstonePurger(context.leader(), () -> context.getConfig().tombstoneMaxBytes());
     this.completeThrough =
-        Watermark.convertWallTime(context.state().completeThroughMillis, context.getClock());
+        Watermark.convertWallTime(context.state().sink.completeThroughMillis, context.getClock());
     this.lastAnnounceNanos = context.getNanoTime() - ANNOUNCE_INTERVAL.toNanos();
     this.continuity = new SessionContinuity(context);
     if (context.state().seeded && context.state().history.getLastEpoch() == context.state().epoch) {
@@ -156,26 +165,25 @@ final class SinkRole implements SiteRole {
     }
   }
 
-  /**
-   * Records {@code time} for the next entry, and returns whether it is worth an entry of its own.
-   */
-  boolean proposeCompleteThrough(Watermark time, boolean entryPending) {
+  @Override
+  public boolean proposeCompleteThrough(Watermark time, boolean entryPending) {
     boolean stored =
         entryPending
-            || Math.abs(time.wallMillis() - context.state().completeThroughMillis)
+            || Math.abs(time.wallMillis() - context.state().sink.completeThroughMillis)
                 >= MAX_UNSTORED_MILLIS;
     if (stored) {
-      context.state().completeThroughMillis = time.wallMillis();
+      context.state().sink.completeThroughMillis = time.wallMillis();
     }
     return stored;
   }
 
-  /** Every write acknowledged before {@code time} is now durable here. */
-  void setCompleteThrough(Watermark time) {
+  @Override
+  public void setCompleteThrough(Watermark time) {
     completeThrough = time;
   }
 
-  void setConfirmedByAllSinks(Version position) {
+  @Override
+  public void setConfirmedByAllSinks(Version position) {
     confirmedByAllSinks = position;
   }
 

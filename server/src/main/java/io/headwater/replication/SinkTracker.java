@@ -1,12 +1,27 @@
 package io.headwater.replication;
 
 import io.headwater.binary.MalformedDataException;
-import io.headwater.codec.Packet;
+import io.headwater.link.Packet;
 import io.headwater.link.SiteLink;
 import io.headwater.partition.PartitionState;
 import io.headwater.record.Version;
+import io.headwater.replication.fullsync.FullsyncRequests;
+import io.headwater.replication.fullsync.FullsyncResult;
+import io.headwater.replication.fullsync.VerifyResult;
+import io.headwater.replication.lostwrites.LostWriteReceiver;
 import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.session.SessionOwner;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.ReplicationStatus;
+import io.headwater.replication.state.RequestRefusedException;
+import io.headwater.replication.state.SinkRecord;
+import io.headwater.replication.state.SiteDirective;
+import io.headwater.replication.state.TakeoverStatus;
+import io.headwater.replication.state.UnresolvedWrite;
+import io.headwater.replication.state.Watermark;
+import io.headwater.replication.stream.StreamSender;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -19,14 +34,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One sink of a source partition: its progress, and the sessions with it, one after another. */
-final class SinkTracker {
+final class SinkTracker implements SessionOwner {
   private static final Logger LOGGER = LoggerFactory.getLogger(SinkTracker.class);
 
   /** After this long without a packet, either end reports the other as disconnected. */
   static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
 
   private static final Duration FIRST_OPEN_TIMEOUT = Duration.ofSeconds(1);
-  static final Duration MAX_OPEN_TIMEOUT = Duration.ofSeconds(8);
+
   private static final Duration REOPEN_DELAY = Duration.ofMillis(50);
   private static final Duration REFUSAL_DELAY = Duration.ofSeconds(2);
 
@@ -62,7 +77,7 @@ final class SinkTracker {
     this.context = context;
     this.name = name;
     this.source = source;
-    this.record = context.state().sinks.computeIfAbsent(name, _ -> createRecord(context));
+    this.record = context.state().source.sinks.computeIfAbsent(name, _ -> createRecord(context));
     this.lostWriteReceiver = new LostWriteReceiver(context, name, record);
     this.link = context.site().links().apply(name);
     this.requests = new FullsyncRequests(context, record, link);
@@ -83,12 +98,13 @@ final class SinkTracker {
     ReplicationState state = context.state();
     // The creation time is on the clock of the first source.
     record.completeThroughMillis =
-        state.previousSource.isEmpty() ? state.history.createdMillis() : 0;
+        state.takeover.previousSource.isEmpty() ? state.history.createdMillis() : 0;
     state.agreementMillis = Math.min(state.agreementMillis, record.completeThroughMillis);
     return record;
   }
 
-  String getName() {
+  @Override
+  public String getName() {
     return name;
   }
 
@@ -157,7 +173,8 @@ final class SinkTracker {
     }
   }
 
-  void closeSession() {
+  @Override
+  public void closeSession() {
     if (session != null) {
       session.closeSession();
       session = null;
@@ -165,8 +182,8 @@ final class SinkTracker {
     nextOpenNanos = context.getNanoTime() + REOPEN_DELAY.toNanos();
   }
 
-  /** Ends the session for a {@code cause} that only an operator can remove. */
-  void refuseSession(String cause) {
+  @Override
+  public void refuseSession(String cause) {
     if (!cause.equals(refusal)) {
       LOGGER.warn(
           "partition={} cannot replicate to {}: {}",
@@ -203,7 +220,7 @@ final class SinkTracker {
 
   /** Returns a time at which the sink followed this source and had all its writes, or 0. */
   long getAgreementMillis() {
-    return context.state().lacksAdoptedChange(record)
+    return context.state().takeover.lacksAdoptedChange(record)
         ? 0
         : Math.min(followedMillis, record.completeThroughMillis);
   }
@@ -234,7 +251,8 @@ final class SinkTracker {
    */
   void checkForLostData(Version completePosition) {
     if (record.completePosition.isAfter(completePosition)
-        || (completePosition.equals(Version.ZERO) && !context.state().previousSource.isEmpty())) {
+        || (completePosition.equals(Version.ZERO)
+            && !context.state().takeover.previousSource.isEmpty())) {
       record.completeThroughMillis = 0;
       completeThrough = Watermark.convertWallTime(0, context.getClock());
     }
@@ -264,7 +282,8 @@ final class SinkTracker {
         && link.isConnected()
         && refusal == null
         && !isPaused()
-        && (context.state().restorePending || !name.equals(context.state().previousSource));
+        && (context.state().restorePending
+            || !name.equals(context.state().takeover.previousSource));
   }
 
   /** Moves as much of the queue as fits into the session's send buffer. */
@@ -315,12 +334,12 @@ final class SinkTracker {
     }
   }
 
-  void requestFullsync(CompletableFuture<ReplicationControl.FullsyncResult> result) {
+  void requestFullsync(CompletableFuture<FullsyncResult> result) {
     requireReachable();
     requests.addFullsync(result);
   }
 
-  void requestVerification(CompletableFuture<ReplicationControl.VerifyResult> result) {
+  void requestVerification(CompletableFuture<VerifyResult> result) {
     requireReachable();
     requests.addVerification(result);
   }

@@ -1,5 +1,6 @@
 package io.headwater.replication;
 
+import io.headwater.replication.state.TakeoverStatus;
 import java.util.List;
 
 /** What a partition's leader does in one epoch. */

@@ -1,11 +1,21 @@
 package io.headwater.replication;
 
-import io.headwater.codec.Packet;
+import io.headwater.link.Packet;
 import io.headwater.partition.PartitionState;
 import io.headwater.partition.QueueCursor;
 import io.headwater.partition.TombstonePurger;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.state.ChangeIndex;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.ReplicationStatus;
+import io.headwater.replication.state.RequestRefusedException;
+import io.headwater.replication.state.SinkRecord;
+import io.headwater.replication.state.SiteDirective;
+import io.headwater.replication.state.TakeoverStatus;
+import io.headwater.replication.state.Watermark;
+import io.headwater.replication.stream.CatchUpPolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -82,16 +92,17 @@ final class SourceRole implements SiteRole {
    */
   private Version getReleasedTombstonePosition() {
     Version confirmed = context.getAppliedState().confirmedPosition();
-    var firstOwnPosition = new Version(context.state().ownEpochs.getFirst(), 0);
+    var firstOwnPosition = new Version(context.state().takeover.ownEpochs.getFirst(), 0);
     boolean retained =
         firstOwnPosition.isAfter(context.getTombstoneHorizon())
-            && context.state().sinks.values().stream().anyMatch(this::needsTombstones);
+            && context.state().source.sinks.values().stream().anyMatch(this::needsTombstones);
     return retained ? Version.min(confirmed, firstOwnPosition) : confirmed;
   }
 
   /** Until a sink is complete in an epoch of this source, the confirmed position keeps them. */
   private boolean needsTombstones(SinkRecord sink) {
-    return !sink.tombstonesReleased && context.state().isOwnEpoch(sink.completePosition.epoch());
+    return !sink.tombstonesReleased
+        && context.state().takeover.isOwnEpoch(sink.completePosition.epoch());
   }
 
   @Override
@@ -115,7 +126,7 @@ final class SourceRole implements SiteRole {
 
   boolean isDraining() {
     SiteDirective directive = context.getDirective();
-    return directive.draining() || directive.revision() < context.state().drainRevision;
+    return directive.draining() || directive.revision() < context.state().source.drainRevision;
   }
 
   /**
@@ -124,7 +135,7 @@ final class SourceRole implements SiteRole {
    */
   boolean hasSinkWithUnknownRecords() {
     ReplicationState state = context.state();
-    for (SinkRecord record : state.sinks.values()) {
+    for (SinkRecord record : state.source.sinks.values()) {
       if (record.awaitingAdoption
           || (record.completePosition.epoch() != state.epoch
               && state.history.branches().size() > 1)) {
@@ -135,7 +146,7 @@ final class SourceRole implements SiteRole {
   }
 
   private boolean isAwaitingAdoption() {
-    for (SinkRecord record : context.state().sinks.values()) {
+    for (SinkRecord record : context.state().source.sinks.values()) {
       if (record.awaitingAdoption) {
         return true;
       }
@@ -200,9 +211,14 @@ final class SourceRole implements SiteRole {
     for (SiteDirective.RemoteSite site : directive.remoteSites()) {
       sinks.computeIfAbsent(site.name(), name -> new SinkTracker(context, name, this));
     }
-    if (context.state().sinks.size() > directive.remoteSites().size()
+    if (context.state().source.sinks.size() > directive.remoteSites().size()
         && directive.epoch() >= context.state().epoch) {
-      context.state().sinks.keySet().removeIf(name -> directive.findRemoteSite(name) == null);
+      context
+          .state()
+          .source
+          .sinks
+          .keySet()
+          .removeIf(name -> directive.findRemoteSite(name) == null);
       sinks
           .entrySet()
           .removeIf(
@@ -273,7 +289,7 @@ final class SourceRole implements SiteRole {
     lastCheckpointNanos = context.getNanoTime();
     PartitionState evaluated = context.leader().getState();
     Version confirmed =
-        context.state().sinks.values().stream()
+        context.state().source.sinks.values().stream()
 
             // A sink may have followed another site since it confirmed a position of an earlier
             // epoch.

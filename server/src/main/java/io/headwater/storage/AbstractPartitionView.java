@@ -19,7 +19,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The reads that a partition and its snapshots have in common. */
-abstract class AbstractPartitionView implements PartitionView {
+public abstract class AbstractPartitionView implements PartitionView {
   /** A poll that finds no expiry within this time makes the polls until then free. */
   private static final long EXPIRY_LOOKAHEAD_MILLIS = 10_000;
 
@@ -33,7 +33,7 @@ abstract class AbstractPartitionView implements PartitionView {
     this.rowKeys = rowKeys;
   }
 
-  static Family getFamily(Table table) {
+  public static Family getFamily(Table table) {
     return table == Table.QUEUE ? Family.QUEUE : Family.INDEXES;
   }
 

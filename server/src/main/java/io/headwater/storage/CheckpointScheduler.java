@@ -10,14 +10,14 @@ import java.util.concurrent.atomic.AtomicLong;
  * replay takes time by the number of unflushed key changes, which no limit in bytes bounds
  * (journal/node-failure.md). Thread-safe.
  */
-final class CheckpointScheduler {
+public final class CheckpointScheduler {
   /**
    * Each partition is flushed once per this many key changes of the node. They take turns, so a
    * crash leaves about half as many to replay.
    */
-  static final long CHANGES_PER_FLUSH = 1_200_000;
+  public static final long CHANGES_PER_FLUSH = 1_200_000;
 
-  static final int MAX_RUNNING_CHECKPOINTS = 4;
+  public static final int MAX_RUNNING_CHECKPOINTS = 4;
 
   private static final long MAX_CHECKPOINT_BYTES = 32L << 20;
 

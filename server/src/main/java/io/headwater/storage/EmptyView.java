@@ -3,7 +3,7 @@ package io.headwater.storage;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshot and the cursor of an engine without rows. */
-enum EmptyView implements Engine.Snapshot, EngineView.Cursor {
+public enum EmptyView implements Engine.Snapshot, EngineView.Cursor {
   INSTANCE;
 
   @Override

@@ -1,5 +1,6 @@
 package io.headwater.storage;
 
+import io.headwater.storage.cache.RecordCache;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -15,7 +16,7 @@ public final class EngineNodeStore implements NodeStore {
     this(engines, engines.getRecordCacheBytes(), engines.getWriteBufferBytes());
   }
 
-  EngineNodeStore(EngineProvider engines, long cacheBytes, long writeBufferBytes) {
+  public EngineNodeStore(EngineProvider engines, long cacheBytes, long writeBufferBytes) {
     this.engines = engines;
     cache = new RecordCache(cacheBytes);
     scheduler = new CheckpointScheduler(writeBufferBytes);

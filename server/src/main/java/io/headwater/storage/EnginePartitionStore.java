@@ -2,12 +2,15 @@ package io.headwater.storage;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.hashtree.HashTree;
+import io.headwater.hashtree.TreeSummary;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import io.headwater.runtime.LargeAllocations;
 import io.headwater.storage.RowKeys.Section;
+import io.headwater.storage.cache.RecordCache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

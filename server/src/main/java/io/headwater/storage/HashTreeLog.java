@@ -2,6 +2,7 @@ package io.headwater.storage;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.hashtree.HashTree;
 import io.headwater.record.Key;
 import io.headwater.storage.RowKeys.Section;
 import java.util.BitSet;
@@ -14,7 +15,7 @@ import java.util.List;
  * replace earlier ones. A new row of all leaves restarts the numbering, so log rows are overwritten
  * rather than deleted. Not thread-safe.
  */
-final class HashTreeLog {
+public final class HashTreeLog {
   private static final int MAX_TAIL_LEAVES = 8;
 
   /** Makes the rows of all leaves add a quarter to the bytes logged. */
@@ -29,7 +30,7 @@ final class HashTreeLog {
   private int loggedLeafCount;
   private int rowCount;
 
-  HashTreeLog(HashTree tree, RowKeys rowKeys) {
+  public HashTreeLog(HashTree tree, RowKeys rowKeys) {
     this.tree = tree;
     this.rowKeys = rowKeys;
   }
@@ -60,7 +61,7 @@ final class HashTreeLog {
   }
 
   /** Loads an empty tree from {@code view} and from the rest of {@code stateRow}. */
-  void loadTree(EngineView view, ByteReader stateRow) {
+  public void loadTree(EngineView view, ByteReader stateRow) {
     byte[] checkpointKey = rowKeys.getSectionStart(Section.TREE_CHECKPOINT);
     byte[] checkpoint = view.getValue(Family.STATE, checkpointKey);
     if (checkpoint != null) {

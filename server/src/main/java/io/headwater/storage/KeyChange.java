@@ -1,6 +1,6 @@
 package io.headwater.storage;
 
-import io.headwater.codec.Patches;
+import io.headwater.delta.Patches;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import java.util.ArrayList;

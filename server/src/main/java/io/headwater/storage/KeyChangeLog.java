@@ -2,7 +2,7 @@ package io.headwater.storage;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
-import io.headwater.codec.Patches;
+import io.headwater.delta.Patches;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;

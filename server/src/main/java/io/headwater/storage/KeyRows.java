@@ -5,6 +5,8 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Records;
 import io.headwater.runtime.LargeAllocations;
+import io.headwater.storage.cache.CacheShard;
+import io.headwater.storage.cache.RecordCache;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

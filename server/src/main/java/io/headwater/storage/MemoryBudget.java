@@ -5,8 +5,8 @@ package io.headwater.storage;
  *
  * @param totalBytes what remains of the node's budget after the Java heap and network buffers
  */
-record MemoryBudget(long totalBytes) {
-  static final long MIN_BYTES = 32L << 20;
+public record MemoryBudget(long totalBytes) {
+  public static final long MIN_BYTES = 32L << 20;
 
   /** What an open database needs without any cached data (journal/storage-unit.md). */
   private static final long DATABASE_BYTES = 700 << 10;
@@ -16,7 +16,7 @@ record MemoryBudget(long totalBytes) {
    */
   private static final long MAX_MEMTABLE_BYTES = 256L << 20;
 
-  MemoryBudget {
+  public MemoryBudget {
     if (totalBytes < MIN_BYTES) {
       throw new IllegalArgumentException(
           "storage memoryBytes=%d must be at least %d".formatted(totalBytes, MIN_BYTES));
@@ -24,23 +24,23 @@ record MemoryBudget(long totalBytes) {
   }
 
   /** Returns the budget without the fixed cost of {@code replicaCount} databases. */
-  MemoryBudget subtractDatabases(int replicaCount) {
+  public MemoryBudget subtractDatabases(int replicaCount) {
     return new MemoryBudget(
         Math.max(MIN_BYTES, totalBytes - Math.min(totalBytes / 2, replicaCount * DATABASE_BYTES)));
   }
 
   /** Returns the size of RocksDB's cache, which indexes and filters are charged to. */
-  long getBlockCacheBytes() {
+  public long getBlockCacheBytes() {
     return totalBytes / 5 + getMemtableBytes() / 2;
   }
 
   /** At least a fifth remains for compaction buffers, table readers and fragmentation. */
-  long getRecordCacheBytes() {
+  public long getRecordCacheBytes() {
     return totalBytes * 2 / 5;
   }
 
   /** Returns the limit of all memtables together. The {@link RocksRedoLog}s hold as much again. */
-  long getMemtableBytes() {
+  public long getMemtableBytes() {
     return Math.min(totalBytes / 10, MAX_MEMTABLE_BYTES);
   }
 }

@@ -3,7 +3,7 @@ package io.headwater.storage;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
-import io.headwater.codec.Deltas;
+import io.headwater.delta.Deltas;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * @param payload the record itself, if it has at most {@link #MAX_INLINE_BYTES}; otherwise the
- *     patch (see {@link io.headwater.codec.Patches}) to the base record in RECORDS, or empty if
+ *     patch (see {@link io.headwater.delta.Patches}) to the base record in RECORDS, or empty if
  *     that is current
  */
-record MetadataRow(KeyMetadata metadata, byte[] payload) {
+public record MetadataRow(KeyMetadata metadata, byte[] payload) {
   /** Below this size a row in RECORDS would cost more than it saves a metadata scan. */
   static final int MAX_INLINE_BYTES = 128;
 
-  static final byte[] NO_PAYLOAD = {};
+  public static final byte[] NO_PAYLOAD = {};
 
   private static final int MAX_FIXED_BYTES = 90;
 
@@ -42,7 +42,7 @@ record MetadataRow(KeyMetadata metadata, byte[] payload) {
   }
 
   /** Returns whether the key of {@code metadata} has a row in the RECORDS family. */
-  static boolean hasRecordRow(@Nullable KeyMetadata metadata) {
+  public static boolean hasRecordRow(@Nullable KeyMetadata metadata) {
     return metadata != null && metadata.recordBytes() > MAX_INLINE_BYTES;
   }
 
@@ -55,7 +55,7 @@ record MetadataRow(KeyMetadata metadata, byte[] payload) {
     return KeyMetadata.readFrom(RowChecksums.verifyChecksum(rowKey, value));
   }
 
-  byte[] encodeRow(byte[] rowKey) {
+  public byte[] encodeRow(byte[] rowKey) {
     ByteWriter writer = new ByteWriter(MAX_FIXED_BYTES + payload.length);
     metadata.writeTo(writer);
     return RowChecksums.appendChecksum(rowKey, writer.writeBytes(payload));

@@ -1,9 +1,8 @@
 package io.headwater.storage;
 
+import io.headwater.hashtree.TreeSummary;
 import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
-import io.headwater.record.RecordHash;
-import io.headwater.record.Version;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -13,15 +12,6 @@ import org.jspecify.annotations.Nullable;
  * otherwise.
  */
 public interface PartitionStore extends PartitionView {
-
-  /**
-   * The totals of some hash tree leaves.
-   *
-   * @param hash the sum of the hashes of their records
-   * @param keyCount the number of records, without tombstones
-   * @param maxVersion at or above the version of each of their records and tombstones
-   */
-  record TreeSummary(RecordHash hash, long keyCount, long recordBytes, Version maxVersion) {}
 
   /**
    * Returns the header of the last committed batch, or null if the partition is empty or invalid.

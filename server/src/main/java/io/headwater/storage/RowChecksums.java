@@ -9,24 +9,24 @@ import java.util.zip.CRC32C;
  * Every value outside the RECORDS family ends with the CRC-32C of its row key and its content. This
  * covers the path that an engine's block checksums do not: memtables, caches and compaction.
  */
-final class RowChecksums {
+public final class RowChecksums {
   private static final int MAX_REPORTED_KEY_BYTES = 64;
 
   private RowChecksums() {}
 
   /** Returns the bytes of {@code content} followed by their checksum. */
-  static byte[] appendChecksum(byte[] rowKey, ByteWriter content) {
+  public static byte[] appendChecksum(byte[] rowKey, ByteWriter content) {
     content.writeInt(computeChecksum(rowKey, content.getBuffer(), content.getLength()));
     boolean exactSize = content.getLength() == content.getBuffer().length;
     return exactSize ? content.getBuffer() : content.toByteArray();
   }
 
-  static Mutation createPut(Family family, byte[] rowKey, ByteWriter content) {
+  public static Mutation createPut(Family family, byte[] rowKey, ByteWriter content) {
     return new Mutation.Put(family, rowKey, appendChecksum(rowKey, content));
   }
 
   /** Returns a reader of the content of {@code value}, or throws {@link DamagedDataException}. */
-  static ByteReader verifyChecksum(byte[] rowKey, byte[] value) {
+  public static ByteReader verifyChecksum(byte[] rowKey, byte[] value) {
     int length = value.length - Integer.BYTES;
     if (length < 0
         || new ByteReader(value, length, Integer.BYTES).readInt()

@@ -23,7 +23,7 @@ import java.util.Arrays;
  */
 public final class RowKeys {
   /** A key range within a partition. The ordinal is stored: add constants at the end. */
-  enum Section {
+  public enum Section {
     STATE,
     TREE_CHECKPOINT,
     TREE_LOG,
@@ -40,7 +40,7 @@ public final class RowKeys {
     MISSED_REMOVALS,
     OFFERED_CHANGES;
 
-    static Section getSection(Table table) {
+    public static Section getSection(Table table) {
       return switch (table) {
         case QUEUE -> QUEUE;
         case LOST_WRITES -> LOST_WRITES;
@@ -60,13 +60,10 @@ public final class RowKeys {
    * Covers these keys, the values of all families, the delta format of patches, and {@link
    * RocksDirectory}.
    */
-  static final int FORMAT_VERSION = 2;
-
-  /** In the STATE family, above all other rows. */
-  static final byte[] FORMAT_KEY = {(byte) 0xFF, (byte) 0xFF};
+  public static final int FORMAT_VERSION = 2;
 
   static final int KEY_OFFSET = 2 + Long.BYTES;
-  static final int SUFFIX_OFFSET = 3;
+  public static final int SUFFIX_OFFSET = 3;
   static final int TOMBSTONE_KEY_OFFSET = SUFFIX_OFFSET + 2 * Long.BYTES;
   static final int EXPIRY_KEY_OFFSET = SUFFIX_OFFSET + Long.BYTES;
 
@@ -99,15 +96,15 @@ public final class RowKeys {
         .getBuffer();
   }
 
-  int getPartition() {
+  public int getPartition() {
     return partition;
   }
 
-  byte[] getPartitionStart() {
+  public byte[] getPartitionStart() {
     return startKey(partition, 0).getBuffer();
   }
 
-  byte[] getPartitionEnd() {
+  public byte[] getPartitionEnd() {
     return startKey(partition + 1, 0).getBuffer();
   }
 
@@ -118,17 +115,17 @@ public final class RowKeys {
         : startKey(partition, Long.BYTES).writeLong(Key.getFirstHash(leaf)).getBuffer();
   }
 
-  byte[] getSectionStart(Section section) {
+  public byte[] getSectionStart(Section section) {
     return startSectionKey(section, 0).getBuffer();
   }
 
-  byte[] getSectionEnd(Section section) {
+  public byte[] getSectionEnd(Section section) {
     byte[] rowKey = getSectionStart(section);
     rowKey[SUFFIX_OFFSET - 1]++;
     return rowKey;
   }
 
-  byte[] encodeSectionKey(Section section, byte[] suffix) {
+  public byte[] encodeSectionKey(Section section, byte[] suffix) {
     return startSectionKey(section, suffix.length).writeBytes(suffix).getBuffer();
   }
 

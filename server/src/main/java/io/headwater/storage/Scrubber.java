@@ -1,5 +1,6 @@
 package io.headwater.storage;
 
+import io.headwater.hashtree.TreeSummary;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.LeafRange;
@@ -7,7 +8,6 @@ import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
 import io.headwater.runtime.BackgroundExecutor;
 import io.headwater.storage.EnginePartitionStore.TreeSnapshot;
-import io.headwater.storage.PartitionStore.TreeSummary;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -6,10 +6,10 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the METADATA and RECORDS families of a snapshot in key order, and verifies each key. */
-final class StateCursor implements AutoCloseable {
+public final class StateCursor implements AutoCloseable {
   /** A key with its verified record or its tombstone. */
-  record Entry(Key key, KeyState state) {
-    int getSizeBytes() {
+  public record Entry(Key key, KeyState state) {
+    public int getSizeBytes() {
       return key.getBytes().length + state.metadata().recordBytes() + METADATA_BYTES;
     }
   }
@@ -19,13 +19,13 @@ final class StateCursor implements AutoCloseable {
   private final EngineView.Cursor metadataCursor;
   private final EngineView.Cursor recordCursor;
 
-  StateCursor(EngineView snapshot, byte[] startKey, byte[] endKey) {
+  public StateCursor(EngineView snapshot, byte[] startKey, byte[] endKey) {
     metadataCursor = snapshot.openCursor(Family.METADATA, startKey, endKey);
     recordCursor = snapshot.openCursor(Family.RECORDS, startKey, endKey);
   }
 
   /** Returns the next entry, or null after the last. */
-  @Nullable Entry readEntry() {
+  public @Nullable Entry readEntry() {
     if (!metadataCursor.advanceRow()) {
       if (recordCursor.advanceRow()) {
         throw createOrphanException();

@@ -2,8 +2,8 @@
  * The durable state of partitions: records, hash trees, queues and indexes.
  *
  * <p>{@link io.headwater.storage.EngineNodeStore} keeps each partition of a node in its own ordered
- * key-value {@link io.headwater.storage.Engine}. Only the {@code Rocks} classes know RocksDB and
- * start threads; the rest runs unchanged in the simulator.
+ * key-value {@link io.headwater.storage.Engine}. This package starts no thread and runs unchanged
+ * in the simulator.
  *
  * <p>Invariants: batches collect in a partition's {@code WriteBuffer}. A checkpoint writes their
  * records, metadata, indexes, hash tree and header in one atomic engine write, so these agree after

@@ -1,7 +1,6 @@
 package io.headwater.link;
 
 import io.headwater.binary.ByteReader;
-import io.headwater.codec.Packet;
 import io.headwater.link.SiteLink.Traffic;
 import io.headwater.simulation.Simulator;
 import java.nio.ByteBuffer;

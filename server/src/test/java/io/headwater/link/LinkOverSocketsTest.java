@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.headwater.codec.Packet;
 import io.headwater.link.SiteLink.Traffic;
+import io.headwater.link.gateway.LinkHub;
 import io.headwater.runtime.SystemClock;
 import io.headwater.transport.NettyNetwork;
 import io.headwater.transport.PeerMesh;

@@ -2,9 +2,8 @@ package io.headwater.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.codec.Packet;
-import io.headwater.codec.Statement;
 import io.headwater.link.SiteLink.Traffic;
+import io.headwater.link.gateway.LinkHub;
 import io.headwater.record.Version;
 import io.headwater.simulation.Seeds;
 import io.headwater.simulation.Simulator;

@@ -1,6 +1,6 @@
 package io.headwater.link;
 
-import io.headwater.codec.Packet;
+import io.headwater.link.gateway.LinkHub;
 import io.headwater.simulation.SimulatedBottleneck;
 import io.headwater.simulation.SimulatedNetwork;
 import io.headwater.simulation.SimulatedProcess;
@@ -17,31 +17,31 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Simulated sites "a", "b", ... of link hubs. Each site has one cap for what it sends. */
-final class SimulatedSites {
-  static final int PARTITION_COUNT = 120;
+public final class SimulatedSites {
+  public static final int PARTITION_COUNT = 120;
 
   /** Receives the packets of all nodes. */
-  interface DeliveryListener {
+  public interface DeliveryListener {
     void onDelivery(String hostName, String remoteSite, Packet packet);
   }
 
-  record Node(SimulatedProcess process, Network network, LinkHub hub) {}
+  public record Node(SimulatedProcess process, Network network, LinkHub hub) {}
 
-  final Simulator simulator;
-  final SimulatedNetwork network;
+  public final Simulator simulator;
+  public final SimulatedNetwork network;
   private final Map<String, Integer> nodeCounts = new LinkedHashMap<>();
   private final Map<String, SimulatedBottleneck> bottlenecks = new LinkedHashMap<>();
   private final Map<String, Node> nodes = new LinkedHashMap<>();
-  DeliveryListener deliveryListener = (_, _, _) -> {};
+  public DeliveryListener deliveryListener = (_, _, _) -> {};
   long maxBytesPerSecond;
   boolean relay;
-  UnaryOperator<Network> linkNetworkDecorator = UnaryOperator.identity();
+  public UnaryOperator<Network> linkNetworkDecorator = UnaryOperator.identity();
 
   /** Maps a node's choice of leader to another, to simulate stale routing information. */
-  final Map<String, IntUnaryOperator> leaderOverrides = new LinkedHashMap<>();
+  public final Map<String, IntUnaryOperator> leaderOverrides = new LinkedHashMap<>();
 
   /** Round trips are 80 ms to site "b" and 150 ms to site "c". */
-  SimulatedSites(long seed, double linkMbps, int... siteNodeCounts) {
+  public SimulatedSites(long seed, double linkMbps, int... siteNodeCounts) {
     simulator = new Simulator(seed);
     network = new SimulatedNetwork(simulator);
     for (int index = 0; index < siteNodeCounts.length; index++) {
@@ -74,7 +74,7 @@ final class SimulatedSites {
   }
 
   /** Starts all nodes at different times, and waits until all use their preferred gateways. */
-  SimulatedSites startAll() {
+  public SimulatedSites startAll() {
     nodeCounts.forEach(
         (site, nodeCount) -> {
           for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
@@ -86,7 +86,7 @@ final class SimulatedSites {
     return this;
   }
 
-  Node startNode(String site, int nodeId) {
+  public Node startNode(String site, int nodeId) {
     String host = site + nodeId;
     var process = new SimulatedProcess(simulator, host);
     Network processNetwork = network.attach(process);
@@ -118,7 +118,7 @@ final class SimulatedSites {
     return node;
   }
 
-  Node getNode(String host) {
+  public Node getNode(String host) {
     return nodes.get(host);
   }
 
@@ -126,7 +126,7 @@ final class SimulatedSites {
     return bottlenecks.get(site);
   }
 
-  List<String> getHosts(String site) {
+  public List<String> getHosts(String site) {
     return IntStream.range(0, nodeCounts.get(site)).mapToObj(nodeId -> site + nodeId).toList();
   }
 

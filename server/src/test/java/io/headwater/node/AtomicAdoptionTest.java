@@ -1,13 +1,13 @@
 package io.headwater.node;
 
 import static io.headwater.node.TakeoverScript.ABSENT;
-import static io.headwater.replication.UnresolvedWrite.Kind.CONFLICT;
+import static io.headwater.replication.state.UnresolvedWrite.Kind.CONFLICT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.replication.ReplicatedPartition;
-import io.headwater.replication.UnresolvedWrite;
-import io.headwater.replication.WriteSelection;
+import io.headwater.replication.state.UnresolvedWrite;
+import io.headwater.replication.state.WriteSelection;
 import io.headwater.storage.Table;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,9 +2,9 @@ package io.headwater.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.headwater.cluster.SiteStatus;
-import io.headwater.codec.GameTraffic;
+import io.headwater.cluster.model.SiteStatus;
 import io.headwater.keyspace.Failure;
+import io.headwater.link.compression.GameTraffic;
 import io.headwater.record.Key;
 import io.headwater.simulation.SimulatedBottleneck;
 import io.headwater.simulation.Simulator;

@@ -2,8 +2,8 @@ package io.headwater.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.headwater.cluster.SiteOperations;
-import io.headwater.cluster.SiteStatus;
+import io.headwater.cluster.model.SiteStatus;
+import io.headwater.cluster.operations.SiteOperations;
 import io.headwater.config.NodeConfig;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
@@ -13,7 +13,7 @@ import io.headwater.raft.RaftConfig;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.record.Slots;
-import io.headwater.replication.ReplicationStatus.State;
+import io.headwater.replication.state.ReplicationStatus.State;
 import io.headwater.runtime.Scheduler;
 import io.headwater.simulation.MemoryEngineProvider;
 import io.headwater.simulation.SimulatedDisk;

@@ -3,7 +3,7 @@ package io.headwater.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.headwater.cluster.SiteStatus;
+import io.headwater.cluster.model.SiteStatus;
 import io.headwater.keyspace.Failure;
 import java.time.Duration;
 import java.time.Instant;

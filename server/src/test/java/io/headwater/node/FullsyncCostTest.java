@@ -3,11 +3,11 @@ package io.headwater.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.cluster.SiteStatus;
+import io.headwater.cluster.model.SiteStatus;
 import io.headwater.keyspace.Failure;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
-import io.headwater.replication.ReplicationStatus.State;
+import io.headwater.replication.state.ReplicationStatus.State;
 import io.headwater.simulation.SimulatedBottleneck;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
-import io.headwater.cluster.SiteStatus;
+import io.headwater.cluster.model.SiteStatus;
 import io.headwater.config.Addresses;
 import io.headwater.config.NodeConfig;
 import io.headwater.runtime.Release;

@@ -1,15 +1,15 @@
 package io.headwater.node;
 
 import static io.headwater.node.TakeoverScript.ABSENT;
-import static io.headwater.replication.UnresolvedWrite.Kind.LOST;
-import static io.headwater.replication.WriteSelection.DEFAULT;
+import static io.headwater.replication.state.UnresolvedWrite.Kind.LOST;
+import static io.headwater.replication.state.WriteSelection.DEFAULT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.keyspace.KeyValueService;
-import io.headwater.replication.ReplicationControl.ApplyResult;
-import io.headwater.replication.UnresolvedWrite;
-import io.headwater.replication.WriteSelection;
+import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.state.UnresolvedWrite;
+import io.headwater.replication.state.WriteSelection;
 import io.headwater.storage.PartitionStore;
 import java.time.Duration;
 import java.util.List;

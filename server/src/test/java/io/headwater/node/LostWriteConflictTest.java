@@ -2,7 +2,7 @@ package io.headwater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.replication.WriteSelection;
+import io.headwater.replication.state.WriteSelection;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

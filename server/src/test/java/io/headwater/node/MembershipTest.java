@@ -3,11 +3,11 @@ package io.headwater.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.headwater.cluster.Member;
-import io.headwater.cluster.MembershipOperations;
-import io.headwater.cluster.MembershipOperations.NodeEntry;
-import io.headwater.cluster.MembershipOperations.NodeList;
-import io.headwater.cluster.SiteStatus;
+import io.headwater.cluster.membership.MembershipOperations;
+import io.headwater.cluster.membership.MembershipOperations.NodeEntry;
+import io.headwater.cluster.membership.MembershipOperations.NodeList;
+import io.headwater.cluster.model.Member;
+import io.headwater.cluster.model.SiteStatus;
 import io.headwater.config.Address;
 import io.headwater.keyspace.Failure;
 import java.time.Duration;

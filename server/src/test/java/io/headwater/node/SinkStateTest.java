@@ -2,11 +2,11 @@ package io.headwater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.cluster.SiteStatus;
-import io.headwater.cluster.SiteStatus.LagCause;
-import io.headwater.cluster.SiteStatus.Progress;
+import io.headwater.cluster.model.SiteStatus;
+import io.headwater.cluster.model.SiteStatus.LagCause;
+import io.headwater.cluster.model.SiteStatus.Progress;
 import io.headwater.record.Records;
-import io.headwater.replication.ReplicationStatus.State;
+import io.headwater.replication.state.ReplicationStatus.State;
 import io.headwater.simulation.SimulatedBottleneck;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.headwater.node;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.cluster.SiteStatus;
+import io.headwater.cluster.model.SiteStatus;
 import io.headwater.runtime.Scheduler;
 import io.headwater.transport.Network;
 import java.time.Duration;

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.headwater.cluster.SiteOperations;
-import io.headwater.cluster.SiteStatus;
+import io.headwater.cluster.model.SiteStatus;
+import io.headwater.cluster.operations.SiteOperations;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Topology;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
-import io.headwater.replication.ReplicationStatus.State;
+import io.headwater.replication.state.ReplicationStatus.State;
 import io.headwater.simulation.SimulatedBottleneck;
 import io.headwater.storage.PartitionStore;
 import java.time.Duration;

@@ -3,14 +3,14 @@ package io.headwater.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.cluster.LostWriteOperations;
-import io.headwater.cluster.SiteStatus;
+import io.headwater.cluster.model.SiteStatus;
+import io.headwater.cluster.operations.LostWriteOperations;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
-import io.headwater.replication.ReplicationControl;
-import io.headwater.replication.UnresolvedWrite;
-import io.headwater.replication.WriteSelection;
+import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.state.UnresolvedWrite;
+import io.headwater.replication.state.WriteSelection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -121,7 +121,7 @@ final class TakeoverScript {
     return deployment.getOperations(getNode(site)).getLostWrites();
   }
 
-  ReplicationControl.ApplyResult applyWrites(WriteSelection selection, boolean overwrite) {
+  ApplyResult applyWrites(WriteSelection selection, boolean overwrite) {
     return deployment.awaitResult(getLostWrites("a").applyWrites(selection, overwrite));
   }
 

@@ -3,12 +3,12 @@ package io.headwater.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.cluster.SiteOperations.VerifiedSink;
-import io.headwater.cluster.SiteOperations.VerifyReport;
+import io.headwater.cluster.operations.SiteOperations.VerifiedSink;
+import io.headwater.cluster.operations.SiteOperations.VerifyReport;
 import io.headwater.keyspace.Failure;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
-import io.headwater.replication.ReplicationStatus.State;
+import io.headwater.replication.state.ReplicationStatus.State;
 import io.headwater.simulation.SimulatedBottleneck;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.StoreBatch;

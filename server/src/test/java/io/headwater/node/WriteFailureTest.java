@@ -2,7 +2,7 @@ package io.headwater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.cluster.SiteStatus;
+import io.headwater.cluster.model.SiteStatus;
 import io.headwater.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,6 +1,6 @@
 package io.headwater.simulation;
 
-import io.headwater.cluster.SiteMarker;
+import io.headwater.cluster.model.SiteMarker;
 
 /** A {@link SiteMarker} that lasts as long as its owner keeps it. */
 public final class SimulatedSiteMarker implements SiteMarker {

@@ -1,9 +1,9 @@
 package io.headwater.storage;
 
-import static io.headwater.storage.TestStores.createKey;
-import static io.headwater.storage.TestStores.createRecord;
-import static io.headwater.storage.TestStores.writeRecord;
-import static io.headwater.storage.TestStores.writeRecords;
+import static io.headwater.storage.rocks.TestStores.createKey;
+import static io.headwater.storage.rocks.TestStores.createRecord;
+import static io.headwater.storage.rocks.TestStores.writeRecord;
+import static io.headwater.storage.rocks.TestStores.writeRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +14,8 @@ import io.headwater.record.Records;
 import io.headwater.simulation.MemoryEngine;
 import io.headwater.simulation.MemoryEngineProvider;
 import io.headwater.storage.RowKeys.Section;
+import io.headwater.storage.cache.RecordCache;
+import io.headwater.storage.rocks.TestStores;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

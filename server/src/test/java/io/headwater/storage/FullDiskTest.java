@@ -1,14 +1,15 @@
 package io.headwater.storage;
 
-import static io.headwater.storage.TestStores.createKey;
-import static io.headwater.storage.TestStores.createRecord;
-import static io.headwater.storage.TestStores.waitForFlush;
-import static io.headwater.storage.TestStores.writeRecord;
+import static io.headwater.storage.rocks.TestStores.createKey;
+import static io.headwater.storage.rocks.TestStores.createRecord;
+import static io.headwater.storage.rocks.TestStores.waitForFlush;
+import static io.headwater.storage.rocks.TestStores.writeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.headwater.storage.rocks.TestStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,12 +1,14 @@
 package io.headwater.storage;
 
-import static io.headwater.storage.TestStores.createKey;
+import static io.headwater.storage.rocks.TestStores.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
 import io.headwater.simulation.MemoryEngine;
+import io.headwater.storage.cache.RecordCache;
+import io.headwater.storage.rocks.TestStores;
 import java.util.AbstractList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;

@@ -2,6 +2,7 @@ package io.headwater.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.hashtree.TreeSummary;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -21,13 +22,13 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** The expected contents of a partition, in plain collections. */
-final class PartitionModel {
+public final class PartitionModel {
   final NavigableMap<Key, KeyState> states = new TreeMap<>();
-  final Map<Table, NavigableMap<byte[], byte[]>> tables = new EnumMap<>(Table.class);
+  public final Map<Table, NavigableMap<byte[], byte[]>> tables = new EnumMap<>(Table.class);
   final NavigableMap<Integer, Version> maxVersions = new TreeMap<>();
-  byte[] header;
+  public byte[] header;
 
-  PartitionModel() {
+  public PartitionModel() {
     for (Table table : Table.values()) {
       tables.put(table, new TreeMap<>(Arrays::compareUnsigned));
     }
@@ -42,7 +43,7 @@ final class PartitionModel {
     return copy;
   }
 
-  void changeKey(Key key, KeyState next) {
+  public void changeKey(Key key, KeyState next) {
     if (next == null) {
       states.remove(key);
     } else {
@@ -51,7 +52,7 @@ final class PartitionModel {
     }
   }
 
-  void verifyStore(PartitionStore store, List<Key> keys, RandomGenerator random) {
+  public void verifyStore(PartitionStore store, List<Key> keys, RandomGenerator random) {
     assertThat(store.getHeader()).isEqualTo(header);
     verifyView(store, keys, random);
     for (LeafRange range : List.of(LeafRange.ALL, createRange(random))) {
@@ -120,7 +121,7 @@ final class PartitionModel {
     }
   }
 
-  private PartitionStore.TreeSummary summarizeLeaves(LeafRange range) {
+  private TreeSummary summarizeLeaves(LeafRange range) {
     RecordHash hash = RecordHash.ZERO;
     long keyCount = 0;
     long recordBytes = 0;
@@ -132,7 +133,7 @@ final class PartitionModel {
     Version maxVersion =
         maxVersions.subMap(range.start(), range.end()).values().stream()
             .reduce(Version.ZERO, Version::max);
-    return new PartitionStore.TreeSummary(hash, keyCount, recordBytes, maxVersion);
+    return new TreeSummary(hash, keyCount, recordBytes, maxVersion);
   }
 
   private List<Map.Entry<Key, KeyMetadata>> listMetadata(LeafRange range) {

@@ -1,13 +1,14 @@
 package io.headwater.storage;
 
 import io.headwater.binary.ByteWriter;
-import io.headwater.codec.Deltas;
+import io.headwater.delta.Deltas;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
+import io.headwater.storage.rocks.ScaleModelStore;
 import io.headwater.workload.GameWorkload;
 import io.headwater.workload.GameWorkload.Write;
 import io.headwater.workload.GameWorkload.WriteType;

@@ -1,13 +1,14 @@
 package io.headwater.storage;
 
-import static io.headwater.storage.TestStores.createKey;
-import static io.headwater.storage.TestStores.createRecord;
-import static io.headwater.storage.TestStores.writeRecord;
+import static io.headwater.storage.rocks.TestStores.createKey;
+import static io.headwater.storage.rocks.TestStores.createRecord;
+import static io.headwater.storage.rocks.TestStores.writeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.record.Key;
 import io.headwater.simulation.MemoryEngine;
 import io.headwater.simulation.MemoryEngineProvider;
+import io.headwater.storage.rocks.TestStores;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

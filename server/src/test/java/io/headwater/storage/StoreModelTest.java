@@ -4,12 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.binary.ByteWriter;
-import io.headwater.codec.Deltas;
+import io.headwater.delta.Deltas;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
 import io.headwater.simulation.MemoryEngineProvider;
+import io.headwater.storage.rocks.TestStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,15 +1,17 @@
 package io.headwater.storage;
 
-import static io.headwater.storage.TestStores.createKey;
-import static io.headwater.storage.TestStores.createRecord;
-import static io.headwater.storage.TestStores.writeRecord;
-import static io.headwater.storage.TestStores.writeRecords;
+import static io.headwater.storage.rocks.TestStores.createKey;
+import static io.headwater.storage.rocks.TestStores.createRecord;
+import static io.headwater.storage.rocks.TestStores.writeRecord;
+import static io.headwater.storage.rocks.TestStores.writeRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.simulation.MemoryEngine;
+import io.headwater.storage.cache.RecordCache;
+import io.headwater.storage.rocks.TestStores;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.checker.history.Event;
 import io.headwater.checker.load.Site;
 import io.headwater.client.AdminClient;
-import io.headwater.replication.DivergenceLog;
+import io.headwater.replication.stream.DivergenceLog;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

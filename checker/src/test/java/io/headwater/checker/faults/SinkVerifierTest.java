@@ -7,7 +7,7 @@ import io.headwater.checker.faults.ScriptedSites.Response;
 import io.headwater.checker.history.History;
 import io.headwater.checker.promises.CheckReport;
 import io.headwater.checker.promises.CheckReport.VerifyGaps;
-import io.headwater.replication.DivergenceLog;
+import io.headwater.replication.stream.DivergenceLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

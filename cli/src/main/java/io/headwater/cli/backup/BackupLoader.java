@@ -1,15 +1,15 @@
 package io.headwater.cli.backup;
 
 import io.headwater.client.AdminClient;
-import io.headwater.cluster.DataOperations.BeginRequest;
-import io.headwater.cluster.DataOperations.FinishRequest;
-import io.headwater.cluster.DataOperations.LoadRequest;
-import io.headwater.cluster.DataOperations.RestorePlan;
-import io.headwater.cluster.DataOperations.StepReport;
-import io.headwater.cluster.Json;
-import io.headwater.replication.BackupChunks;
-import io.headwater.replication.BackupDescriptor;
-import io.headwater.replication.RestoreStep;
+import io.headwater.cluster.model.Json;
+import io.headwater.cluster.operations.DataOperations.BeginRequest;
+import io.headwater.cluster.operations.DataOperations.FinishRequest;
+import io.headwater.cluster.operations.DataOperations.LoadRequest;
+import io.headwater.cluster.operations.DataOperations.RestorePlan;
+import io.headwater.cluster.operations.DataOperations.StepReport;
+import io.headwater.replication.backup.BackupChunks;
+import io.headwater.replication.backup.BackupDescriptor;
+import io.headwater.replication.backup.RestoreStep;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;

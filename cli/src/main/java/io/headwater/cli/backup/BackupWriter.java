@@ -2,11 +2,11 @@ package io.headwater.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.client.AdminClient;
-import io.headwater.cluster.DataOperations.BackupPart;
-import io.headwater.cluster.DataOperations.BackupSession;
-import io.headwater.cluster.DataOperations.OpenRequest;
-import io.headwater.cluster.DataOperations.ReadRequest;
-import io.headwater.cluster.Json;
+import io.headwater.cluster.model.Json;
+import io.headwater.cluster.operations.DataOperations.BackupPart;
+import io.headwater.cluster.operations.DataOperations.BackupSession;
+import io.headwater.cluster.operations.DataOperations.OpenRequest;
+import io.headwater.cluster.operations.DataOperations.ReadRequest;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

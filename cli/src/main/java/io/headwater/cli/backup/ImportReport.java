@@ -1,7 +1,7 @@
 package io.headwater.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.headwater.cluster.Json;
+import io.headwater.cluster.model.Json;
 import io.headwater.record.Key;
 import java.io.PrintWriter;
 import java.util.ArrayList;

@@ -3,8 +3,8 @@ package io.headwater.cli.backup;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.headwater.cluster.Json;
-import io.headwater.replication.BackupDescriptor;
+import io.headwater.cluster.model.Json;
+import io.headwater.replication.backup.BackupDescriptor;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

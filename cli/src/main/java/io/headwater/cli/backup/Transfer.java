@@ -1,7 +1,7 @@
 package io.headwater.cli.backup;
 
 import io.headwater.client.AdminClient;
-import io.headwater.cluster.Json;
+import io.headwater.cluster.model.Json;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.headwater.cluster.Json;
+import io.headwater.cluster.model.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

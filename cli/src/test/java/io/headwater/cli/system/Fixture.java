@@ -1,7 +1,7 @@
 package io.headwater.cli.system;
 
 import com.fasterxml.jackson.core.type.TypeReference;
-import io.headwater.cluster.Json;
+import io.headwater.cluster.model.Json;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;

@@ -1,6 +1,6 @@
 package io.headwater.replication.protocol;
 
-import io.headwater.codec.Statement;
+import io.headwater.link.Statement;
 import java.util.List;
 
 /** A sink's message with the statements of its packet. */

@@ -1,8 +1,8 @@
 package io.headwater.replication.protocol;
 
-import io.headwater.codec.Packet;
-import io.headwater.codec.Statement;
+import io.headwater.link.Packet;
 import io.headwater.link.SiteLink;
+import io.headwater.link.Statement;
 import java.util.List;
 
 /** One end of a session: it numbers outgoing packets and checks the numbers of incoming ones. */

@@ -1,7 +1,7 @@
 package io.headwater.replication.protocol;
 
 import io.headwater.binary.MalformedDataException;
-import io.headwater.codec.Statement;
+import io.headwater.link.Statement;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.record.Version;

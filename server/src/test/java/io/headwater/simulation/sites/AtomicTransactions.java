@@ -1,7 +1,7 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.record.Key;
-import io.headwater.replication.UnresolvedWrite;
+import io.headwater.replication.state.UnresolvedWrite;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -7,7 +7,7 @@ import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
-import io.headwater.replication.StoredReplicationState;
+import io.headwater.replication.state.StoredReplicationState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

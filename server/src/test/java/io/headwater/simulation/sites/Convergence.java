@@ -1,11 +1,11 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.cluster.MembershipOperations;
-import io.headwater.cluster.SiteStatus;
+import io.headwater.cluster.membership.MembershipOperations;
+import io.headwater.cluster.model.SiteStatus;
 import io.headwater.partition.Role;
 import io.headwater.record.Key;
-import io.headwater.replication.ReplicationStatus.State;
-import io.headwater.replication.UnresolvedWrite;
+import io.headwater.replication.state.ReplicationStatus.State;
+import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.time.Duration;
 import java.util.ArrayList;

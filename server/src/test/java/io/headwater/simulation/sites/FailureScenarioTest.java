@@ -2,8 +2,8 @@ package io.headwater.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.cluster.PromotionReport;
-import io.headwater.replication.ReplicationStatus.State;
+import io.headwater.cluster.model.PromotionReport;
+import io.headwater.replication.state.ReplicationStatus.State;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.time.Duration;
 import java.util.List;

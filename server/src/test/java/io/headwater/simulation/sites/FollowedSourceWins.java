@@ -1,8 +1,8 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.cluster.SiteStatus;
+import io.headwater.cluster.model.SiteStatus;
 import io.headwater.record.Epochs;
-import io.headwater.replication.ReplicationStatus;
+import io.headwater.replication.state.ReplicationStatus;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

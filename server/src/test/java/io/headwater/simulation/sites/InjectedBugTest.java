@@ -106,7 +106,7 @@ final class InjectedBugTest {
         InjectedBugTest.class,
         "writeDuringCut",
         new MethodReplacingLoader(
-            "replication.Watermark", "getAgeMillis", code -> code.lconst_0().lreturn()));
+            "replication.state.Watermark", "getAgeMillis", code -> code.lconst_0().lreturn()));
   }
 
   @Test
@@ -156,7 +156,7 @@ final class InjectedBugTest {
         InjectedBugTest.class,
         "promoteDuringCut",
         new MethodReplacingLoader(
-            "replication.LostWriteExporter", "exportWrite", CodeBuilder::return_));
+            "replication.lostwrites.LostWriteExporter", "exportWrite", CodeBuilder::return_));
   }
 
   @Test
@@ -166,12 +166,12 @@ final class InjectedBugTest {
         InjectedBugTest.class,
         "promoteDuringCut",
         new MethodReplacingLoader(
-            "replication.ReplicationStatus$Promotion",
+            "replication.state.ReplicationStatus$Promotion",
             "lossStartMillis",
             code ->
                 code.aload(0)
                     .getfield(
-                        ClassDesc.of("io.headwater.replication.ReplicationStatus$Promotion"),
+                        ClassDesc.of("io.headwater.replication.state.ReplicationStatus$Promotion"),
                         "lossEndMillis",
                         ConstantDescs.CD_long)
                     .lreturn()));

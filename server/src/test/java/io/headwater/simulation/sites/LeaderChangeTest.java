@@ -3,9 +3,9 @@ package io.headwater.simulation.sites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.replication.ReplicatedPartition;
-import io.headwater.replication.ReplicationStatus;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.replication.state.ReplicationStatus;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,10 +1,10 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.cluster.PromotionReport;
+import io.headwater.cluster.model.PromotionReport;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
-import io.headwater.replication.UnresolvedWrite;
+import io.headwater.replication.state.UnresolvedWrite;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;

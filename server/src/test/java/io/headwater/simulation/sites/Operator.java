@@ -1,14 +1,14 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.cluster.LostWriteOperations;
-import io.headwater.cluster.OperationException;
-import io.headwater.cluster.PromotionReport;
-import io.headwater.cluster.SinkResetReport;
-import io.headwater.cluster.SiteOperations;
-import io.headwater.cluster.SiteStatus;
-import io.headwater.replication.ReplicationControl;
-import io.headwater.replication.UnresolvedWrite;
-import io.headwater.replication.WriteSelection;
+import io.headwater.cluster.model.OperationException;
+import io.headwater.cluster.model.PromotionReport;
+import io.headwater.cluster.model.SiteStatus;
+import io.headwater.cluster.operations.LostWriteOperations;
+import io.headwater.cluster.operations.SinkResetReport;
+import io.headwater.cluster.operations.SiteOperations;
+import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.state.UnresolvedWrite;
+import io.headwater.replication.state.WriteSelection;
 import io.headwater.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -147,7 +147,7 @@ final class Operator {
         submitCommand(source, operations -> operations.resetSink(sink.name, true, true)));
   }
 
-  CompletableFuture<ReplicationControl.ApplyResult> applyLostWrites(Site site, boolean overwrite) {
+  CompletableFuture<ApplyResult> applyLostWrites(Site site, boolean overwrite) {
     deployment.log.traceEvent(
         () -> "apply the lost writes of " + site + ", overwrite=" + overwrite);
     deployment.history.lostWrites.recordRequest(site, overwrite);

@@ -1,6 +1,6 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.codec.Packet;
+import io.headwater.link.Packet;
 import io.headwater.link.SiteLink;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Message;

@@ -3,7 +3,7 @@ package io.headwater.simulation.sites;
 import io.headwater.partition.Role;
 import io.headwater.record.Epochs;
 import io.headwater.record.Version;
-import io.headwater.replication.StoredReplicationState;
+import io.headwater.replication.state.StoredReplicationState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.BitSet;

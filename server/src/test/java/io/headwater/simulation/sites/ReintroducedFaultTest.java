@@ -19,7 +19,7 @@ final class ReintroducedFaultTest {
     assertFound(
         "NoAnswerWithoutData:",
         new MethodReplacingLoader(
-            "replication.ReplicationState$1", "hasData", code -> code.iconst_1().ireturn()));
+            "replication.state.ReplicationState$1", "hasData", code -> code.iconst_1().ireturn()));
   }
 
   @Test
@@ -35,7 +35,9 @@ final class ReintroducedFaultTest {
     assertFound(
         "AtomicTransactions: after replication",
         new MethodReplacingLoader(
-            "replication.StagingArea", "isStagingRequired", code -> code.iconst_0().ireturn()));
+            "replication.stream.StagingArea",
+            "isStagingRequired",
+            code -> code.iconst_0().ireturn()));
   }
 
   @Test
@@ -51,7 +53,9 @@ final class ReintroducedFaultTest {
     assertFound(
         "AtomicTransactions: after lost-writes apply",
         new MethodReplacingLoader(
-            "replication.RestorePage", "isSameGroup", code -> code.iconst_0().ireturn()));
+            "replication.lostwrites.RestorePage",
+            "isSameGroup",
+            code -> code.iconst_0().ireturn()));
   }
 
   @Test
@@ -59,7 +63,7 @@ final class ReintroducedFaultTest {
     assertFound(
         "SafeLostWriteRecovery: the change",
         new MethodReplacingLoader(
-            "replication.MissedRemovals", "recordRemoval", CodeBuilder::return_));
+            "replication.lostwrites.MissedRemovals", "recordRemoval", CodeBuilder::return_));
   }
 
   @Test
@@ -75,7 +79,9 @@ final class ReintroducedFaultTest {
     assertFound(
         "AtomicTransactions: no conflict was reported",
         new MethodReplacingLoader(
-            "replication.OfferPublisher", "isConflict", code -> code.iconst_0().ireturn()));
+            "replication.takeover.OfferPublisher",
+            "isConflict",
+            code -> code.iconst_0().ireturn()));
   }
 
   static void runSeed(long seed) {

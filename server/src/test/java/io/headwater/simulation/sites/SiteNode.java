@@ -2,11 +2,11 @@ package io.headwater.simulation.sites;
 
 import io.headwater.config.Address;
 import io.headwater.config.Addresses;
+import io.headwater.config.CatchUp;
 import io.headwater.config.NodeConfig;
 import io.headwater.node.NodeCore;
 import io.headwater.node.NodeResources;
 import io.headwater.raft.RaftConfig;
-import io.headwater.replication.ReplicationConfig;
 import io.headwater.resp.ClientLimits;
 import io.headwater.runtime.Scheduler;
 import io.headwater.simulation.MemoryEngineProvider;
@@ -214,7 +214,7 @@ final class SiteNode {
             parameters.queueMaxBytes() * parameters.partitionCount(),
             parameters.tombstoneMaxBytes() * parameters.partitionCount(),
             parameters.fullsyncInterval(),
-            ReplicationConfig.CatchUp.AUTO,
+            CatchUp.AUTO,
             0,
             /* relay= */ deployment.simulator.getSeed() % 4 == 3,
             deployment.getOtherSites(site).stream()

@@ -2,9 +2,9 @@ package io.headwater.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.cluster.DrainResult;
-import io.headwater.cluster.PromotionReport;
-import io.headwater.cluster.PromotionReport.LossWindow;
+import io.headwater.cluster.model.DrainResult;
+import io.headwater.cluster.model.PromotionReport;
+import io.headwater.cluster.model.PromotionReport.LossWindow;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import java.time.Duration;

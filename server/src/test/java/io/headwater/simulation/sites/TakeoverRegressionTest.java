@@ -2,7 +2,7 @@ package io.headwater.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.cluster.PromotionReport;
+import io.headwater.cluster.model.PromotionReport;
 import io.headwater.partition.Role;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;

@@ -1,4 +1,0 @@
-package io.headwater.cluster;
-
-/** A remote procedure, whose argument and result travel as JSON. It must be safe to run twice. */
-record Procedure<A, R>(String name, Class<A> argumentType, Class<R> resultType) {}

@@ -1,0 +1,311 @@
+package io.headwater.cluster.membership;
+
+import static io.headwater.cluster.model.OperationException.Kind.INVALID_REQUEST;
+import static io.headwater.cluster.model.OperationException.Kind.REFUSED;
+
+import io.headwater.cluster.leadership.LeaderDirectory;
+import io.headwater.cluster.metadata.MetadataClient;
+import io.headwater.cluster.metadata.MetadataGroup;
+import io.headwater.cluster.model.ControlContext;
+import io.headwater.cluster.model.Member;
+import io.headwater.cluster.model.Member.State;
+import io.headwater.cluster.model.OperationException;
+import io.headwater.cluster.model.SiteEntry;
+import io.headwater.cluster.model.SiteLayout;
+import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.config.Address;
+import io.headwater.config.Addresses;
+import io.headwater.config.NodeConfig.ClusterNode;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds and removes nodes and sinks. Each operation is one metadata change and can be repeated; the
+ * rest follows without the caller. Methods are thread-safe, as those of {@link SiteOperations}.
+ */
+public final class MembershipOperations {
+  /**
+   * The nodes of the site.
+   *
+   * @param remainingMoves the replicas that have yet to be created
+   * @param settled whether no node is joining or leaving and no move remains
+   */
+  public record NodeList(
+      List<NodeEntry> nodes, int activeMoves, int remainingMoves, boolean settled) {}
+
+  /** One node, with the number of replicas that it has and that it will have. */
+  public record NodeEntry(
+      String name,
+      int id,
+      String zone,
+      State state,
+      boolean reachable,
+      int replicaCount,
+      int plannedReplicaCount) {}
+
+  /** An added node; {@code id} is the value of {@code node.id} in its configuration. */
+  public record AddedNode(String name, int id) {}
+
+  /** The sinks after a change. */
+  public record SinkList(List<String> sinks) {}
+
+  /** Stands for no timeout: moves last as long as their data needs. */
+  private static final Duration WAIT_TIMEOUT = Duration.ofDays(365);
+
+  private final ControlContext context;
+  private final MetadataGroup group;
+  private final MetadataClient metadata;
+  private final LeaderDirectory directory;
+
+  public MembershipOperations(
+      ControlContext context,
+      MetadataGroup group,
+      MetadataClient metadata,
+      LeaderDirectory directory) {
+    this.context = context;
+    this.group = group;
+    this.metadata = metadata;
+    this.directory = directory;
+  }
+
+  /** Lists the nodes as this node knows them, or with {@code wait} once the site has settled. */
+  public CompletableFuture<NodeList> listNodes(boolean wait) {
+    return context.runOperation(
+        () ->
+            wait
+                ? metadata
+                    .readDocument()
+                    .thenCompose(_ -> awaitLayout(MembershipOperations::isSettled))
+                : CompletableFuture.completedFuture(describeLayout(group.getDocument().layout())));
+  }
+
+  /**
+   * Adds {@code node}, which gets replicas once it runs. For a leaving node, cancels its removal.
+   *
+   * @param replacedName null, or the node that leaves once {@code node} runs
+   */
+  public CompletableFuture<AddedNode> addNode(ClusterNode node, @Nullable String replacedName) {
+    return context.runOperation(
+        () ->
+            metadata
+                .updateDocument(
+                    current -> current.withLayout(addMember(current.layout(), node, replacedName)))
+                .thenApply(
+                    document ->
+                        new AddedNode(
+                            node.name(), requireNode(document.layout(), node.name()).nodeId())));
+  }
+
+  /** Moves all replicas off the nodes {@code names} and removes them; {@code wait} awaits that. */
+  public CompletableFuture<NodeList> removeNodes(List<String> names, boolean wait) {
+    return context.runOperation(
+        () ->
+            metadata
+                .updateDocument(current -> current.withLayout(markLeaving(current.layout(), names)))
+                .thenCompose(
+                    _ ->
+                        awaitLayout(
+                            layout ->
+                                !wait
+                                    || layout.members().stream()
+                                        .noneMatch(
+                                            member ->
+                                                names.contains(member.name())
+                                                    && member.state() == State.LEAVING))));
+  }
+
+  /** At the source, adds the site {@code name} or changes its addresses. All sites learn of it. */
+  public CompletableFuture<SinkList> addSink(String name, List<Address> linkAddresses) {
+    return changeSinks(
+        name,
+        document -> {
+          SiteEntry known = document.findSite(name);
+          if (linkAddresses.isEmpty()) {
+            throw new OperationException(
+                INVALID_REQUEST, "link_addresses is empty; expected the link addresses of " + name);
+          }
+          if (known == null && document.sites().size() >= SiteGossip.MAX_SITE_COUNT) {
+            throw new OperationException(
+                REFUSED,
+                "a deployment can use at most %d names of other sites"
+                    .formatted(SiteGossip.MAX_SITE_COUNT));
+          }
+          return new SiteEntry(
+              name, known == null ? 1 : known.version() + 1, false, linkAddresses, List.of(), true);
+        });
+  }
+
+  /** At the source, removes the site {@code name}, which keeps its data. All sites learn of it. */
+  public CompletableFuture<SinkList> removeSink(String name) {
+    return changeSinks(
+        name,
+        document -> {
+          SiteEntry known = document.findSite(name);
+          if (known == null) {
+            throw new OperationException(
+                INVALID_REQUEST,
+                "unknown sink \"%s\"; expected one of %s"
+                    .formatted(name, listSinks(document).sinks()));
+          }
+          return new SiteEntry(name, known.version() + 1, true, List.of(), List.of(), false);
+        });
+  }
+
+  private CompletableFuture<SinkList> changeSinks(
+      String name, Function<SiteMetadata, SiteEntry> entryFactory) {
+    return context.runOperation(
+        () ->
+            metadata
+                .readDocument()
+                .thenCompose(
+                    document -> {
+                      document.requireSource(context.getSiteName());
+                      if (name.equals(context.getSiteName())) {
+                        throw new OperationException(
+                            INVALID_REQUEST, name + " is the source; expected another site");
+                      }
+                      SiteEntry entry = entryFactory.apply(document);
+                      return metadata.updateDocument(
+                          current -> {
+                            SiteEntry known = current.findSite(name);
+                            return known == null || entry.supersedes(known)
+                                ? current.putSite(entry)
+                                : current;
+                          });
+                    })
+                .thenApply(MembershipOperations::listSinks));
+  }
+
+  private static SinkList listSinks(SiteMetadata document) {
+    return new SinkList(
+        document.toDirective().remoteSites().stream().map(site -> site.name()).toList());
+  }
+
+  private SiteLayout addMember(SiteLayout layout, ClusterNode node, @Nullable String replacedName) {
+    int replacedNodeId =
+        replacedName == null ? Member.NO_NODE : requireNode(layout, replacedName).nodeId();
+    Member known = layout.findNode(member -> member.name().equals(node.name())).orElse(null);
+    if (known != null) {
+      if (layout.isRemoved(known.nodeId())) {
+        throw new OperationException(
+            REFUSED,
+            "the name \"%s\" belonged to a removed node; choose another".formatted(node.name()));
+      }
+      if (!known.addresses().equals(node.addresses())
+          || !known.zone().equals(node.zone())
+          || (replacedName != null && known.replacedNodeId() != replacedNodeId)) {
+        throw new OperationException(
+            REFUSED,
+            "%s already has a node \"%s\" with other settings"
+                .formatted(context.getSiteName(), node.name()));
+      }
+      return layout.changeMembers(
+          member ->
+              member.equals(known) && member.state() == State.LEAVING
+                  ? member.withState(State.ACTIVE)
+                  : member);
+    }
+    if (layout.members().stream()
+        .anyMatch(
+            member ->
+                member.state() == State.JOINING
+                    && replacedName != null
+                    && member.replacedNodeId() == replacedNodeId)) {
+      throw new OperationException(
+          REFUSED, "node \"%s\" already has a replacement".formatted(replacedName));
+    }
+    Set<Address> usedAddresses = new HashSet<>();
+    layout.members().forEach(member -> usedAddresses.addAll(listAddresses(member.addresses())));
+    for (Address address : listAddresses(node.addresses())) {
+      if (!usedAddresses.add(address)) {
+        throw new OperationException(
+            INVALID_REQUEST,
+            "the address %s is already used in %s".formatted(address, context.getSiteName()));
+      }
+    }
+    return layout.withMembers(
+        SiteLayout.appendElement(
+            layout.members(),
+            new Member(
+                layout.getNextNodeId(),
+                node.name(),
+                node.zone(),
+                node.addresses(),
+                State.JOINING,
+                replacedNodeId)));
+  }
+
+  private SiteLayout markLeaving(SiteLayout layout, List<String> names) {
+    names.forEach(name -> requireNode(layout, name));
+    long remainingCount =
+        layout.members().stream()
+            .filter(member -> member.isActive() && !names.contains(member.name()))
+            .count();
+    if (remainingCount < layout.getReplicationFactor()) {
+      throw new OperationException(
+          REFUSED,
+          "removing %s would leave %d active nodes, fewer than cluster.replication_factor = %d; add a node first, or use `node replace`"
+              .formatted(String.join(", ", names), remainingCount, layout.getReplicationFactor()));
+    }
+    return layout.changeMembers(
+        member -> names.contains(member.name()) ? member.withState(State.LEAVING) : member);
+  }
+
+  private Member requireNode(SiteLayout layout, String name) {
+    return layout
+        .findNode(member -> member.name().equals(name))
+        .orElseThrow(
+            () ->
+                new OperationException(
+                    INVALID_REQUEST,
+                    "%s has no node \"%s\"".formatted(context.getSiteName(), name)));
+  }
+
+  private CompletableFuture<NodeList> awaitLayout(Predicate<SiteLayout> condition) {
+    return context
+        .pollUntil(
+            () -> CompletableFuture.completedFuture(group.getDocument().layout()),
+            condition,
+            context.computeDeadline(WAIT_TIMEOUT))
+        .thenApply(this::describeLayout);
+  }
+
+  private static boolean isSettled(SiteLayout layout) {
+    return layout.moves().isEmpty()
+        && layout.countRemainingMoves() == 0
+        && layout.members().stream()
+            .allMatch(member -> member.isActive() || member.state() == State.DEAD);
+  }
+
+  private NodeList describeLayout(SiteLayout layout) {
+    return new NodeList(
+        layout.members().stream()
+            .map(
+                member ->
+                    new NodeEntry(
+                        member.name(),
+                        member.nodeId(),
+                        member.zone(),
+                        member.state(),
+                        directory.isReachable(member.nodeId()),
+                        layout.placement().getHostedPartitions(member.nodeId()).size(),
+                        (int)
+                            layout.plan().stream()
+                                .filter(planned -> planned.contains(member.nodeId()))
+                                .count()))
+            .toList(),
+        layout.moves().size(),
+        layout.countRemainingMoves(),
+        isSettled(layout));
+  }
+
+  private static List<Address> listAddresses(Addresses addresses) {
+    return List.of(addresses.client(), addresses.admin(), addresses.peer(), addresses.link());
+  }
+}

@@ -1,0 +1,121 @@
+package io.headwater.cluster.membership;
+
+import io.headwater.cluster.metadata.MetadataClient;
+import io.headwater.cluster.metadata.MetadataGroup;
+import io.headwater.cluster.model.ControlContext;
+import io.headwater.cluster.model.LocalNode;
+import io.headwater.cluster.model.Move;
+import io.headwater.cluster.model.SiteLayout;
+import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.raft.Membership;
+import io.headwater.raft.RaftGroup;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Gives the partitions that this node leads the voters that the document names, and ends their
+ * moves.
+ *
+ * <p>A leader changes a membership only after a linearizable read of the document in its term, so
+ * it never undoes a move that an earlier leader executed. It ends a move only after a majority has
+ * confirmed it as the leader with the final membership committed, because the replica that was left
+ * out is then deleted.
+ */
+public final class MoveExecutor {
+  private record Completion(Move move, List<Integer> voters) {}
+
+  private final ControlContext context;
+  private final MetadataGroup metadata;
+  private final MetadataClient client;
+  private final LocalNode node;
+
+  /** For each partition, the Raft group's term in which this node last read the document. */
+  private final Map<Integer, Long> readTerms = new HashMap<>();
+
+  private final Map<Integer, Completion> completions = new TreeMap<>();
+  private boolean reading;
+
+  public MoveExecutor(
+      ControlContext context, MetadataGroup metadata, MetadataClient client, LocalNode node) {
+    this.context = context;
+    this.metadata = metadata;
+    this.client = client;
+    this.node = node;
+  }
+
+  public void handleTick() {
+    SiteLayout layout = metadata.getDocument().layout();
+    completions.values().removeIf(completion -> !layout.moves().contains(completion.move()));
+    Map<Integer, Long> unreadTerms = new HashMap<>();
+    node.getReplicas()
+        .forEach(
+            (partition, replica) -> {
+              RaftGroup group = replica.getRaftGroup();
+              RaftGroup.Status status = group.getStatus();
+              if (status.leaderNodeId() != context.getLocalNodeId()) {
+                return;
+              }
+              Move move = layout.findMove(partition);
+              List<Integer> voters =
+                  layout.getTargetReplicas(partition, status.membership().voters());
+              var target = new Membership(voters.stream().sorted().toList(), List.of());
+              if (move == null && target.equals(status.membership())) {
+                return;
+              }
+              if (readTerms.getOrDefault(partition, 0L) != status.term()) {
+                unreadTerms.put(partition, status.term());
+                return;
+              }
+              // A leader that must leave stays a voter until it has finished its writes and handed
+              // over.
+              group.changeMembership(
+                  new Membership(
+                      SiteLayout.appendElement(voters, context.getLocalNodeId()), List.of()));
+              if (move != null
+                  && hasCommitted(status, target)
+                  && !completions.containsKey(partition)) {
+                confirmCompletion(group, status.term(), move, target);
+              }
+            });
+    if (!unreadTerms.isEmpty() && !reading) {
+      reading = true;
+      var _ =
+          client
+              .readDocument()
+              .thenRun(() -> readTerms.putAll(unreadTerms))
+              .whenComplete((_, _) -> reading = false);
+    }
+  }
+
+  /** Returns {@code document} without the moves that this node has completed. */
+  public SiteMetadata computeDocument(SiteMetadata document) {
+    SiteLayout layout = document.layout();
+    for (Completion completion : completions.values()) {
+      layout = layout.finishMove(completion.move(), completion.voters());
+    }
+    return document.withLayout(layout);
+  }
+
+  private void confirmCompletion(RaftGroup group, long term, Move move, Membership target) {
+    group.requestReadIndex(
+        index -> {
+          RaftGroup.Status status = group.getStatus();
+          if (index != RaftGroup.READ_FAILED
+              && status.term() == term
+              && hasCommitted(status, target)) {
+            context
+                .scheduler()
+                .execute(
+                    () -> completions.put(move.partition(), new Completion(move, target.voters())));
+          }
+        });
+  }
+
+  private boolean hasCommitted(RaftGroup.Status status, Membership target) {
+    return status.leaderNodeId() == context.getLocalNodeId()
+        && status.membershipCommitted()
+        && status.membership().equals(target);
+  }
+}

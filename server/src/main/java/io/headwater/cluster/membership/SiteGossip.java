@@ -1,0 +1,166 @@
+package io.headwater.cluster.membership;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.cluster.leadership.LeaderDirectory;
+import io.headwater.cluster.metadata.MetadataGroup;
+import io.headwater.cluster.model.ControlContext;
+import io.headwater.cluster.model.LocalNode;
+import io.headwater.cluster.model.Member;
+import io.headwater.cluster.model.SiteEntry;
+import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.rpc.SiteMessageType;
+import io.headwater.config.Address;
+import io.headwater.config.NodeConfig;
+import io.headwater.record.Epochs;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Tells the other sites which sites exist and which link addresses this one has. The leaders of
+ * partition 0 exchange the messages. A deployment that has never changed sends none once its sites
+ * have an epoch.
+ *
+ * <p>After its header, a message holds the sender's own {@link SiteEntry}, and the list of its
+ * other ones.
+ */
+public final class SiteGossip {
+  /** Each site costs every node two threads, also after its removal and until a restart. */
+  static final int MAX_SITE_COUNT = 64;
+
+  private static final Duration PERIOD = Duration.ofSeconds(5);
+
+  private record Message(SiteEntry sender, List<SiteEntry> others) {}
+
+  private record Delivery(Message message, long repeatNanos) {}
+
+  private final ControlContext context;
+  private final MetadataGroup metadata;
+  private final LeaderDirectory directory;
+  private final LocalNode node;
+  private final Map<String, Delivery> deliveries = new HashMap<>();
+  private final SortedMap<String, Message> pendingMessages = new TreeMap<>();
+
+  public SiteGossip(
+      ControlContext context, MetadataGroup metadata, LeaderDirectory directory, LocalNode node) {
+    this.context = context;
+    this.metadata = metadata;
+    this.directory = directory;
+    this.node = node;
+  }
+
+  /**
+   * Returns the addresses that a node with {@code config} dials to reach the site {@code entry}.
+   */
+  public static List<Address> resolveAddresses(SiteEntry entry, NodeConfig config) {
+    List<Address> configured =
+        config.replication().sites().stream()
+            .filter(site -> site.name().equals(entry.name()))
+            .flatMap(site -> site.linkAddresses().stream())
+            .toList();
+    if (!entry.overridesConfig() && !configured.isEmpty()) {
+      return configured;
+    }
+    return Stream.concat(
+            entry.linkAddresses().stream(),
+            configured.stream().filter(address -> !entry.formerAddresses().contains(address)))
+        .distinct()
+        .toList();
+  }
+
+  public void handleTick() {
+    SiteMetadata document = metadata.getDocument();
+    pendingMessages.values().removeIf(message -> mergeMessage(document, message).equals(document));
+    if (directory.findLeader(0) != context.getLocalNodeId()
+        || (document.epoch() != Epochs.NONE
+            && document.layout().hasInitialMembers()
+            && document.sites().stream().allMatch(site -> site.version() == 0))) {
+      return;
+    }
+    var message =
+        new Message(
+            new SiteEntry(
+                context.getSiteName(),
+                0,
+                false,
+                listLinkAddresses(
+                    document.members().stream()
+                        .filter(member -> member.state() != Member.State.JOINING)),
+                listLinkAddresses(document.layout().formerMembers().stream()),
+                true),
+            document.sites());
+    for (var site : document.toDirective().remoteSites()) {
+      Delivery previous = deliveries.get(site.name());
+      if ((previous == null
+              || !previous.message().equals(message)
+              || context.hasPassed(previous.repeatNanos()))
+          && node.sendSiteMessage(site.name(), () -> encodeMessage(message))) {
+        deliveries.put(site.name(), new Delivery(message, context.computeDeadline(PERIOD)));
+      }
+    }
+  }
+
+  public void handleMessage(String remoteSite, ByteReader reader) {
+    var message = new Message(SiteEntry.readFrom(reader), reader.readList(SiteEntry::readFrom));
+    if (message.sender().name().equals(remoteSite) && message.others().size() <= MAX_SITE_COUNT) {
+      pendingMessages.put(remoteSite, message);
+    }
+  }
+
+  /** Returns {@code document} with what the other sites have reported. */
+  public SiteMetadata computeDocument(SiteMetadata document) {
+    SiteMetadata result = document;
+    for (Message message : pendingMessages.values()) {
+      result = mergeMessage(result, message);
+    }
+    return result;
+  }
+
+  private SiteMetadata mergeMessage(SiteMetadata document, Message message) {
+    SiteMetadata result = document;
+    boolean fromSource = message.sender().name().equals(document.sourceSite());
+    for (SiteEntry entry : message.others()) {
+      SiteEntry known = result.findSite(entry.name());
+      // A site that only a sink's configuration lists does not become part of the deployment.
+      boolean newer =
+          known == null
+              ? (fromSource || entry.version() > 0) && result.sites().size() < MAX_SITE_COUNT
+              : entry.supersedes(known);
+      if (newer && !entry.name().equals(context.getSiteName())) {
+        result = result.putSite(entry);
+      }
+    }
+    SiteEntry sender = message.sender();
+    SiteEntry known = result.findSite(sender.name());
+    if (known == null || sender.linkAddresses().isEmpty()) {
+      return result;
+    }
+    // If none of the dialed addresses is the site's own, a proxy or NAT is in between, and the
+    // site's own addresses may be unreachable from here.
+    List<Address> dialed = resolveAddresses(known, context.config());
+    boolean direct =
+        dialed.stream()
+            .anyMatch(
+                address ->
+                    sender.linkAddresses().contains(address)
+                        || sender.formerAddresses().contains(address));
+    // A site that was installed again may have returned to an earlier address.
+    return direct || sender.linkAddresses().stream().anyMatch(known.formerAddresses()::contains)
+        ? result.putSite(known.withAddresses(sender.linkAddresses(), sender.formerAddresses()))
+        : result;
+  }
+
+  private static List<Address> listLinkAddresses(Stream<Member> members) {
+    return members.map(member -> member.addresses().link()).toList();
+  }
+
+  private static byte[] encodeMessage(Message message) {
+    var writer = SiteMessageType.GOSSIP.beginMessage();
+    message.sender().writeTo(writer);
+    return writer.writeList(message.others(), SiteEntry::writeTo).toByteArray();
+  }
+}

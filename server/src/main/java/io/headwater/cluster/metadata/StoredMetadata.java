@@ -1,0 +1,47 @@
+package io.headwater.cluster.metadata;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.cluster.model.Json;
+import io.headwater.cluster.model.SiteLayout;
+import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.storage.NodeStore;
+import io.headwater.storage.PartitionStore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node restarts from. It is the header of a store of its own: a version byte and this record
+ * as JSON. The metadata group's state would not do, because an empty replica replays old documents.
+ *
+ * @param document at least as new as a linearizable read that this node made
+ * @param partitions those of which this node may have data
+ */
+public record StoredMetadata(int nodeId, SiteMetadata document, List<Integer> partitions) {
+  private static final int STORE_ID = SiteLayout.METADATA_GROUP_ID + 1;
+  private static final int FORMAT_VERSION = 1;
+
+  /** Returns null for a node that has not yet joined its site, or has lost its store. */
+  public static @Nullable StoredMetadata loadFrom(NodeStore store) {
+    byte[] header = store.openPartition(STORE_ID).getHeader();
+    if (header == null) {
+      return null;
+    }
+    var reader = new ByteReader(header);
+    reader.readFormatVersion("stored metadata", FORMAT_VERSION);
+    return Json.decodeValue(reader.readSizedBytes(), StoredMetadata.class);
+  }
+
+  /** Writes this record, and runs {@code onDurable} on any thread once it survives a crash. */
+  public void saveTo(NodeStore store, Runnable onDurable) {
+    PartitionStore partition = store.openPartition(STORE_ID);
+    partition
+        .beginBatch()
+        .commit(
+            new ByteWriter()
+                .writeByte(FORMAT_VERSION)
+                .writeSizedBytes(Json.encodeValue(this))
+                .toByteArray());
+    partition.flush(onDurable);
+  }
+}

@@ -1,0 +1,90 @@
+package io.headwater.cluster.model;
+
+import io.headwater.keyspace.KeyValueService;
+import io.headwater.raft.Membership;
+import io.headwater.raft.RaftGroup;
+import io.headwater.replication.ReplicationControl;
+import io.headwater.storage.StoreStatus;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The data plane of this node, as the control plane sees it. Queries are thread-safe; changes run
+ * on the control scheduler.
+ */
+public interface LocalNode {
+  /** This node's replica of one partition. */
+  interface HostedReplica {
+    ReplicationControl getControl();
+
+    RaftGroup getRaftGroup();
+
+    /** Returns whether this replica leads and answers clients. */
+    boolean isServing();
+
+    /** Returns the uncompressed size of the queue and of the retained records. */
+    long getQueueBytes();
+
+    /** Hands leadership to {@code nodeId} once the writes in progress have finished. */
+    void transferLeadership(int nodeId);
+
+    /** Recomputes the hash tree from the stored values. A damaged replica starts its repair. */
+    CompletableFuture<ScrubTotals> scrubStore();
+  }
+
+  /** What the scrubs of some replicas read and found. */
+  record ScrubTotals(int replicaCount, int damagedReplicaCount, long keysRead) {
+    public static final ScrubTotals ZERO = new ScrubTotals(0, 0, 0);
+
+    public ScrubTotals add(ScrubTotals other) {
+      return new ScrubTotals(
+          replicaCount + other.replicaCount,
+          damagedReplicaCount + other.damagedReplicaCount,
+          keysRead + other.keysRead);
+    }
+  }
+
+  /**
+   * What the data plane takes from the site's metadata.
+   *
+   * @param linkAddresses for each other site; empty for a removed one
+   */
+  record Settings(SortedMap<String, List<String>> linkAddresses, int maxReplicasPerNode) {}
+
+  void applySettings(Settings settings);
+
+  void startReplica(int partition, Membership initialMembership);
+
+  /** Deletes a running or stopped replica, and then runs {@code onDeleted} on any thread. */
+  void deleteReplica(int partition, Runnable onDeleted);
+
+  /** Deletes the log of {@code partition}, which has no running replica. */
+  void deleteLog(int partition);
+
+  /** Sends a message to the control plane of {@code remoteSite}; false if it is unreachable. */
+  boolean sendSiteMessage(String remoteSite, Supplier<byte[]> message);
+
+  /** Returns the replicas by partition. */
+  SortedMap<Integer, HostedReplica> getReplicas();
+
+  /** Returns one element for each remote site. */
+  List<SiteStatus.Link> getLinks();
+
+  /** Returns the number of operations that clients have submitted since the start. */
+  long getOperationCount();
+
+  KeyValueService getKeyValueService();
+
+  boolean isDiskFull();
+
+  /** Returns why this node cannot apply writes, or null if it can. Never blocks. */
+  @Nullable String findWriteFailure();
+
+  StoreStatus getStoreStatus();
+
+  /** Declares all recovering replicas current, and returns how many there were. */
+  CompletableFuture<Integer> overrideRecovery();
+}

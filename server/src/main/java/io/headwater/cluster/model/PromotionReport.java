@@ -1,0 +1,109 @@
+package io.headwater.cluster.model;
+
+import io.headwater.record.Epochs;
+import io.headwater.replication.state.ReplicationStatus.Promotion;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a promotion or, in a dry run, its forecast.
+ *
+ * @param drain what this command did about the previous source; null in a status, in a dry run, and
+ *     if the site was the source already
+ * @param lossless whether the previous source has handed over all its writes
+ * @param completeThrough the start of {@code lossWindow} if no awaited site was promoted too; null
+ *     in a report that 0.1.0 has stored
+ * @param lossWindow spans the windows of all partitions
+ * @param adoptedKeys up to about 1,000 of the keys taken from other sinks, in printable ASCII
+ * @param awaitedSites sites whose newer records have not been adopted yet
+ */
+public record PromotionReport(
+    int epoch,
+    String previousSource,
+    boolean dryRun,
+    @Nullable DrainResult drain,
+    boolean lossless,
+    @Nullable Instant completeThrough,
+    LossWindow lossWindow,
+    long adoptedKeyCount,
+    List<String> adoptedKeys,
+    List<String> awaitedSites,
+    List<Partition> partitions) {
+
+  /**
+   * Every write acknowledged before {@code start} is present or superseded. Until {@code
+   * sourceFenced}, another site may still acknowledge writes after {@code end}.
+   */
+  public record LossWindow(Instant start, Instant end, boolean sourceFenced) {}
+
+  /** The loss window of one partition. */
+  public record Partition(
+      int partition, Instant start, Instant end, boolean sourceFenced, long adoptedKeyCount) {}
+
+  /** Combines {@code promotions}, which has an entry for every partition. */
+  public static PromotionReport combinePartitions(
+      long epoch, boolean dryRun, SortedMap<Integer, Promotion> promotions) {
+    boolean lossless = promotions.values().stream().allMatch(Promotion::lossless);
+    boolean fenced = promotions.values().stream().allMatch(Promotion::sourceFenced);
+    long endMillis =
+        promotions.values().stream().mapToLong(Promotion::lossEndMillis).max().orElseThrow();
+    boolean empty = lossless && fenced;
+    List<Partition> partitions = new ArrayList<>();
+    promotions.forEach(
+        (partition, promotion) ->
+            partitions.add(
+                new Partition(
+                    partition,
+                    Instant.ofEpochMilli(empty ? endMillis : promotion.lossStartMillis()),
+                    Instant.ofEpochMilli(empty ? endMillis : promotion.lossEndMillis()),
+                    promotion.sourceFenced(),
+                    promotion.adoptedKeyCount())));
+    return new PromotionReport(
+        Epochs.getNumber(epoch),
+        promotions.firstEntry().getValue().previousSource(),
+        dryRun,
+        null,
+        lossless,
+        Instant.ofEpochMilli(
+            promotions.values().stream()
+                .mapToLong(Promotion::completeThroughMillis)
+                .min()
+                .orElseThrow()),
+        new LossWindow(
+            partitions.stream().map(Partition::start).min(Comparator.naturalOrder()).orElseThrow(),
+            Instant.ofEpochMilli(endMillis),
+            fenced),
+        partitions.stream().mapToLong(Partition::adoptedKeyCount).sum(),
+        List.of(),
+        promotions.values().stream()
+            .flatMap(promotion -> promotion.awaitedSites().stream())
+            .distinct()
+            .sorted()
+            .toList(),
+        List.copyOf(partitions));
+  }
+
+  public PromotionReport withoutDetail() {
+    return withDetail(null, List.of(), List.of());
+  }
+
+  public PromotionReport withDetail(
+      @Nullable DrainResult drainResult, List<String> keys, List<Partition> partitionWindows) {
+    return new PromotionReport(
+        epoch,
+        previousSource,
+        dryRun,
+        drainResult,
+        lossless,
+        completeThrough,
+        lossWindow,
+        adoptedKeyCount,
+        keys,
+        awaitedSites,
+        partitionWindows);
+  }
+}

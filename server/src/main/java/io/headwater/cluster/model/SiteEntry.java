@@ -1,0 +1,57 @@
+package io.headwater.cluster.model;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
+import io.headwater.config.Address;
+import java.util.List;
+
+/**
+ * What a site knows about another site of the deployment.
+ *
+ * @param version 0 for a site from the configuration; one higher with each {@code sink add} or
+ *     {@code sink remove}. The highest version wins, and among equals a removal.
+ * @param formerAddresses the link addresses of that site's removed nodes
+ * @param overridesConfig whether {@code linkAddresses} come before the configured addresses
+ */
+public record SiteEntry(
+    String name,
+    long version,
+    boolean removed,
+    List<Address> linkAddresses,
+    List<Address> formerAddresses,
+    boolean overridesConfig) {
+
+  public boolean supersedes(SiteEntry other) {
+    return version > other.version || (version == other.version && removed && !other.removed);
+  }
+
+  public SiteEntry withAddresses(List<Address> current, List<Address> former) {
+    return new SiteEntry(name, version, removed, current, former, true);
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeString(name).writeVarint(version).writeBoolean(removed);
+    writer.writeList(linkAddresses, (address, output) -> output.writeString(address.toString()));
+    writer.writeList(formerAddresses, (address, output) -> output.writeString(address.toString()));
+    writer.writeBoolean(overridesConfig);
+  }
+
+  public static SiteEntry readFrom(ByteReader reader) {
+    return new SiteEntry(
+        reader.readString(),
+        reader.readVarint(),
+        reader.readBoolean(),
+        reader.readList(SiteEntry::readAddress),
+        reader.readList(SiteEntry::readAddress),
+        reader.readBoolean());
+  }
+
+  private static Address readAddress(ByteReader reader) {
+    try {
+      return Address.parse(reader.readString());
+    } catch (IllegalArgumentException e) {
+      throw new MalformedDataException("a site entry has an invalid link address");
+    }
+  }
+}

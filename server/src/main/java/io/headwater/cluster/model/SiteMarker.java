@@ -1,0 +1,15 @@
+package io.headwater.cluster.model;
+
+/**
+ * Records, outside the data directory, that this node's site has had a member that its
+ * configuration does not list. The listed nodes being empty then no longer proves that the site is
+ * new. Thread-safe, and never blocks.
+ */
+public interface SiteMarker {
+  boolean isPresent();
+
+  void createMarker();
+
+  /** Returns where an operator finds the marker. */
+  String getLocation();
+}

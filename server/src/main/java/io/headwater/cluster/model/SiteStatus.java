@@ -1,0 +1,186 @@
+package io.headwater.cluster.model;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.headwater.link.LinkFailure;
+import io.headwater.link.TrafficTotals;
+import io.headwater.replication.state.ReplicationStatus.State;
+import io.headwater.replication.state.UnresolvedWrite;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The output of {@code status}. docs/operations.md describes each field.
+ *
+ * @param node the node that was asked
+ * @param reachesMajority if false, {@code node} may be cut off from a site that works
+ * @param epoch the epoch's number
+ * @param epochId the epoch's number and random identifier
+ * @param upstream at a sink, how current this site is; null at the source
+ * @param sinks empty at a sink
+ * @param unresolvedWrites those of this site and, at the source, of its sinks
+ * @param unavailablePartitions partitions whose leader did not answer; their figures are aged
+ * @param loadingPartitions partitions whose leader reports that they lack their data
+ * @param outages what the unavailable and the loading partitions wait for
+ */
+public record SiteStatus(
+    String site,
+    String node,
+    boolean reachesMajority,
+    Role role,
+    int epoch,
+    String epochId,
+    String source,
+    @JsonUnwrapped @Nullable Progress upstream,
+    List<Sink> sinks,
+    boolean acceptingWrites,
+    boolean draining,
+    long keyCount,
+    long tombstoneBytes,
+    @JsonUnwrapped UnresolvedWrite.Counts unresolvedWrites,
+    int partitionCount,
+    List<Integer> unavailablePartitions,
+    List<Integer> loadingPartitions,
+    List<Outage> outages,
+    List<Node> nodes,
+    @Nullable PromotionReport promotion) {
+
+  /** The role of a site. */
+  public enum Role {
+    SOURCE,
+    SINK
+  }
+
+  /**
+   * How current a sink is, by its worst partition.
+   *
+   * @param completeThrough the start of 1970 if it is unknown for some partition
+   * @param fullsyncProgress the share of the key space without a gap, from 0 to 1
+   * @param replayProgress the confirmed share of a shrinking backlog, from 0 to 1, or null
+   */
+  public record Progress(
+      State state,
+      String cause,
+      double lagSeconds,
+      Instant completeThrough,
+      int slowestPartition,
+      double fullsyncProgress,
+      @Nullable Double replayProgress,
+      @JsonUnwrapped Diagnosis diagnosis) {}
+
+  /**
+   * The main reason for a lag above 2 s. {@link LagReports} sends the ordinal, so new ones go last.
+   */
+  public enum LagCause {
+    PAUSED,
+    LINK_DOWN,
+    /** The link is up, but some partition has no leader or is refused at the source or the sink. */
+    PARTITION_UNAVAILABLE,
+    LINK_FULL,
+    FULLSYNC,
+    SOURCE_SLOW,
+    SINK_SLOW,
+    CONNECTION_REFUSED,
+    HANDSHAKE_REFUSED,
+    /** A node of the sink has a full disk, or cannot write for another reason. */
+    SINK_DISK_FULL
+  }
+
+  /**
+   * Why a sink lags and for how long, from the rates of the last seconds. A figure is null if it is
+   * unknown or does not apply.
+   *
+   * @param linkBytesPerWrite what one streamed write costs on the link
+   * @param linkMbps what the link delivers to this sink
+   * @param requiredLinkMbps what live writes need for this sink, if a full link delivers less
+   * @param catchUpSeconds the estimated time until the sink is current, if it is gaining
+   */
+  public record Diagnosis(
+      @Nullable LagCause lagCause,
+      @Nullable Double linkBytesPerWrite,
+      @Nullable Double linkMbps,
+      @Nullable Double requiredLinkMbps,
+      @Nullable Double catchUpSeconds) {}
+
+  /**
+   * One sink, as the source sees it.
+   *
+   * @param queueOverflowCount the sum over the partitions, so every outage that overflows one
+   *     raises it
+   * @param fullsyncCount the number of fullsyncs that every partition has completed; it rises only
+   *     while no partition has a gap
+   */
+  public record Sink(
+      String name,
+      @JsonUnwrapped Progress progress,
+      long pendingWrites,
+      long queueBytes,
+      long queueOverflowCount,
+      long fullsyncCount,
+      long fullsyncKeysSent,
+      @JsonUnwrapped UnresolvedWrite.Counts unresolvedWrites) {}
+
+  /**
+   * One node of the site.
+   *
+   * @param refusal why the node refuses the connections of the node that was asked, or null
+   * @param report null if the node did not answer
+   */
+  public record Node(
+      String name,
+      String zone,
+      String clientAddress,
+      String adminAddress,
+      boolean reachable,
+      @Nullable String refusal,
+      @JsonUnwrapped @Nullable NodeReport report) {}
+
+  /**
+   * What a node says about itself.
+   *
+   * @param recoveringReplicaCount replicas that must catch up before they count toward a quorum
+   * @param pendingScrubCount replicas that the running tree rebuild has not finished
+   * @param queueBytes what its replicas count toward {@code replication.queue_max_bytes}
+   * @param writeFailure why the node cannot apply writes, or null
+   * @param corruptFile this and the next three are those of {@link
+   *     io.headwater.storage.StoreStatus}
+   * @param outages the node's replicas that know no leader
+   */
+  public record NodeReport(
+      String version,
+      int leaderCount,
+      int replicaCount,
+      int recoveringReplicaCount,
+      int pendingScrubCount,
+      long queueBytes,
+      boolean diskFull,
+      @Nullable String writeFailure,
+      boolean corruptFile,
+      long storeBytes,
+      long compactionDebtBytes,
+      double writeStallSeconds,
+      long metadataRevision,
+      List<Outage> outages,
+      List<Link> links) {}
+
+  /**
+   * One node's connection to another site. The counters start with the node's process.
+   *
+   * @param failure why the node cannot connect, if it knows
+   * @param saturated whether the link's capacity or the configured cap holds data back
+   * @param relay the site that relays this node's packets, or null if they go direct
+   */
+  public record Link(
+      String site,
+      boolean connected,
+      @Nullable LinkFailure failure,
+      long bytesSent,
+      long bytesReceived,
+      long queuedBytes,
+      double roundTripSeconds,
+      long deliveryBytesPerSecond,
+      boolean saturated,
+      @Nullable String relay,
+      TrafficTotals outbound,
+      TrafficTotals inbound) {}
+}

@@ -1,0 +1,379 @@
+package io.headwater.cluster.operations;
+
+import static io.headwater.cluster.model.OperationException.Kind.INVALID_REQUEST;
+import static io.headwater.cluster.model.OperationException.Kind.REFUSED;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
+import io.headwater.cluster.leadership.LeaderDirectory;
+import io.headwater.cluster.metadata.MetadataClient;
+import io.headwater.cluster.metadata.MetadataGroup;
+import io.headwater.cluster.model.ControlContext;
+import io.headwater.cluster.model.OperationException;
+import io.headwater.cluster.rpc.CallClient;
+import io.headwater.cluster.rpc.CallServer;
+import io.headwater.cluster.rpc.Procedure;
+import io.headwater.record.Epochs;
+import io.headwater.record.Slots;
+import io.headwater.replication.KeyVersion;
+import io.headwater.replication.ReplicationControl;
+import io.headwater.replication.ReplicationControl.NotLeaderException;
+import io.headwater.replication.backup.BackupChunks;
+import io.headwater.replication.backup.BackupDescriptor;
+import io.headwater.replication.backup.BackupReader;
+import io.headwater.replication.backup.RestoreStep;
+import io.headwater.replication.protocol.EpochClaim;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+
+/**
+ * The steps of {@code backup} and {@code restore}, and the lookup of a key's version. Any node
+ * forwards them to the node concerned. Forwarding is slow for chunks, so results name that node's
+ * admin address. Thread-safe; futures fail with {@link OperationException}.
+ */
+public final class DataOperations {
+  /** Asks for a snapshot of {@code partition}. */
+  public record OpenRequest(int partition) {}
+
+  /** A snapshot, which stays on {@code nodeId} when leadership moves. */
+  public record BackupSession(
+      int nodeId, String adminAddress, long sessionId, BackupDescriptor descriptor) {}
+
+  /** Asks for the part at {@code offset} of a chunk. Chunks are read in order, from index 0. */
+  public record ReadRequest(int nodeId, long sessionId, long chunkIndex, int offset) {}
+
+  /** Some {@code bytes} of a chunk of {@code chunkBytes}. */
+  public record BackupPart(int chunkBytes, boolean lastChunk, byte[] bytes) {
+    /** Returns the HTTP body: a version byte, then the components in order. */
+    public byte[] encodeBody() {
+      return new ByteWriter(bytes.length + MAX_HEADER_BYTES)
+          .writeByte(PART_FORMAT_VERSION)
+          .writeVarint(chunkBytes)
+          .writeBoolean(lastChunk)
+          .writeSizedBytes(bytes)
+          .toByteArray();
+    }
+
+    public static BackupPart decodeBody(byte[] body) {
+      var reader = new ByteReader(body);
+      reader.readFormatVersion("backup part", PART_FORMAT_VERSION);
+      return new BackupPart(
+          reader.readVarintAsInt(), reader.readBoolean(), reader.readSizedBytes());
+    }
+  }
+
+  /**
+   * Starts or resumes a restore.
+   *
+   * @param aboveEpoch 0, or an epoch number seen elsewhere that a source's epoch must exceed
+   */
+  public record BeginRequest(
+      long restoreId, int partitionCount, boolean asSource, long backupEpoch, int aboveEpoch) {}
+
+  /** What remains of a restore; {@code ownEpoch} is the argument of {@link RestoreStep.Finish}. */
+  public record RestorePlan(long ownEpoch, List<Integer> partitions) {}
+
+  /** A step for one partition. */
+  public record LoadRequest(int partition, RestoreStep.Load step) {
+    /** Returns the HTTP body: a version byte, the partition, then the step's components. */
+    public byte[] encodeBody() {
+      return new ByteWriter(step.bytes().length + MAX_HEADER_BYTES)
+          .writeByte(PART_FORMAT_VERSION)
+          .writeVarint(partition)
+          .writeLong(step.restoreId())
+          .writeVarint(step.chunkBytes())
+          .writeVarint(step.offset())
+          .writeSizedBytes(step.bytes())
+          .toByteArray();
+    }
+
+    public static LoadRequest decodeBody(byte[] body) {
+      var reader = new ByteReader(body);
+      try {
+        reader.readFormatVersion("restore part", PART_FORMAT_VERSION);
+        return new LoadRequest(
+            reader.readVarintAsInt(),
+            new RestoreStep.Load(
+                reader.readLong(),
+                reader.readVarintAsInt(),
+                reader.readVarintAsInt(),
+                reader.readSizedBytes()));
+      } catch (MalformedDataException e) {
+        throw new OperationException(
+            INVALID_REQUEST, "the request body is invalid: " + e.getMessage());
+      }
+    }
+  }
+
+  /** The last step for one partition. */
+  public record FinishRequest(int partition, RestoreStep.Finish step) {
+    public FinishRequest {
+      Objects.requireNonNull(step, "step is required");
+    }
+  }
+
+  /** Whether the partition has finished its restore, and the admin address of its leader. */
+  public record StepReport(boolean finished, String adminAddress) {}
+
+  /** Asks for the version of a key. */
+  public record KeyRequest(byte[] keyBase64) {
+    public KeyRequest {
+      Objects.requireNonNull(keyBase64, "key_base64 is required");
+    }
+  }
+
+  private static final Procedure<String, BackupSession> OPEN_BACKUP =
+      new Procedure<>("open_backup", String.class, BackupSession.class);
+  private static final Procedure<ReadRequest, BackupPart> READ_BACKUP =
+      new Procedure<>("read_backup", ReadRequest.class, BackupPart.class);
+  private static final Procedure<RestoreStep.Begin, Boolean> BEGIN_RESTORE =
+      new Procedure<>("begin_restore", RestoreStep.Begin.class, Boolean.class);
+  private static final Procedure<RestoreStep.Load, Boolean> LOAD_RESTORE =
+      new Procedure<>("load_restore", RestoreStep.Load.class, Boolean.class);
+  private static final Procedure<RestoreStep.Finish, Boolean> FINISH_RESTORE =
+      new Procedure<>("finish_restore", RestoreStep.Finish.class, Boolean.class);
+  private static final Procedure<byte[], KeyVersion> GET_KEY_VERSION =
+      new Procedure<>("get_key_version", byte[].class, KeyVersion.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  private static final int PART_FORMAT_VERSION = 1;
+  private static final int MAX_HEADER_BYTES = 32;
+
+  /** Holds a whole chunk, unless it has a large record. */
+  private static final int MAX_DIRECT_PART_BYTES = 5 * BackupChunks.PART_BYTES;
+
+  private final ControlContext context;
+  private final MetadataGroup group;
+  private final MetadataClient metadata;
+  private final CallClient calls;
+  private final LeaderDirectory directory;
+  private final IntFunction<ReplicationControl> controls;
+  private final BackupSessions sessions;
+
+  /** {@code controls} returns the local replica, or throws {@link NotLeaderException}. */
+  public DataOperations(
+      ControlContext context,
+      MetadataGroup group,
+      MetadataClient metadata,
+      CallClient calls,
+      LeaderDirectory directory,
+      IntFunction<ReplicationControl> controls) {
+    this.context = context;
+    this.group = group;
+    this.metadata = metadata;
+    this.calls = calls;
+    this.directory = directory;
+    this.controls = controls;
+    sessions = new BackupSessions(context);
+  }
+
+  public void registerHandlers(CallServer server) {
+    server.registerProcedure(
+        OPEN_BACKUP,
+        (partition, _) ->
+            controls
+                .apply(partition)
+                .openBackup()
+                .thenApplyAsync(this::createSession, context.scheduler()));
+    server.registerProcedure(
+        READ_BACKUP, (_, request) -> sessions.readPart(request, BackupChunks.PART_BYTES));
+    server.registerProcedure(
+        BEGIN_RESTORE, (partition, step) -> controls.apply(partition).runRestoreStep(step));
+    server.registerProcedure(
+        LOAD_RESTORE, (partition, step) -> controls.apply(partition).runRestoreStep(step));
+    server.registerProcedure(
+        FINISH_RESTORE, (partition, step) -> controls.apply(partition).runRestoreStep(step));
+    server.registerProcedure(
+        GET_KEY_VERSION, (partition, key) -> controls.apply(partition).getKeyVersion(key));
+  }
+
+  public CompletableFuture<BackupSession> openBackup(OpenRequest request) {
+    return callLeader(OPEN_BACKUP, "", request.partition());
+  }
+
+  public CompletableFuture<BackupPart> readBackup(ReadRequest request) {
+    if (request.nodeId() == context.getLocalNodeId()) {
+      return runLocally(() -> sessions.readPart(request, MAX_DIRECT_PART_BYTES));
+    }
+    return context.runOperation(
+        () -> {
+          if (!group.getDocument().getNodeIds().contains(request.nodeId())) {
+            throw new OperationException(
+                REFUSED, "node_id=" + request.nodeId() + " is not a member of this site");
+          }
+          return calls
+              .callNodes(READ_BACKUP, request, List.of(request.nodeId()), TIMEOUT)
+              .thenApply(results -> results.requireAll().getFirst());
+        });
+  }
+
+  /** Changes nothing unless every partition is empty or part of the same restore. */
+  public CompletableFuture<RestorePlan> beginRestore(BeginRequest request) {
+    return context.runOperation(
+        () -> {
+          validateRequest(request);
+          return beginPartitions(request, true)
+              .thenCompose(_ -> beginPartitions(request, false))
+              .thenCompose(partitions -> planRestore(request, partitions));
+        });
+  }
+
+  public CompletableFuture<StepReport> loadRestore(LoadRequest request) {
+    int partition = request.partition();
+    return runLocally(() -> controls.apply(partition).runRestoreStep(request.step()))
+        .exceptionallyCompose(
+            failure ->
+                OperationException.unwrapFailure(failure) instanceof NotLeaderException
+                    ? callLeader(LOAD_RESTORE, request.step(), partition)
+                    : CompletableFuture.failedFuture(failure))
+        .thenApply(finished -> createReport(finished, partition));
+  }
+
+  public CompletableFuture<StepReport> finishRestore(FinishRequest request) {
+    return callLeader(FINISH_RESTORE, request.step(), request.partition())
+        .thenApply(finished -> createReport(finished, request.partition()));
+  }
+
+  public CompletableFuture<KeyVersion> getKeyVersion(KeyRequest request) {
+    int partition =
+        Slots.getPartition(Slots.computeSlot(request.keyBase64()), getPartitions().size());
+    return callLeader(GET_KEY_VERSION, request.keyBase64(), partition);
+  }
+
+  private BackupSession createSession(BackupReader reader) {
+    int nodeId = context.getLocalNodeId();
+    return new BackupSession(
+        nodeId, getAdminAddress(nodeId), sessions.addSession(reader), reader.getDescriptor());
+  }
+
+  private StepReport createReport(boolean finished, int partition) {
+    return new StepReport(finished, getAdminAddress(directory.findLeader(partition)));
+  }
+
+  /** Returns an empty string if {@code nodeId} is not a known node. */
+  private String getAdminAddress(int nodeId) {
+    return group
+        .getDocument()
+        .layout()
+        .findNode(member -> member.nodeId() == nodeId)
+        .map(member -> context.resolveAddresses(member).admin().toString())
+        .orElse("");
+  }
+
+  /** Reports a failure of {@code step} as a forwarded call does, unless another node leads. */
+  private <T> CompletableFuture<T> runLocally(Supplier<CompletableFuture<T>> step) {
+    return context
+        .runOperation(step)
+        .exceptionallyCompose(
+            failure -> {
+              Throwable cause = OperationException.unwrapFailure(failure);
+              return CompletableFuture.failedFuture(
+                  cause instanceof NotLeaderException
+                      ? cause
+                      : new OperationException(
+                          REFUSED,
+                          "node %s reported: %s"
+                              .formatted(context.config().node().name(), cause.getMessage())));
+            });
+  }
+
+  private void validateRequest(BeginRequest request) {
+    int backupNumber = Epochs.getNumber(request.backupEpoch());
+    if (request.restoreId() == 0
+        || request.aboveEpoch() < 0
+        || Math.max(request.aboveEpoch(), backupNumber) > SiteOperations.MAX_EPOCH_NUMBER) {
+      throw new OperationException(
+          INVALID_REQUEST,
+          "expected a restore_id other than 0 and epoch numbers from 0 to %d; got %s"
+              .formatted(SiteOperations.MAX_EPOCH_NUMBER, request));
+    }
+    if (request.partitionCount() != getPartitions().size()) {
+      throw new OperationException(
+          REFUSED,
+          "the backup has %d partitions, but %s has cluster.partition_count = %d"
+              .formatted(request.partitionCount(), context.getSiteName(), getPartitions().size()));
+    }
+  }
+
+  /** Returns the partitions that have not finished this restore. */
+  private CompletableFuture<List<Integer>> beginPartitions(BeginRequest request, boolean dryRun) {
+    return calls
+        .callLeaders(
+            BEGIN_RESTORE,
+            new RestoreStep.Begin(request.restoreId(), dryRun),
+            getPartitions(),
+            TIMEOUT)
+        .thenApply(
+            results -> {
+              List<Boolean> finished = results.requireAll();
+              if (!finished.contains(false)) {
+                throw new OperationException(
+                    REFUSED, context.getSiteName() + " has already been restored from this backup");
+              }
+              return getPartitions().stream()
+                  .filter(partition -> !finished.get(partition))
+                  .toList();
+            });
+  }
+
+  /**
+   * Loading partitions ignore the site's epoch, so no other site learns of it before they finish.
+   */
+  private CompletableFuture<RestorePlan> planRestore(
+      BeginRequest request, List<Integer> partitions) {
+    boolean needsEpoch = request.asSource() && partitions.size() == getPartitions().size();
+    return metadata
+        .readDocument()
+        .thenCompose(
+            document -> {
+              long floor = Math.max(document.epoch(), request.backupEpoch());
+              long epoch =
+                  needsEpoch
+                      ? Epochs.createAbove(floor, request.aboveEpoch(), context.random())
+                      : Epochs.NONE;
+              // The site has no writes of its own, so it may succeed epochs that it has missed.
+              var claim =
+                  new EpochClaim(
+                      epoch,
+                      context.getSiteName(),
+                      Math.max(floor, Epochs.getHighestEpoch(request.aboveEpoch())),
+                      false);
+              return metadata.updateDocument(current -> current.claimEpoch(claim));
+            })
+        .thenApply(
+            document -> {
+              boolean source = document.sourceSite().equals(context.getSiteName());
+              if (request.asSource() && !source) {
+                throw new OperationException(
+                    REFUSED,
+                    document.sourceSite()
+                        + " has become the source; empty this site and restore it as a sink");
+              }
+              return new RestorePlan(source ? document.epoch() : Epochs.NONE, partitions);
+            });
+  }
+
+  private <A, R> CompletableFuture<R> callLeader(
+      Procedure<A, R> procedure, A argument, int partition) {
+    return context.runOperation(
+        () -> {
+          if (!getPartitions().contains(partition)) {
+            throw new OperationException(
+                INVALID_REQUEST,
+                "partition=%d; expected 0 to %d".formatted(partition, getPartitions().size() - 1));
+          }
+          return calls
+              .callLeaders(procedure, argument, List.of(partition), TIMEOUT)
+              .thenApply(results -> results.requireAll().getFirst());
+        });
+  }
+
+  private List<Integer> getPartitions() {
+    return group.getDocument().placement().getPartitions();
+  }
+}

@@ -1,0 +1,103 @@
+package io.headwater.cluster.operations;
+
+import io.headwater.cluster.metadata.MetadataClient;
+import io.headwater.cluster.metadata.MetadataGroup;
+import io.headwater.cluster.model.ControlContext;
+import io.headwater.cluster.model.OperationException;
+import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.status.StatusCollector;
+import io.headwater.record.Epochs;
+import io.headwater.replication.protocol.EpochClaim;
+import io.headwater.replication.state.TakeoverStatus;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides for the whole site whether to accept a higher epoch that no site follows yet. The site
+ * rejects it if its own epoch has a later base, or if it has an established stream with a third
+ * site. A source that rejects an epoch raises its own above it, which demotes the other source.
+ *
+ * <p>It also records that a sink follows this site's epoch. Both are changes of the same document,
+ * so a site is never demoted on the outdated assumption that no sink follows it.
+ */
+public final class EpochArbiter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(EpochArbiter.class);
+
+  private final ControlContext context;
+  private final MetadataGroup group;
+  private final MetadataClient metadata;
+  private final StatusCollector collector;
+  private boolean deciding;
+
+  public EpochArbiter(
+      ControlContext context,
+      MetadataGroup group,
+      MetadataClient metadata,
+      StatusCollector collector) {
+    this.context = context;
+    this.group = group;
+    this.metadata = metadata;
+    this.collector = collector;
+  }
+
+  /** Ignores {@code claim} during another decision; partitions repeat their claims. */
+  public void handleClaim(EpochClaim claim) {
+    SiteMetadata known = group.getDocument();
+    if (deciding || !group.hasJoined() || resolveClaim(known, claim, List.of()).equals(known)) {
+      return;
+    }
+    deciding = true;
+    CompletableFuture<Collection<TakeoverStatus>> partitions =
+        claim.isFollowed()
+            ? CompletableFuture.completedFuture(List.of())
+            : collector.sampleTakeoverStatuses();
+    var _ =
+        partitions
+            .thenCompose(
+                statuses ->
+                    metadata.updateDocument(current -> resolveClaim(current, claim, statuses)))
+            .whenComplete(
+                (_, failure) -> {
+                  deciding = false;
+                  if (failure != null) {
+                    LOGGER.warn(
+                        "the decision on epoch={} of {} failed and will be retried: {}",
+                        Epochs.formatEpoch(claim.epoch()),
+                        claim.sourceSite(),
+                        OperationException.unwrapFailure(failure).getMessage());
+                  }
+                });
+  }
+
+  private SiteMetadata resolveClaim(
+      SiteMetadata current, EpochClaim claim, Collection<TakeoverStatus> statuses) {
+    if (claim.epoch() <= current.epoch()) {
+      boolean newlyFollowed =
+          claim.epoch() == current.epoch()
+              && claim.isFollowed()
+              && !current.getClaim().isFollowed();
+      return newlyFollowed ? current.withOwnClaim(claim) : current;
+    }
+    boolean rejected =
+        current.getClaim().hasLaterBase(claim)
+            || (!claim.forced() && hasStreamWithThirdSite(statuses, claim.sourceSite()));
+    if (!rejected) {
+      return current.raiseEpoch(claim.epoch(), claim.sourceSite());
+    }
+    return current.sourceSite().equals(context.getSiteName())
+        ? current.raiseEpoch(
+            Epochs.raiseAbove(current.epoch(), claim.epoch()), current.sourceSite())
+        : current;
+  }
+
+  private static boolean hasStreamWithThirdSite(
+      Collection<TakeoverStatus> statuses, String claimingSite) {
+    return statuses.stream()
+        .anyMatch(
+            status ->
+                status.hasPeer(peer -> peer.established() && !peer.site().equals(claimingSite)));
+  }
+}

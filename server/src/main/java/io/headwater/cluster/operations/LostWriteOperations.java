@@ -1,0 +1,130 @@
+package io.headwater.cluster.operations;
+
+import io.headwater.cluster.metadata.MetadataGroup;
+import io.headwater.cluster.model.ControlContext;
+import io.headwater.cluster.model.OperationException;
+import io.headwater.cluster.rpc.CallClient;
+import io.headwater.cluster.rpc.CallServer;
+import io.headwater.cluster.rpc.Procedure;
+import io.headwater.replication.ReplicationControl;
+import io.headwater.replication.ReplicationControl.WritePage;
+import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.state.UnresolvedWrite;
+import io.headwater.replication.state.WriteSelection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** {@code lost-writes} for the whole site. Methods behave like those of {@link SiteOperations}. */
+public final class LostWriteOperations {
+  /**
+   * Some unresolved writes of one partition. A group can continue on the next page.
+   *
+   * @param nextCursor null after the last page, which is the only empty one
+   */
+  public record Page(List<UnresolvedWrite> writes, @Nullable String nextCursor) {}
+
+  record ListRequest(UnresolvedWrite.Kind kind, WriteSelection selection, byte[] cursor) {}
+
+  record ApplyRequest(WriteSelection selection, boolean overwrite) {}
+
+  private static final Procedure<ListRequest, WritePage> LIST =
+      new Procedure<>("list_unresolved_writes", ListRequest.class, WritePage.class);
+  private static final Procedure<ApplyRequest, ApplyResult> APPLY =
+      new Procedure<>("apply_lost_write_groups", ApplyRequest.class, ApplyResult.class);
+  private static final Procedure<WriteSelection, UnresolvedWrite.Counts> DISCARD =
+      new Procedure<>(
+          "discard_unresolved_writes", WriteSelection.class, UnresolvedWrite.Counts.class);
+  private static final Pattern CURSOR = Pattern.compile("([0-9]{1,5})-([0-9a-f]*)");
+
+  private final ControlContext context;
+  private final MetadataGroup metadata;
+  private final CallClient calls;
+
+  LostWriteOperations(ControlContext context, MetadataGroup metadata, CallClient calls) {
+    this.context = context;
+    this.metadata = metadata;
+    this.calls = calls;
+  }
+
+  static void registerHandlers(CallServer server, IntFunction<ReplicationControl> controls) {
+    server.registerProcedure(
+        LIST,
+        (partition, request) ->
+            controls
+                .apply(partition)
+                .listUnresolvedWrites(request.kind, request.selection, request.cursor));
+    server.registerProcedure(
+        APPLY,
+        (partition, request) ->
+            controls.apply(partition).applyLostWrites(request.selection, request.overwrite));
+    server.registerProcedure(
+        DISCARD,
+        (partition, selection) -> controls.apply(partition).discardUnresolvedWrites(selection));
+  }
+
+  /** Returns the page at {@code cursor}; null is the first. */
+  public CompletableFuture<Page> listWrites(
+      UnresolvedWrite.Kind kind, WriteSelection selection, @Nullable String cursor) {
+    return context.runOperation(
+        () -> {
+          Matcher matcher = CURSOR.matcher(cursor == null ? "0-" : cursor);
+          if (!matcher.matches()
+              || Integer.parseInt(matcher.group(1)) >= getPartitions().size()
+              || matcher.group(2).length() % 2 != 0) {
+            throw new OperationException(
+                OperationException.Kind.INVALID_REQUEST,
+                "cursor is not a next_cursor of this site");
+          }
+          return findNextPage(
+              Integer.parseInt(matcher.group(1)),
+              new ListRequest(kind, selection, HexFormat.of().parseHex(matcher.group(2))));
+        });
+  }
+
+  /** See {@link ReplicationControl#applyLostWrites}. */
+  public CompletableFuture<ApplyResult> applyWrites(WriteSelection selection, boolean overwrite) {
+    return sumOverPartitions(APPLY, new ApplyRequest(selection, overwrite), ApplyResult::addResult);
+  }
+
+  /** See {@link ReplicationControl#discardUnresolvedWrites}. */
+  public CompletableFuture<UnresolvedWrite.Counts> discardWrites(WriteSelection selection) {
+    return sumOverPartitions(DISCARD, selection, UnresolvedWrite.Counts::addCounts);
+  }
+
+  private <A, R> CompletableFuture<R> sumOverPartitions(
+      Procedure<A, R> procedure, A argument, BinaryOperator<R> adder) {
+    return context.runOperation(
+        () ->
+            calls
+                .awaitLeaders(procedure, argument, getPartitions())
+                .thenApply(results -> results.requireAll().stream().reduce(adder).orElseThrow()));
+  }
+
+  private CompletableFuture<Page> findNextPage(int partition, ListRequest request) {
+    return calls
+        .awaitLeaders(LIST, request, List.of(partition))
+        .thenCompose(
+            results -> {
+              WritePage page = results.requireAll().getFirst();
+              if (page.writes().isEmpty() && partition + 1 < getPartitions().size()) {
+                return findNextPage(
+                    partition + 1, new ListRequest(request.kind, request.selection, new byte[0]));
+              }
+              String nextCursor =
+                  page.writes().isEmpty()
+                      ? null
+                      : partition + "-" + HexFormat.of().formatHex(page.cursor());
+              return CompletableFuture.completedFuture(new Page(page.writes(), nextCursor));
+            });
+  }
+
+  private List<Integer> getPartitions() {
+    return metadata.getDocument().placement().getPartitions();
+  }
+}

@@ -1,0 +1,451 @@
+package io.headwater.cluster.operations;
+
+import static io.headwater.cluster.model.OperationException.Kind.INVALID_REQUEST;
+import static io.headwater.cluster.model.OperationException.Kind.REFUSED;
+
+import io.headwater.cluster.membership.MembershipOperations;
+import io.headwater.cluster.metadata.MetadataClient;
+import io.headwater.cluster.metadata.MetadataGroup;
+import io.headwater.cluster.model.ControlContext;
+import io.headwater.cluster.model.LocalNode.ScrubTotals;
+import io.headwater.cluster.model.Member;
+import io.headwater.cluster.model.OperationException;
+import io.headwater.cluster.model.PromotionReport;
+import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.model.SiteStatus;
+import io.headwater.cluster.rpc.CallClient;
+import io.headwater.cluster.rpc.CallResults;
+import io.headwater.cluster.status.RemoteKeyCounts;
+import io.headwater.cluster.status.StatusCollector;
+import io.headwater.replication.fullsync.FullsyncResult;
+import io.headwater.replication.fullsync.VerifyResult;
+import io.headwater.replication.state.ReplicationStatus.State;
+import io.headwater.replication.state.SiteDirective.RemoteSite;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The operator's operations on the whole site. Methods are thread-safe and work on any node. Their
+ * futures complete on the control scheduler, or fail with an {@link OperationException}. A null
+ * {@code sink} selects all sinks.
+ */
+public final class SiteOperations {
+  /** The highest {@code aboveEpoch}; epoch numbers have 23 bits. */
+  public static final int MAX_EPOCH_NUMBER = 1_000_000;
+
+  /** What a fullsync sent to {@code sinks}; {@code bytesSent} is in compressed link bytes. */
+  public record FullsyncReport(
+      List<String> sinks, long keysSent, long bytesSent, double durationSeconds) {}
+
+  /** The result of a comparison; {@code differingPartitions} is the sum over {@code sinks}. */
+  public record VerifyReport(
+      int differingPartitions, int partitionCount, List<VerifiedSink> sinks) {}
+
+  /**
+   * The comparison with the sink {@code name}.
+   *
+   * @param partitions those that differ from the source
+   * @param gapPartitions those with a known gap at the compared position, whether they differ or
+   *     not
+   */
+  public record VerifiedSink(
+      String name,
+      int differingPartitions,
+      List<Integer> partitions,
+      List<Integer> gapPartitions) {}
+
+  /** The result of a tree rebuild on all nodes. */
+  public record RebuildReport(
+      int replicaCount, int damagedReplicaCount, long keysRead, double durationSeconds) {}
+
+  /** The result of a switchover. */
+  public record SwitchoverReport(int epoch, String source, double durationSeconds) {}
+
+  /** The work that an operation has started without waiting for it. */
+  public record StartReport(boolean started) {}
+
+  /** The settings of a sink after a change. */
+  public record SinkReport(String sink, boolean paused) {}
+
+  /** The number of replicas on {@code node} that an override declared current. */
+  public record OverrideReport(String node, int replicaCount) {}
+
+  private static final Duration NODE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Logger LOGGER = LoggerFactory.getLogger(SiteOperations.class);
+
+  private final ControlContext context;
+  private final MetadataGroup group;
+  private final MetadataClient metadata;
+  private final StatusCollector collector;
+  private final CallClient calls;
+  private final TakeoverRecords takeoverRecords;
+  private final MembershipOperations membership;
+  private final DataOperations dataOperations;
+  private final RemoteKeyCounts keyCounts;
+  private final KeyLookup keyLookup;
+
+  public SiteOperations(
+      ControlContext context,
+      MetadataGroup group,
+      MetadataClient metadata,
+      StatusCollector collector,
+      CallClient calls,
+      RemoteKeyCounts keyCounts,
+      KeyLookup keyLookup,
+      MembershipOperations membership,
+      DataOperations dataOperations) {
+    this.dataOperations = dataOperations;
+    this.membership = membership;
+    this.context = context;
+    this.group = group;
+    this.metadata = metadata;
+    this.collector = collector;
+    this.calls = calls;
+    this.keyCounts = keyCounts;
+    this.keyLookup = keyLookup;
+    takeoverRecords = new TakeoverRecords(group, calls);
+  }
+
+  public DataOperations getDataOperations() {
+    return dataOperations;
+  }
+
+  public LostWriteOperations getLostWrites() {
+    return new LostWriteOperations(context, group, calls);
+  }
+
+  public KeyLookup getKeyLookup() {
+    return keyLookup;
+  }
+
+  public SiteCreation getCreation() {
+    return new SiteCreation(context, metadata, collector, calls, keyCounts);
+  }
+
+  public MembershipOperations getMembership() {
+    return membership;
+  }
+
+  /** Answers within about a second, also when nodes are down. */
+  public CompletableFuture<SiteStatus> getStatus() {
+    return context.runOperation(collector::getSiteStatus);
+  }
+
+  /** Compares all partitions, repairs the differences, and completes then. */
+  public CompletableFuture<FullsyncReport> runFullsync(@Nullable String sink) {
+    return context.runOperation(() -> awaitFullsync(selectSinks(group.getDocument(), sink)));
+  }
+
+  /** Starts {@link #runFullsync}, unless a selected sink is disconnected or paused. */
+  public CompletableFuture<StartReport> startFullsync(@Nullable String sink) {
+    return context.runOperation(
+        () -> {
+          List<String> sinks = selectSinks(group.getDocument(), sink);
+          return collector
+              .getSiteStatus()
+              .thenApply(
+                  status -> {
+                    requireConnected(status, sinks);
+                    return continueInBackground("fullsync", awaitFullsync(sinks));
+                  });
+        });
+  }
+
+  /** Compares each partition at one stream position. Repairs nothing. */
+  public CompletableFuture<VerifyReport> verifySinks(@Nullable String sink) {
+    return context.runOperation(
+        () ->
+            runForEach(selectSinks(group.getDocument(), sink), this::verifySink)
+                .thenApply(
+                    sinks ->
+                        new VerifyReport(
+                            sinks.stream().mapToInt(VerifiedSink::differingPartitions).sum(),
+                            getPartitions().size(),
+                            sinks)));
+  }
+
+  /** Recomputes the hash trees of all replicas from their stored values, and completes then. */
+  public CompletableFuture<RebuildReport> rebuildTrees() {
+    return context.runOperation(this::awaitRebuild);
+  }
+
+  /** Starts {@link #rebuildTrees}. */
+  public CompletableFuture<StartReport> startTreeRebuild() {
+    return context.runOperation(
+        () -> CompletableFuture.completedFuture(continueInBackground("rebuild", awaitRebuild())));
+  }
+
+  /** Stops or resumes all sending to {@code sink}. */
+  public CompletableFuture<SinkReport> setSinkPaused(String sink, boolean paused) {
+    return context.runOperation(
+        () -> changeSink(sink, site -> new RemoteSite(sink, paused, site.resetId())));
+  }
+
+  /**
+   * Permits one overwrite of the data of {@code sink}, whatever its history.
+   *
+   * @param confirmed if false, the operation fails with both sides' key counts
+   * @param force whether the sink may hold more keys than this source
+   */
+  public CompletableFuture<SinkResetReport> resetSink(
+      String sink, boolean confirmed, boolean force) {
+    return context.runOperation(
+        () ->
+            metadata
+                .readDocument()
+                .thenCompose(
+                    document ->
+                        resetSink(
+                            document, selectSinks(document, sink).getFirst(), confirmed, force)));
+  }
+
+  private CompletableFuture<SinkResetReport> resetSink(
+      SiteMetadata document, String sink, boolean confirmed, boolean force) {
+    // The revision orders this site's resets; the random bits tell them from other sites'.
+    long resetId = (document.revision() << 24) + context.random().nextLong(1, 1 << 24);
+    return keyCounts
+        .countKeys(sink)
+        .thenCombine(
+            collector.getTakeoverStatuses(),
+            (sinkCount, statuses) ->
+                new SinkResetReport(
+                    sink,
+                    isPaused(document, sink),
+                    sinkCount.exact() ? sinkCount.value() : null,
+                    statuses.requireAll().stream()
+                        .mapToLong(status -> status.replication().keyCount())
+                        .sum()))
+        .thenCompose(
+            report -> {
+              report.requireConsent(confirmed, force);
+              return changeSink(
+                      sink,
+                      site ->
+                          new RemoteSite(sink, site.paused(), Math.max(site.resetId(), resetId)))
+                  .thenApply(_ -> report);
+            });
+  }
+
+  /**
+   * Makes this site the source, and completes once all partitions accept writes. On a site that has
+   * been promoted already, it only waits and reports. A reachable source is drained first; if that
+   * fails, so does the promotion.
+   *
+   * @param dryRun whether to change nothing and report the loss window as of now
+   * @param aboveEpoch 0, or an epoch number seen elsewhere that the new epoch must exceed
+   */
+  public CompletableFuture<PromotionReport> promoteSite(boolean dryRun, int aboveEpoch) {
+    return runPromotion(new PromotionCoordinator.Options(dryRun, aboveEpoch, /* force= */ false));
+  }
+
+  /**
+   * Like {@link #promoteSite}, but does not drain the source, and replaces it even if a sink
+   * follows it. That also holds for every epoch whose number is at most {@code aboveEpoch}.
+   */
+  public CompletableFuture<PromotionReport> forcePromotion(boolean dryRun, int aboveEpoch) {
+    return runPromotion(new PromotionCoordinator.Options(dryRun, aboveEpoch, /* force= */ true));
+  }
+
+  private CompletableFuture<PromotionReport> runPromotion(PromotionCoordinator.Options options) {
+    int aboveEpoch = options.aboveEpoch();
+    return context.runOperation(
+        () -> {
+          if (aboveEpoch < 0 || aboveEpoch > MAX_EPOCH_NUMBER) {
+            throw new OperationException(
+                INVALID_REQUEST,
+                "above_epoch=%d; expected 0 to %d".formatted(aboveEpoch, MAX_EPOCH_NUMBER));
+          }
+          return new PromotionCoordinator(context, metadata, collector, calls, options)
+              .promoteSite()
+              .thenCompose(this::addAdoptedKeys);
+        });
+  }
+
+  /**
+   * Makes {@code target} the source without losing a write, and completes once this site streams
+   * from it. If it takes more than {@code drainTimeout} to drain, this site accepts writes again.
+   */
+  public CompletableFuture<SwitchoverReport> switchSource(String target, Duration drainTimeout) {
+    return context.runOperation(
+        () ->
+            metadata
+                .readDocument()
+                .thenCompose(
+                    document ->
+                        new SwitchoverCoordinator(context, metadata, collector, calls)
+                            .switchSource(
+                                document, selectSinks(document, target).getFirst(), drainTimeout)));
+  }
+
+  /**
+   * Makes the recovering replicas of the node {@code nodeName} count toward majorities. If their
+   * logs are not current, acknowledged writes can be lost. It needs no metadata leader.
+   */
+  public CompletableFuture<OverrideReport> overrideRecovery(String nodeName) {
+    return context.runOperation(
+        () -> {
+          List<Integer> nodeIds =
+              group.getDocument().members().stream()
+                  .filter(member -> member.name().equals(nodeName))
+                  .map(Member::nodeId)
+                  .toList();
+          if (nodeIds.isEmpty()) {
+            throw new OperationException(
+                INVALID_REQUEST,
+                "%s has no node \"%s\"".formatted(context.getSiteName(), nodeName));
+          }
+          return calls
+              .callNodes(Procedures.OVERRIDE_RECOVERY, "", nodeIds, NODE_TIMEOUT)
+              .thenApply(results -> new OverrideReport(nodeName, results.requireAll().getFirst()));
+        });
+  }
+
+  private CompletableFuture<PromotionReport> addAdoptedKeys(PromotionReport report) {
+    return report.adoptedKeyCount() == 0
+        ? CompletableFuture.completedFuture(report)
+        : takeoverRecords
+            .listAdoptedKeys()
+            .thenApply(keys -> report.withDetail(report.drain(), keys, report.partitions()));
+  }
+
+  private List<Integer> getPartitions() {
+    return group.getDocument().placement().getPartitions();
+  }
+
+  private List<String> selectSinks(SiteMetadata document, @Nullable String sink) {
+    document.requireSource(context.getSiteName());
+    List<String> names = group.getDirective().remoteSites().stream().map(RemoteSite::name).toList();
+    if (names.isEmpty()) {
+      throw new OperationException(REFUSED, context.getSiteName() + " has no sinks");
+    }
+    if (sink != null && !names.contains(sink)) {
+      throw new OperationException(
+          INVALID_REQUEST, "unknown sink \"%s\"; expected one of %s".formatted(sink, names));
+    }
+    return sink == null ? names : List.of(sink);
+  }
+
+  private static void requireConnected(SiteStatus status, List<String> sinks) {
+    for (SiteStatus.Sink sink : status.sinks()) {
+      if (sinks.contains(sink.name())
+          && sink.progress().state().compareTo(State.DISCONNECTED) >= 0) {
+        throw new OperationException(
+            REFUSED, "cannot fullsync %s: %s".formatted(sink.name(), sink.progress().cause()));
+      }
+    }
+  }
+
+  private CompletableFuture<FullsyncReport> awaitFullsync(List<String> sinks) {
+    long startNanos = context.clock().getNanoTime();
+    return runForEach(
+            sinks,
+            sink ->
+                calls
+                    .awaitLeaders(Procedures.RUN_FULLSYNC, sink, getPartitions())
+                    .thenApply(CallResults::requireAll))
+        .thenApply(
+            resultsBySink -> {
+              List<FullsyncResult> results = resultsBySink.stream().flatMap(List::stream).toList();
+              return new FullsyncReport(
+                  sinks,
+                  results.stream().mapToLong(FullsyncResult::keysSent).sum(),
+                  results.stream().mapToLong(FullsyncResult::bytesSent).sum(),
+                  context.getElapsedMillis(startNanos) / 1000.0);
+            });
+  }
+
+  private CompletableFuture<VerifiedSink> verifySink(String sink) {
+    return calls
+        .awaitLeaders(Procedures.VERIFY_SINK, sink, getPartitions())
+        .thenApply(
+            results -> {
+              List<VerifyResult> comparisons = results.requireAll();
+              List<Integer> differing =
+                  getPartitions().stream()
+                      .filter(partition -> !comparisons.get(partition).equal())
+                      .toList();
+              List<Integer> gapPartitions =
+                  getPartitions().stream()
+                      .filter(partition -> comparisons.get(partition).knownGap())
+                      .toList();
+              return new VerifiedSink(sink, differing.size(), differing, gapPartitions);
+            });
+  }
+
+  private CompletableFuture<RebuildReport> awaitRebuild() {
+    long startNanos = context.clock().getNanoTime();
+    return calls
+        .awaitNodes(
+            Procedures.SCRUB_REPLICAS,
+            "",
+            getPartitions().stream()
+                .flatMap(
+                    partition -> group.getDocument().placement().replicas().get(partition).stream())
+                .distinct()
+                .toList())
+        .thenApply(
+            results -> {
+              ScrubTotals totals =
+                  results.requireAll().stream().reduce(ScrubTotals.ZERO, ScrubTotals::add);
+              return new RebuildReport(
+                  totals.replicaCount(),
+                  totals.damagedReplicaCount(),
+                  totals.keysRead(),
+                  context.getElapsedMillis(startNanos) / 1000.0);
+            });
+  }
+
+  private CompletableFuture<SinkReport> changeSink(
+      String sink, Function<RemoteSite, RemoteSite> change) {
+    return metadata
+        .updateDocument(
+            current -> {
+              List<String> selected = selectSinks(current, sink);
+              return current.withRemoteSites(
+                  current.remoteSites().stream()
+                      .map(site -> selected.contains(site.name()) ? change.apply(site) : site)
+                      .toList());
+            })
+        .thenApply(document -> new SinkReport(sink, isPaused(document, sink)));
+  }
+
+  private static boolean isPaused(SiteMetadata document, String sink) {
+    return document.remoteSites().stream()
+        .anyMatch(site -> site.name().equals(sink) && site.paused());
+  }
+
+  private static StartReport continueInBackground(String name, CompletableFuture<?> operation) {
+    var _ =
+        operation.whenComplete(
+            (report, failure) -> {
+              if (failure == null) {
+                LOGGER.info("{} finished: {}", name, report);
+              } else {
+                LOGGER.warn(
+                    "{} failed: {}", name, OperationException.unwrapFailure(failure).getMessage());
+              }
+            });
+    return new StartReport(true);
+  }
+
+  private static <T> CompletableFuture<List<T>> runForEach(
+      List<String> sinks, Function<String, CompletableFuture<T>> operation) {
+    CompletableFuture<List<T>> results = CompletableFuture.completedFuture(new ArrayList<>());
+    for (String sink : sinks) {
+      results =
+          results.thenCombine(
+              operation.apply(sink),
+              (list, result) -> {
+                list.add(result);
+                return list;
+              });
+    }
+    return results;
+  }
+}

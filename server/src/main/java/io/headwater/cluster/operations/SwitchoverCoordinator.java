@@ -1,0 +1,280 @@
+package io.headwater.cluster.operations;
+
+import static io.headwater.cluster.model.OperationException.Kind.REFUSED;
+import static io.headwater.cluster.model.OperationException.Kind.UNAVAILABLE;
+
+import io.headwater.cluster.metadata.MetadataClient;
+import io.headwater.cluster.model.ControlContext;
+import io.headwater.cluster.model.DrainResult;
+import io.headwater.cluster.model.OperationException;
+import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.model.SiteMetadata.Drain;
+import io.headwater.cluster.operations.DrainMessages.Reply;
+import io.headwater.cluster.operations.SiteOperations.SwitchoverReport;
+import io.headwater.cluster.rpc.CallClient;
+import io.headwater.cluster.rpc.CallResults;
+import io.headwater.cluster.status.StatusAggregator;
+import io.headwater.cluster.status.StatusCollector;
+import io.headwater.record.Epochs;
+import io.headwater.replication.state.ReplicationStatus;
+import io.headwater.replication.state.ReplicationStatus.State;
+import io.headwater.replication.state.TakeoverStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the source role to a sink without losing a write, for {@code switchover} at this site or
+ * {@code promote} at that sink.
+ *
+ * <ol>
+ *   <li>Commit a {@link Drain}, which makes partitions refuse writes.
+ *   <li>Record it in every partition's log. Otherwise a node that has missed it could win an
+ *       election and accept a write after the next step.
+ *   <li>Wait until every confirmed leader has no write in progress and none pending for the target,
+ *       and the target has confirmed a packet that was sent after step 2.
+ *   <li>Commit the new epoch, provided that the same drain is still in force.
+ * </ol>
+ */
+public final class SwitchoverCoordinator {
+
+  /** How long to wait for the target to stream, while writes continue. Covers a leader change. */
+  private static final Duration STREAMING_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Bounds the write outage of a promotion's drain, and the lag at which one is attempted. */
+  private static final Duration PROMOTION_DRAIN_TIMEOUT = Duration.ofSeconds(5);
+
+  private final ControlContext context;
+  private final MetadataClient metadata;
+  private final StatusCollector collector;
+  private final CallClient calls;
+
+  public SwitchoverCoordinator(
+      ControlContext context,
+      MetadataClient metadata,
+      StatusCollector collector,
+      CallClient calls) {
+    this.context = context;
+    this.metadata = metadata;
+    this.collector = collector;
+    this.calls = calls;
+  }
+
+  /**
+   * {@code document} is current, names this site as the source, and has the site {@code target}.
+   */
+  CompletableFuture<SwitchoverReport> switchSource(
+      SiteMetadata document, String target, Duration drainTimeout) {
+    long startNanos = context.clock().getNanoTime();
+    return awaitStreaming(target, Long.MAX_VALUE)
+        .thenCompose(
+            statuses -> {
+              requireStreaming(statuses, target, Long.MAX_VALUE);
+              return drainAndCommit(document.epoch(), target, drainTimeout);
+            })
+        .thenCompose(
+            newEpoch -> awaitNewSource(newEpoch, target, drainTimeout).thenApply(_ -> newEpoch))
+        .thenApply(
+            newEpoch ->
+                new SwitchoverReport(
+                    Epochs.getNumber(newEpoch),
+                    target,
+                    context.getElapsedMillis(startNanos) / 1000.0));
+  }
+
+  /** Serves the promotion of {@code target}, which follows this site in {@code epoch}. */
+  CompletableFuture<Reply> handOverEpoch(long epoch, String target) {
+    return metadata
+        .readDocument()
+        .thenCompose(
+            document ->
+                document.epoch() == epoch && document.sourceSite().equals(context.getSiteName())
+                    ? drainForPromotion(epoch, target)
+                        .exceptionallyCompose(failure -> awaitOtherDrain(target, failure))
+                    : CompletableFuture.completedFuture(
+                        document.epoch() > epoch && document.sourceSite().equals(target)
+                            ? new Reply(DrainResult.DRAINED, document.epoch(), null)
+                            : Reply.createUndrained(DrainResult.NOT_SOURCE)));
+  }
+
+  /** After a leader change in partition 0, two nodes serve the same request, and one fails. */
+  private CompletableFuture<Reply> awaitOtherDrain(String target, Throwable failure) {
+    return context
+        .pollUntil(
+            metadata::readDocument,
+            document -> document.drain() == null,
+            context.computeDeadline(PROMOTION_DRAIN_TIMEOUT))
+        .thenCompose(
+            document ->
+                document.sourceSite().equals(target)
+                    ? CompletableFuture.completedFuture(
+                        new Reply(DrainResult.DRAINED, document.epoch(), null))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Reply> drainForPromotion(long epoch, String target) {
+    long maxLagMillis = PROMOTION_DRAIN_TIMEOUT.toMillis();
+    return awaitStreaming(target, maxLagMillis)
+        .thenCompose(
+            statuses -> {
+              if (hasLostData(statuses)) {
+                return CompletableFuture.completedFuture(
+                    Reply.createUndrained(DrainResult.SOURCE_LOST_DATA));
+              }
+              requireStreaming(statuses, target, maxLagMillis);
+              return drainAndCommit(epoch, target, PROMOTION_DRAIN_TIMEOUT)
+                  .thenApply(newEpoch -> new Reply(DrainResult.DRAINED, newEpoch, null));
+            });
+  }
+
+  /** Returns the partitions' statuses once they decide whether to drain, or after a timeout. */
+  private CompletableFuture<List<TakeoverStatus>> awaitStreaming(String target, long maxLagMillis) {
+    return context.pollUntil(
+        () -> collector.getTakeoverStatuses().thenApply(CallResults::requireAll),
+        statuses -> hasLostData(statuses) || findRefusal(statuses, target, maxLagMillis) == null,
+        context.computeDeadline(STREAMING_TIMEOUT));
+  }
+
+  private static boolean hasLostData(List<TakeoverStatus> statuses) {
+    return statuses.stream().anyMatch(status -> status.hasPeer(TakeoverStatus.Peer::aheadOfSource));
+  }
+
+  private static void requireStreaming(
+      List<TakeoverStatus> statuses, String target, long maxLagMillis) {
+    String cause = findRefusal(statuses, target, maxLagMillis);
+    if (cause != null) {
+      throw new OperationException(
+          REFUSED, "a switchover requires %s to be streaming: %s".formatted(target, cause));
+    }
+  }
+
+  /** Returns why no drain toward {@code target} can start, or null if one can. */
+  private static @Nullable String findRefusal(
+      List<TakeoverStatus> statuses, String target, long maxLagMillis) {
+    for (TakeoverStatus status : statuses) {
+      ReplicationStatus.Sink sink = StatusAggregator.findSink(status.replication(), target);
+      if (sink == null) {
+        return "it has no session";
+      }
+      if (sink.progress().state() != State.STREAMING) {
+        return sink.progress().cause();
+      }
+      if (sink.progress().lagMillis() > maxLagMillis) {
+        return "its lag is %d ms; expected at most %d ms"
+            .formatted(sink.progress().lagMillis(), maxLagMillis);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the committed epoch of {@code target}. */
+  private CompletableFuture<Long> drainAndCommit(long epoch, String target, Duration timeout) {
+    var drain =
+        new Drain(
+            context.random().nextLong(), target, context.getLocalNodeId(), timeout.toMillis());
+    long newEpoch = Epochs.createSuccessor(epoch, context.random());
+    long deadlineNanos = context.computeDeadline(timeout);
+    return metadata
+        .updateDocument(current -> startDrain(current, epoch, drain))
+        .thenCompose(draining -> recordDrain(draining, drain))
+        .thenCompose(
+            _ ->
+                awaitPartitions(
+                    status -> isDrained(status, epoch, drain.target()),
+                    deadlineNanos,
+                    "had no confirmation of all their writes from %s after %d ms; the switchover was cancelled"
+                        .formatted(drain.target(), drain.timeoutMillis())))
+        .thenCompose(_ -> metadata.updateDocument(current -> commitEpoch(current, newEpoch, drain)))
+        .exceptionallyCompose(
+            failure ->
+                metadata
+                    .updateDocument(current -> current.endDrain(drain.drainId()))
+                    .thenCompose(
+                        current ->
+                            current.epoch() == newEpoch
+                                ? CompletableFuture.completedFuture(current)
+                                : CompletableFuture.failedFuture(failure)))
+        .thenApply(_ -> newEpoch);
+  }
+
+  private static SiteMetadata startDrain(SiteMetadata current, long epoch, Drain drain) {
+    if (current.epoch() != epoch
+        || (current.drain() != null && !current.hasDrain(drain.drainId()))) {
+      throw new OperationException(REFUSED, "another switchover or a promotion is in progress");
+    }
+    return current.withDrain(drain);
+  }
+
+  private static SiteMetadata commitEpoch(SiteMetadata current, long newEpoch, Drain drain) {
+    if (current.epoch() != newEpoch && !current.hasDrain(drain.drainId())) {
+      throw new OperationException(
+          UNAVAILABLE, "the drain ended before the epoch changed; the switchover was cancelled");
+    }
+    return current.raiseEpoch(newEpoch, drain.target());
+  }
+
+  private static boolean isDrained(TakeoverStatus partition, long epoch, String target) {
+    ReplicationStatus status = partition.replication();
+    ReplicationStatus.Sink sink = StatusAggregator.findSink(status, target);
+    return status.epoch() == epoch
+        && !status.acceptingWrites()
+        && partition.hasPeer(peer -> peer.site().equals(target) && peer.drainConfirmed())
+        && sink != null
+        && sink.pendingWrites() == 0
+        && sink.progress().state() == State.STREAMING;
+  }
+
+  private CompletableFuture<List<Boolean>> recordDrain(SiteMetadata draining, Drain drain) {
+    return calls
+        .callLeaders(
+            Procedures.RECORD_DRAIN,
+            draining.revision(),
+            draining.placement().getPartitions(),
+            Duration.ofMillis(drain.timeoutMillis()))
+        .thenApply(CallResults::requireAll);
+  }
+
+  private CompletableFuture<Void> awaitNewSource(long newEpoch, String target, Duration timeout) {
+    return awaitPartitions(
+        partition -> {
+          ReplicationStatus status = partition.replication();
+          if (status.epoch() > newEpoch && !status.sourceSite().equals(target)) {
+            throw new OperationException(
+                REFUSED,
+                "the switchover was superseded: %s is the source in the higher epoch %s"
+                    .formatted(status.sourceSite(), Epochs.formatEpoch(status.epoch())));
+          }
+          return status.epoch() >= newEpoch
+              && status.upstream() != null
+              && status.upstream().state() == State.STREAMING;
+        },
+        context.computeDeadline(timeout),
+        ("are not streaming from %1$s after %2$d ms. The switchover is committed, so %3$s refuses"
+                + " writes; it completes once the sites are connected. %1$s has every write: to"
+                + " finish now, run `promote` there or, if that site is lost, at %3$s")
+            .formatted(target, timeout.toMillis(), context.getSiteName()));
+  }
+
+  private CompletableFuture<Void> awaitPartitions(
+      Predicate<TakeoverStatus> condition, long deadlineNanos, String timeoutMessage) {
+    return context
+        .pollUntil(
+            collector::getTakeoverStatuses,
+            results -> listUnfinished(results, condition).isEmpty() && results.errors().isEmpty(),
+            deadlineNanos)
+        .thenAccept(
+            results -> {
+              int count = listUnfinished(results, condition).size() + results.errors().size();
+              if (count > 0) {
+                throw new OperationException(UNAVAILABLE, count + " partitions " + timeoutMessage);
+              }
+            });
+  }
+
+  private static List<TakeoverStatus> listUnfinished(
+      CallResults<TakeoverStatus> results, Predicate<TakeoverStatus> condition) {
+    return results.values().values().stream().filter(condition.negate()).toList();
+  }
+}

@@ -1,0 +1,213 @@
+package io.headwater.cluster.rpc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.headwater.binary.MalformedDataException;
+import io.headwater.cluster.model.ControlContext;
+import io.headwater.cluster.model.Json;
+import io.headwater.cluster.model.SiteLayout;
+import io.headwater.cluster.rpc.ControlMessage.Outcome;
+import io.headwater.cluster.rpc.ControlMessage.Request;
+import io.headwater.cluster.rpc.ControlMessage.Response;
+import io.headwater.raft.RaftGroup;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * Calls a procedure on many group leaders or nodes, with one message per node. Requests are
+ * repeated until they are answered, and follow a group to its new leader.
+ */
+public final class CallClient {
+  private static final Duration RETRANSMISSION_PERIOD = Duration.ofMillis(400);
+  private static final Duration NOT_LEADER_DELAY = Duration.ofMillis(50);
+
+  /** A long call gives up on a target after this time without any answer about it. */
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(30);
+
+  private final ControlContext context;
+  private final IntUnaryOperator leaderLookup;
+  private final IntFunction<String> nameLookup;
+  private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
+
+  public CallClient(
+      ControlContext context, IntUnaryOperator leaderLookup, IntFunction<String> nameLookup) {
+    this.nameLookup = nameLookup;
+    this.context = context;
+    this.leaderLookup = leaderLookup;
+  }
+
+  /** Calls the leader of each group. The future never fails; it completes within the timeout. */
+  public <A, R> CompletableFuture<CallResults<R>> callLeaders(
+      Procedure<A, R> procedure, A argument, List<Integer> groupIds, Duration timeout) {
+    return new Call<>(procedure, argument, leaderLookup, CallClient::describeGroup, timeout, false)
+        .start(groupIds);
+  }
+
+  /**
+   * Like {@link #callLeaders}, but waits for as long as the leaders report that they are working.
+   */
+  public <A, R> CompletableFuture<CallResults<R>> awaitLeaders(
+      Procedure<A, R> procedure, A argument, List<Integer> groupIds) {
+    return new Call<>(
+            procedure, argument, leaderLookup, CallClient::describeGroup, SILENCE_TIMEOUT, true)
+        .start(groupIds);
+  }
+
+  /** Like {@link #callLeaders}, with nodes as the targets. */
+  public <A, R> CompletableFuture<CallResults<R>> callNodes(
+      Procedure<A, R> procedure, A argument, List<Integer> nodeIds, Duration timeout) {
+    return new Call<>(procedure, argument, nodeId -> nodeId, this::describeNode, timeout, false)
+        .start(nodeIds);
+  }
+
+  /** Like {@link #awaitLeaders}, with nodes as the targets. */
+  public <A, R> CompletableFuture<CallResults<R>> awaitNodes(
+      Procedure<A, R> procedure, A argument, List<Integer> nodeIds) {
+    return new Call<>(
+            procedure, argument, nodeId -> nodeId, this::describeNode, SILENCE_TIMEOUT, true)
+        .start(nodeIds);
+  }
+
+  public void handleResponse(int senderNodeId, Response response) {
+    Call<?> call = calls.get(response.callId());
+    if (call != null) {
+      response.outcomes().forEach(outcome -> call.handleOutcome(senderNodeId, outcome));
+      call.completeIfFinished();
+    }
+  }
+
+  /** Sends the requests that are due and applies timeouts. */
+  public void advanceCalls() {
+    List.copyOf(calls.values()).forEach(Call::advance);
+  }
+
+  private static String describeGroup(int groupId) {
+    return groupId == SiteLayout.METADATA_GROUP_ID
+        ? "the leader of the metadata group"
+        : "the leader of partition " + groupId;
+  }
+
+  private String describeNode(int nodeId) {
+    return "node " + nameLookup.apply(nodeId);
+  }
+
+  private static final class Attempt {
+    int nodeId = RaftGroup.NO_LEADER;
+    long retransmissionNanos;
+    long deadlineNanos;
+  }
+
+  private final class Call<R> {
+    private final long callId = context.random().nextLong();
+    private final Procedure<?, R> procedure;
+    private final byte[] argument;
+    private final IntUnaryOperator router;
+    private final IntFunction<String> describer;
+    private final Duration timeout;
+    private final boolean answerRestartsTimeout;
+    private final SortedMap<Integer, Attempt> attempts = new TreeMap<>();
+    private final SortedMap<Integer, R> values = new TreeMap<>();
+    private final SortedMap<Integer, String> errors = new TreeMap<>();
+    private final CompletableFuture<CallResults<R>> result = new CompletableFuture<>();
+    private boolean timedOut;
+
+    Call(
+        Procedure<?, R> procedure,
+        Object argument,
+        IntUnaryOperator router,
+        IntFunction<String> describer,
+        Duration timeout,
+        boolean answerRestartsTimeout) {
+      this.procedure = procedure;
+      this.argument = Json.encodeValue(argument);
+      this.router = router;
+      this.describer = describer;
+      this.timeout = timeout;
+      this.answerRestartsTimeout = answerRestartsTimeout;
+    }
+
+    CompletableFuture<CallResults<R>> start(List<Integer> targets) {
+      for (int target : targets) {
+        var attempt = new Attempt();
+        attempt.deadlineNanos = context.computeDeadline(timeout);
+        attempts.put(target, attempt);
+      }
+      calls.put(callId, this);
+      advance();
+      return result;
+    }
+
+    void advance() {
+      SortedMap<Integer, List<Integer>> targetsByNode = new TreeMap<>();
+      for (var iterator = attempts.entrySet().iterator(); iterator.hasNext(); ) {
+        var entry = iterator.next();
+        int target = entry.getKey();
+        Attempt attempt = entry.getValue();
+        int nodeId = router.applyAsInt(target);
+        if (context.hasPassed(attempt.deadlineNanos)) {
+          timedOut = true;
+          errors.put(
+              target,
+              "%s did not answer within %d ms"
+                  .formatted(describer.apply(target), timeout.toMillis()));
+          iterator.remove();
+        } else if (nodeId != RaftGroup.NO_LEADER
+            && (nodeId != attempt.nodeId || context.hasPassed(attempt.retransmissionNanos))) {
+          attempt.nodeId = nodeId;
+          attempt.retransmissionNanos = context.computeDeadline(RETRANSMISSION_PERIOD);
+          targetsByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(target);
+        }
+      }
+      targetsByNode.forEach(
+          (nodeId, targets) ->
+              new Request(callId, procedure.name(), argument, targets)
+                  .sendTo(context.network(), nodeId));
+      completeIfFinished();
+    }
+
+    void handleOutcome(int senderNodeId, Outcome outcome) {
+      int target = outcome.target();
+      Attempt attempt = attempts.get(target);
+      if (attempt == null || attempt.nodeId != senderNodeId) {
+        return;
+      }
+      switch (outcome.code()) {
+        case RUNNING -> {
+          if (answerRestartsTimeout) {
+            attempt.deadlineNanos = context.computeDeadline(timeout);
+          }
+        }
+        case NOT_LEADER -> attempt.retransmissionNanos = context.computeDeadline(NOT_LEADER_DELAY);
+        case FAILED -> failTarget(target, new String(outcome.body(), UTF_8));
+        case DONE -> {
+          try {
+            values.put(target, Json.decodeValue(outcome.body(), procedure.resultType()));
+            attempts.remove(target);
+          } catch (MalformedDataException e) {
+            failTarget(target, e.toString());
+          }
+        }
+      }
+    }
+
+    void completeIfFinished() {
+      if (attempts.isEmpty()) {
+        calls.remove(callId);
+        result.complete(new CallResults<>(values, errors, timedOut));
+      }
+    }
+
+    private void failTarget(int target, String message) {
+      errors.put(target, describer.apply(target) + " reported: " + message);
+      attempts.remove(target);
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package io.headwater.cluster.rpc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.headwater.cluster.model.ControlContext;
+import io.headwater.cluster.model.Json;
+import io.headwater.cluster.model.OperationException;
+import io.headwater.cluster.rpc.ControlMessage.Code;
+import io.headwater.cluster.rpc.ControlMessage.Outcome;
+import io.headwater.cluster.rpc.ControlMessage.Request;
+import io.headwater.cluster.rpc.ControlMessage.Response;
+import io.headwater.replication.ReplicationControl.NotLeaderException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/**
+ * Runs the procedures that {@link CallClient}s request. A repeated request does not start a running
+ * procedure again, and gets the result again if the response was lost.
+ */
+public final class CallServer {
+  /** Much longer than the client's retransmission period. */
+  private static final Duration RETENTION = Duration.ofSeconds(5);
+
+  /** Collects the outcomes of a node's partitions into one response. */
+  private static final Duration RESPONSE_DELAY = Duration.ofMillis(2);
+
+  private static final long MAX_RETAINED_BYTES = 32 << 20;
+  private static final int OUTCOME_OVERHEAD_BYTES = 128;
+  private static final byte[] EMPTY_BODY = new byte[0];
+
+  private record CallKey(int callerNodeId, long callId) {}
+
+  private static final class Execution {
+    final Map<Integer, Outcome> outcomes = new HashMap<>();
+    final List<Outcome> unsentOutcomes = new ArrayList<>();
+    long expiryNanos;
+    long retainedBytes;
+  }
+
+  private final ControlContext context;
+  private final Map<String, BiFunction<Integer, byte[], CompletableFuture<?>>> handlers =
+      new HashMap<>();
+  private final Map<CallKey, Execution> executions = new LinkedHashMap<>();
+
+  public CallServer(ControlContext context) {
+    this.context = context;
+  }
+
+  /** {@code handler} gets the target and the argument. Its future may complete on any thread. */
+  public <A, R> void registerProcedure(
+      Procedure<A, R> procedure, BiFunction<Integer, A, CompletableFuture<R>> handler) {
+    handlers.put(
+        procedure.name(),
+        (target, argument) ->
+            handler.apply(target, Json.decodeValue(argument, procedure.argumentType())));
+  }
+
+  public void handleRequest(int callerNodeId, Request request) {
+    var key = new CallKey(callerNodeId, request.callId());
+    Execution execution = executions.computeIfAbsent(key, _ -> new Execution());
+    execution.expiryNanos = context.computeDeadline(RETENTION);
+    for (int target : request.targets()) {
+      Outcome known = execution.outcomes.get(target);
+      if (known != null && known.code() != Code.NOT_LEADER) {
+        queueOutcome(key, execution, known);
+        continue;
+      }
+      execution.outcomes.put(target, new Outcome(target, Code.RUNNING, EMPTY_BODY));
+      var _ =
+          startProcedure(request, target)
+              .thenApply(result -> new Outcome(target, Code.DONE, Json.encodeValue(result)))
+              .exceptionally(failure -> describeFailure(target, failure))
+              .thenAccept(
+                  outcome ->
+                      context.scheduler().execute(() -> finishTarget(key, execution, outcome)));
+    }
+  }
+
+  /** Forgets calls that nobody asks for, and the oldest ones above the byte bound. */
+  public void expireExecutions() {
+    long retainedBytes = 0;
+    for (var iterator = executions.values().iterator(); iterator.hasNext(); ) {
+      Execution execution = iterator.next();
+      if (context.hasPassed(execution.expiryNanos)) {
+        iterator.remove();
+      } else {
+        retainedBytes += execution.retainedBytes;
+      }
+    }
+    for (var iterator = executions.values().iterator(); retainedBytes > MAX_RETAINED_BYTES; ) {
+      Execution execution = iterator.next();
+      if (execution.retainedBytes > 0) {
+        retainedBytes -= execution.retainedBytes;
+        iterator.remove();
+      }
+    }
+  }
+
+  private CompletableFuture<?> startProcedure(Request request, int target) {
+    var handler = handlers.get(request.procedure());
+    try {
+      if (handler == null) {
+        throw new IllegalStateException("this release has no procedure " + request.procedure());
+      }
+      return handler.apply(target, request.argument());
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private static Outcome describeFailure(int target, Throwable failure) {
+    Throwable cause = OperationException.unwrapFailure(failure);
+    String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    return cause instanceof NotLeaderException
+        ? new Outcome(target, Code.NOT_LEADER, EMPTY_BODY)
+        : new Outcome(target, Code.FAILED, message.getBytes(UTF_8));
+  }
+
+  private void finishTarget(CallKey key, Execution execution, Outcome outcome) {
+    execution.outcomes.put(outcome.target(), outcome);
+    if (outcome.code() != Code.NOT_LEADER) {
+      execution.retainedBytes += outcome.body().length + OUTCOME_OVERHEAD_BYTES;
+    }
+    queueOutcome(key, execution, outcome);
+  }
+
+  private void queueOutcome(CallKey key, Execution execution, Outcome outcome) {
+    if (execution.unsentOutcomes.isEmpty()) {
+      context
+          .scheduler()
+          .schedule(
+              RESPONSE_DELAY,
+              () -> {
+                new Response(key.callId(), execution.unsentOutcomes)
+                    .sendTo(context.network(), key.callerNodeId());
+                execution.unsentOutcomes.clear();
+              });
+    }
+    execution.unsentOutcomes.add(outcome);
+  }
+}

@@ -1,0 +1,124 @@
+package io.headwater.cluster.rpc;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
+import io.headwater.transport.PeerNetwork;
+import java.util.List;
+
+/**
+ * A message on the control channel. Format 2: a version byte, a type byte, then the record's
+ * components in order, in the encodings of {@link ByteWriter}.
+ */
+public sealed interface ControlMessage {
+  int FORMAT_VERSION = 2;
+
+  /** The sender leads {@code groupId} in {@code term}. */
+  record Claim(int groupId, long term, boolean serving) {}
+
+  /**
+   * A node's whole leadership state. It also shows that the node is alive.
+   *
+   * @param acceptsLeadership false while the node is stopping, replays its log or has a full disk
+   * @param loaded whether the node has so many requests that it returns partitions to their
+   *     preferred leaders gradually
+   */
+  record Announcement(boolean acceptsLeadership, List<Claim> claims, boolean loaded)
+      implements ControlMessage {}
+
+  /** Starts a procedure for each of {@code targets}, or asks how far it is. */
+  record Request(long callId, String procedure, byte[] argument, List<Integer> targets)
+      implements ControlMessage {}
+
+  /** The state of a procedure for one target. */
+  enum Code {
+    RUNNING,
+    /** The body is the JSON result. */
+    DONE,
+    /** The body is the UTF-8 error message. */
+    FAILED,
+    NOT_LEADER
+  }
+
+  record Outcome(int target, Code code, byte[] body) {}
+
+  record Response(long callId, List<Outcome> outcomes) implements ControlMessage {}
+
+  default void sendTo(PeerNetwork network, int nodeId) {
+    network.send(nodeId, PeerNetwork.Channel.CONTROL, encode());
+  }
+
+  default byte[] encode() {
+    var writer = new ByteWriter().writeByte(FORMAT_VERSION);
+    switch (this) {
+      case Announcement(boolean acceptsLeadership, List<Claim> claims, boolean loaded) ->
+          writer
+              .writeByte(0)
+              .writeBoolean(acceptsLeadership)
+              .writeList(
+                  claims,
+                  (claim, output) ->
+                      output
+                          .writeVarint(claim.groupId())
+                          .writeVarint(claim.term())
+                          .writeBoolean(claim.serving()))
+              .writeBoolean(loaded);
+      case Request(long callId, String procedure, byte[] argument, List<Integer> targets) ->
+          writer
+              .writeByte(1)
+              .writeLong(callId)
+              .writeString(procedure)
+              .writeSizedBytes(argument)
+              .writeList(targets, (target, output) -> output.writeVarint(target));
+      case Response(long callId, List<Outcome> outcomes) ->
+          writer
+              .writeByte(2)
+              .writeLong(callId)
+              .writeList(
+                  outcomes,
+                  (outcome, output) ->
+                      output
+                          .writeVarint(outcome.target())
+                          .writeString(outcome.code().name())
+                          .writeSizedBytes(outcome.body()));
+    }
+    return writer.toByteArray();
+  }
+
+  static ControlMessage decode(byte[] message) {
+    var reader = new ByteReader(message);
+    reader.readFormatVersion("control message", FORMAT_VERSION);
+    int type = reader.readByte();
+    return switch (type) {
+      case 0 ->
+          new Announcement(
+              reader.readBoolean(),
+              reader.readList(
+                  input ->
+                      new Claim(input.readVarintAsInt(), input.readVarint(), input.readBoolean())),
+              reader.readBoolean());
+      case 1 ->
+          new Request(
+              reader.readLong(),
+              reader.readString(),
+              reader.readSizedBytes(),
+              reader.readList(ByteReader::readVarintAsInt));
+      case 2 ->
+          new Response(
+              reader.readLong(),
+              reader.readList(
+                  input ->
+                      new Outcome(
+                          input.readVarintAsInt(), readCode(input), input.readSizedBytes())));
+      default -> throw new MalformedDataException("unknown control message type=" + type);
+    };
+  }
+
+  private static Code readCode(ByteReader reader) {
+    try {
+      return Code.valueOf(reader.readString());
+    } catch (IllegalArgumentException e) {
+      throw new MalformedDataException("unknown outcome code in a control response");
+    }
+  }
+}

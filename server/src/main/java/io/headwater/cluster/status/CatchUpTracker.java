@@ -1,0 +1,34 @@
+package io.headwater.cluster.status;
+
+import io.headwater.replication.state.ReplicationStatus.State;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The figures of a catch-up that depend on what this node has seen since it began. */
+final class CatchUpTracker {
+  private final Map<String, Long> fullsyncCounts = new HashMap<>();
+  private final Map<String, Long> peakWriteCounts = new HashMap<>();
+
+  /**
+   * Returns {@code minimumCount}, the lowest fullsync count of any partition, but holds a rise back
+   * until {@code sink} has no gap. Partitions count separately, so the minimum alone can rise while
+   * one of them is being repaired.
+   */
+  long settleFullsyncCount(String sink, State state, long minimumCount) {
+    return fullsyncCounts.merge(
+        sink, minimumCount, state == State.STREAMING ? (_, next) -> next : Math::min);
+  }
+
+  /** Returns the confirmed share of the largest backlog, or null unless a replay has reduced it. */
+  @Nullable Double measureReplay(String sink, LagForecaster.Backlog backlog) {
+    if (!backlog.replayLags()) {
+      peakWriteCounts.remove(sink);
+      return null;
+    }
+    long peakCount = peakWriteCounts.merge(sink, backlog.replayWriteCount(), Math::max);
+    return backlog.replayWriteCount() < peakCount
+        ? 1 - (double) backlog.replayWriteCount() / peakCount
+        : null;
+  }
+}

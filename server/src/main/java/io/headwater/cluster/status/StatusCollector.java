@@ -1,0 +1,192 @@
+package io.headwater.cluster.status;
+
+import io.headwater.cluster.leadership.LeaderDirectory;
+import io.headwater.cluster.metadata.MetadataGroup;
+import io.headwater.cluster.model.ControlContext;
+import io.headwater.cluster.model.Member;
+import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.model.SiteStatus;
+import io.headwater.cluster.model.SiteStatus.NodeReport;
+import io.headwater.cluster.rpc.CallClient;
+import io.headwater.cluster.rpc.CallResults;
+import io.headwater.cluster.rpc.Procedure;
+import io.headwater.config.Address;
+import io.headwater.keyspace.Topology;
+import io.headwater.record.Epochs;
+import io.headwater.replication.state.ReplicationStatus;
+import io.headwater.replication.state.TakeoverStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Asks all partition leaders and nodes for their state, and remembers the last answers. */
+public final class StatusCollector {
+  public static final Procedure<String, ReplicationStatus> GET_STATUS =
+      new Procedure<>("get_status", String.class, ReplicationStatus.class);
+  public static final Procedure<String, TakeoverStatus> GET_TAKEOVER_STATUS =
+      new Procedure<>("get_takeover_status", String.class, TakeoverStatus.class);
+  public static final Procedure<String, NodeReport> GET_NODE_REPORT =
+      new Procedure<>("get_node_report", String.class, NodeReport.class);
+
+  /** Leaves time to answer within a second when a node is down. */
+  private static final Duration STATUS_TIMEOUT = Duration.ofMillis(800);
+
+  /** Covers an election. */
+  private static final Duration CONFIRMED_STATUS_TIMEOUT = Duration.ofSeconds(5);
+
+  private record Report(ReplicationStatus status, long requestNanos) {}
+
+  private final ControlContext context;
+  private final MetadataGroup metadata;
+  private final LeaderDirectory directory;
+  private final CallClient calls;
+  private final LagReports lagReports;
+  private final SortedMap<Integer, Report> lastReports = new TreeMap<>();
+  private final LagForecaster forecaster = new LagForecaster();
+  private final CatchUpTracker catchUps = new CatchUpTracker();
+  private @Nullable SiteStatus lastStatus;
+
+  public StatusCollector(
+      ControlContext context,
+      MetadataGroup metadata,
+      LeaderDirectory directory,
+      CallClient calls,
+      LagReports lagReports) {
+    this.context = context;
+    this.metadata = metadata;
+    this.directory = directory;
+    this.calls = calls;
+    this.lagReports = lagReports;
+  }
+
+  /**
+   * Keeps the last answers recent, so that an election does not show as a large lag and rates are
+   * known. The period grows with the site, so each node sends and answers at most 20 such requests
+   * a second.
+   */
+  public void startRefreshing() {
+    Duration period =
+        Duration.ofMillis(Math.max(2000, 100L * metadata.getDocument().members().size()));
+    context
+        .scheduler()
+        .scheduleRepeatedly(
+            period,
+            () -> {
+              var _ = getSiteStatus().thenAccept(status -> lagReports.sendReports(status, period));
+            });
+  }
+
+  /** Stores the current promotion report, which the partitions forget when they become sinks. */
+  public SiteMetadata computeDocument(SiteMetadata current) {
+    SiteStatus status = lastStatus;
+    return metadata.isLeader()
+            && status != null
+            && status.role() == SiteStatus.Role.SOURCE
+            && status.promotion() != null
+            && status.epochId().equals(Epochs.formatEpoch(current.epoch()))
+        ? current.withPromotion(status.promotion())
+        : current;
+  }
+
+  private CompletableFuture<LagReports.Received> queryLagReports() {
+    return calls
+        .callLeaders(LagReports.GET_REPORT, "", List.of(0), STATUS_TIMEOUT)
+        .thenApply(results -> results.values().getOrDefault(0, LagReports.Received.NONE));
+  }
+
+  public CompletableFuture<SiteStatus> getSiteStatus() {
+    long requestNanos = context.clock().getNanoTime();
+    List<Integer> liveNodeIds =
+        metadata.getDocument().getNodeIds().stream().filter(directory::isReachable).toList();
+    CompletableFuture<LagReports.Received> received = queryLagReports();
+    // The status is built after the last answer, because any later wait would understate the lag.
+    return queryPartitions()
+        .thenCombine(received, (partitions, _) -> partitions)
+        .thenCombine(
+            calls.callNodes(GET_NODE_REPORT, "", liveNodeIds, STATUS_TIMEOUT),
+            (partitions, nodes) ->
+                buildStatus(partitions, nodes, received.resultNow(), requestNanos));
+  }
+
+  /** Returns reports only from nodes that a majority confirmed as leaders after this call. */
+  public CompletableFuture<CallResults<TakeoverStatus>> getTakeoverStatuses() {
+    return callPartitions(GET_TAKEOVER_STATUS, CONFIRMED_STATUS_TIMEOUT);
+  }
+
+  /** Like {@link #getTakeoverStatuses}, but omits partitions instead of waiting for an election. */
+  public CompletableFuture<Collection<TakeoverStatus>> sampleTakeoverStatuses() {
+    return callPartitions(GET_TAKEOVER_STATUS, STATUS_TIMEOUT)
+        .thenApply(results -> results.values().values());
+  }
+
+  private <R> CompletableFuture<CallResults<R>> callPartitions(
+      Procedure<String, R> procedure, Duration timeout) {
+    return calls.callLeaders(
+        procedure, "", metadata.getDocument().placement().getPartitions(), timeout);
+  }
+
+  private CompletableFuture<CallResults<ReplicationStatus>> queryPartitions() {
+    long requestNanos = context.clock().getNanoTime();
+    return callPartitions(GET_STATUS, STATUS_TIMEOUT)
+        .thenApply(
+            results -> {
+              results
+                  .values()
+                  .forEach(
+                      (partition, status) ->
+                          lastReports.merge(
+                              partition,
+                              new Report(status, requestNanos),
+                              (old, next) -> old.requestNanos() - requestNanos > 0 ? old : next));
+              return results;
+            });
+  }
+
+  private SiteStatus buildStatus(
+      CallResults<ReplicationStatus> partitionResults,
+      CallResults<NodeReport> nodeResults,
+      LagReports.Received received,
+      long requestNanos) {
+    SortedMap<Integer, StatusAggregator.Sample> samples = new TreeMap<>();
+    lastReports.forEach(
+        (partition, report) ->
+            samples.put(
+                partition,
+                new StatusAggregator.Sample(
+                    report.status(),
+                    context.getElapsedMillis(report.requestNanos()),
+                    partitionResults.values().containsKey(partition))));
+    SiteMetadata document = metadata.getDocument();
+    List<SiteStatus.Node> nodes = new ArrayList<>();
+    for (Topology.Node node : directory.getTopology().nodes()) {
+      NodeReport report = nodeResults.values().get(node.nodeId());
+      Member member = document.members().get(nodes.size());
+      nodes.add(
+          new SiteStatus.Node(
+              node.name(),
+              member.zone(),
+              new Address(node.clientHost(), node.clientPort()).toString(),
+              context.resolveAddresses(member).admin().toString(),
+              report != null,
+              report == null ? context.network().findRefusal(node.nodeId()) : null,
+              report));
+    }
+    lastStatus =
+        new StatusAggregator(
+                context.getSiteName(),
+                metadata.getDirective(),
+                document.placement().replicas().size(),
+                new StatusAggregator.Answers(
+                    context.config().node().name(), requestNanos, samples, nodes, received),
+                forecaster,
+                catchUps,
+                context.clock().getWallTimeMillis())
+            .buildStatus(document.promotion());
+    return lastStatus;
+  }
+}

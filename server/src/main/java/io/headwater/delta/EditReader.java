@@ -1,0 +1,68 @@
+package io.headwater.delta;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.MalformedDataException;
+
+/** Iterates over the edits that {@link EditWriter} wrote. The getters describe the current edit. */
+public final class EditReader {
+  private final ByteReader reader;
+  private final Reordering reordering;
+  private int type;
+  private int copyLength;
+  private long operand;
+  private int literalOffset;
+  private int literalLength;
+
+  public EditReader(byte[] delta) {
+    reader = new ByteReader(delta);
+    boolean isPlain = delta.length > 0 && delta[0] == EditWriter.PLAIN_VERSION;
+    reader.readFormatVersion(
+        "delta", isPlain ? EditWriter.PLAIN_VERSION : EditWriter.FORMAT_VERSION);
+    reordering = isPlain ? Reordering.NONE : Reordering.readFrom(reader);
+  }
+
+  /** Returns what to do to the base before the first edit. */
+  public Reordering getReordering() {
+    return reordering;
+  }
+
+  /** Returns false after the last edit. */
+  public boolean readNextEdit() {
+    if (reader.getRemaining() == 0) {
+      return false;
+    }
+    int header = reader.readVarintAsInt();
+    copyLength = header >>> EditWriter.TYPE_BITS;
+    type = header - (copyLength << EditWriter.TYPE_BITS);
+    if (type > EditWriter.ADD) {
+      throw new MalformedDataException("delta has an edit of unknown type=" + type);
+    }
+    long signedField = type == EditWriter.REPLACE ? 0 : reader.readSignedVarint();
+    literalLength = type == EditWriter.ADD ? 0 : reader.readVarintAsInt();
+    literalOffset = reader.skipBytes(literalLength);
+    operand = type == EditWriter.REPLACE ? literalLength : signedField;
+    return true;
+  }
+
+  public int getType() {
+    return type;
+  }
+
+  public int getCopyLength() {
+    return copyLength;
+  }
+
+  /** Returns the difference of an {@code ADD}, and otherwise the number of base bytes to skip. */
+  public long getOperand() {
+    return operand;
+  }
+
+  /** Returns the offset of the literal in the delta. */
+  public int getLiteralOffset() {
+    return literalOffset;
+  }
+
+  public int getLiteralLength() {
+    return literalLength;
+  }
+}

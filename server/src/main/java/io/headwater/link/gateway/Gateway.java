@@ -1,0 +1,123 @@
+package io.headwater.link.gateway;
+
+import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
+import io.headwater.link.LinkConfig;
+import io.headwater.link.gateway.LinkProtocol.Handshake;
+import io.headwater.transport.Network;
+import io.headwater.transport.Refusals;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts connections from other sites and closes silent ones. Runs on the I/O scheduler. */
+final class Gateway {
+  /** Longer than the sender's timeout, because a sender's heartbeats wait behind its data. */
+  private static final int SILENCE_TIMEOUT_TICKS = 20;
+
+  private final NodeContext node;
+  private final Map<String, SiteContext> sites;
+  private final FrameDispatcher dispatcher;
+  private final Set<AcceptedSocket> sockets = new LinkedHashSet<>();
+
+  Gateway(NodeContext node, Map<String, SiteContext> sites, FrameDispatcher dispatcher) {
+    this.node = node;
+    this.sites = sites;
+    this.dispatcher = dispatcher;
+  }
+
+  Network.Listener acceptConnection(Network.Connection connection) {
+    var socket = new AcceptedSocket(connection);
+    sockets.add(socket);
+    return socket;
+  }
+
+  void handleTick() {
+    List.copyOf(sockets).forEach(AcceptedSocket::handleTick);
+  }
+
+  private SiteContext validateHandshake(Handshake handshake) {
+    LinkConfig config = node.config();
+    if (!handshake.gatewaySite().equals(config.siteName())) {
+      throw new MalformedDataException(
+          "this is site %s; the handshake expected site %s"
+              .formatted(config.siteName(), handshake.gatewaySite()));
+    }
+    SiteContext site = sites.get(handshake.senderSite());
+    if (site == null || site.isRemoved()) {
+      throw new MalformedDataException(
+          "replication.sites of site %s does not list site %s; see `sink add`"
+              .formatted(config.siteName(), handshake.senderSite()));
+    }
+    if (handshake.partitionCount() != config.partitionCount()) {
+      throw new MalformedDataException(
+          "partition_count is %d at site %s but %d at site %s"
+              .formatted(
+                  config.partitionCount(),
+                  config.siteName(),
+                  handshake.partitionCount(),
+                  handshake.senderSite()));
+    }
+    return site;
+  }
+
+  private final class AcceptedSocket implements Network.Listener {
+    private final Network.Connection connection;
+    private @Nullable InboundConnection inbound;
+    private int silentTickCount;
+
+    AcceptedSocket(Network.Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void onMessage(byte[] message) {
+      silentTickCount = 0;
+      if (inbound != null) {
+        inbound.handleChunk(message);
+        return;
+      }
+      try {
+        Handshake handshake = Handshake.decode(message);
+        String mismatch = connection.describeSiteMismatch(handshake.senderSite());
+        if (!mismatch.isEmpty()) {
+          throw new MalformedDataException(mismatch);
+        }
+        SiteContext site = validateHandshake(handshake);
+        sendHandshakeReply("");
+        inbound = new InboundConnection(node, site, dispatcher, connection, handshake);
+        inbound.reportRelayCredits();
+      } catch (MalformedDataException exception) {
+        sendHandshakeReply(Refusals.explainRefusal(String.valueOf(exception.getMessage())));
+        close();
+      }
+    }
+
+    @Override
+    public void onClose(String cause) {
+      close();
+    }
+
+    void handleTick() {
+      if (++silentTickCount >= SILENCE_TIMEOUT_TICKS || (inbound != null && inbound.isClosed())) {
+        close();
+      } else if (inbound != null) {
+        inbound.handleTick();
+      }
+    }
+
+    private void sendHandshakeReply(String refusal) {
+      connection.send(new ByteWriter().writeString(refusal).toByteArray());
+    }
+
+    private void close() {
+      sockets.remove(this);
+      connection.close();
+      if (inbound != null) {
+        inbound.close();
+      }
+    }
+  }
+}

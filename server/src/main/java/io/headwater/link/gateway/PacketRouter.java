@@ -1,0 +1,205 @@
+package io.headwater.link.gateway;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
+import io.headwater.link.Packet;
+import io.headwater.link.SiteLink;
+import io.headwater.link.pacing.CapUsage;
+import io.headwater.transport.Network;
+import io.headwater.transport.PeerNetwork;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntUnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings received packets to their partitions' leaders, and owns {@link
+ * PeerNetwork.Channel#FORWARD}. A packet is forwarded at most once. Thread-safe.
+ *
+ * <pre>
+ * packets:        version:u8 | 0:u8 | remoteSite:string | packets in {@link ForwardCodec}'s encoding
+ * drain request:  version:u8 | 1:u8
+ * cap usage:      version:u8 | 2:u8 | shareRate:varint | sentRate:varint
+ * repair backlog: version:u8 | 3:u8 | remoteSite:string | thousandths of a partition:varint
+ * </pre>
+ */
+final class PacketRouter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PacketRouter.class);
+  private static final int FORMAT_VERSION = 2;
+  private static final int PACKETS = 0;
+  private static final int DRAIN_REQUEST = 1;
+  private static final int CAP_USAGE = 2;
+  private static final int REPAIR_BACKLOG = 3;
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  /** The bound of forwarded messages that wait for a decode scheduler. */
+  private static final long MAX_WAITING_BYTES = 128 << 20;
+
+  /** Receives the pacing messages of the site's nodes, on the consensus scheduler. */
+  interface PacingListener {
+    void onDrainRequest();
+
+    void onCapUsage(int nodeId, CapUsage usage);
+
+    void onRepairBacklog(int nodeId, SiteContext site, double partitionCount);
+  }
+
+  private final PeerNetwork peers;
+  private final int partitionCount;
+  private final Map<String, SiteContext> sites;
+  private final IntUnaryOperator leaders;
+  private final SiteLink.Receiver receiver;
+  private final PacingListener pacingListener;
+  private final AtomicLong waitingBytes = new AtomicLong();
+
+  PacketRouter(
+      PeerNetwork peers,
+      int partitionCount,
+      Map<String, SiteContext> sites,
+      IntUnaryOperator leaders,
+      SiteLink.Receiver receiver,
+      PacingListener pacingListener) {
+    this.peers = peers;
+    this.partitionCount = partitionCount;
+    this.sites = sites;
+    this.leaders = leaders;
+    this.receiver = receiver;
+    this.pacingListener = pacingListener;
+    peers.setReceiver(PeerNetwork.Channel.FORWARD, this::handlePeerMessage);
+  }
+
+  /** Delivers or forwards each of {@code packets}; drops it if its partition has no leader. */
+  void routePackets(String remoteSite, List<Packet> packets) {
+    Map<Integer, ByteWriter> batches = new TreeMap<>();
+    for (Packet packet : packets) {
+      int leader = findLeader(packet);
+      if (leader == peers.getLocalNodeId()) {
+        receiver.onPacket(remoteSite, packet);
+      } else if (leader >= 0) {
+        ByteWriter batch =
+            batches.computeIfAbsent(leader, _ -> startMessage(PACKETS).writeString(remoteSite));
+        ForwardCodec.writePacket(packet, batch);
+        if (batch.getLength() >= MAX_BATCH_BYTES) {
+          forwardBatch(leader, batch);
+          batches.remove(leader);
+        }
+      }
+    }
+    batches.forEach(this::forwardBatch);
+  }
+
+  /** Returns the number of partitions that each node leads, with at least 1 for this node. */
+  Map<Integer, Integer> countLeaders() {
+    NavigableMap<Integer, Integer> countsByNode = new TreeMap<>();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      countsByNode.merge(leaders.applyAsInt(partition), 1, Integer::sum);
+    }
+    countsByNode.putIfAbsent(peers.getLocalNodeId(), 1);
+    return countsByNode.tailMap(0);
+  }
+
+  /** Asks the nodes of {@link #countLeaders} to let the link's queue drain. */
+  void broadcastDrainRequest() {
+    byte[] message = startMessage(DRAIN_REQUEST).toByteArray();
+    countLeaders()
+        .keySet()
+        .forEach(nodeId -> peers.send(nodeId, PeerNetwork.Channel.FORWARD, message));
+  }
+
+  void broadcastCapUsage(CapUsage usage) {
+    ByteWriter writer = startMessage(CAP_USAGE);
+    usage.writeTo(writer);
+    sendToOtherLeaders(writer.toByteArray());
+  }
+
+  void broadcastRepairBacklog(String remoteSite, double partitionCount) {
+    sendToOtherLeaders(
+        startMessage(REPAIR_BACKLOG)
+            .writeString(remoteSite)
+            .writeVarint(Math.round(1000 * partitionCount))
+            .toByteArray());
+  }
+
+  private void sendToOtherLeaders(byte[] message) {
+    countLeaders().keySet().stream()
+        .filter(nodeId -> nodeId != peers.getLocalNodeId())
+        .forEach(nodeId -> peers.send(nodeId, PeerNetwork.Channel.FORWARD, message));
+  }
+
+  private static ByteWriter startMessage(int type) {
+    return new ByteWriter().writeByte(FORMAT_VERSION).writeByte(type);
+  }
+
+  private int findLeader(Packet packet) {
+    if (packet.partition() < 0 || packet.partition() >= partitionCount) {
+      throw new MalformedDataException(
+          "packet has partition=%d; partition_count is %d"
+              .formatted(packet.partition(), partitionCount));
+    }
+    return leaders.applyAsInt(packet.partition());
+  }
+
+  private void forwardBatch(int nodeId, ByteWriter batch) {
+    if (batch.getLength() > Network.MAX_MESSAGE_BYTES) {
+      throw new MalformedDataException(
+          "packet needs %d bytes to forward; the limit is %d"
+              .formatted(batch.getLength(), Network.MAX_MESSAGE_BYTES));
+    }
+    peers.send(nodeId, PeerNetwork.Channel.FORWARD, batch.toByteArray());
+  }
+
+  private void handlePeerMessage(int nodeId, byte[] message) {
+    var reader = new ByteReader(message);
+    reader.readFormatVersion("forwarded message", FORMAT_VERSION);
+    int type = reader.readByte();
+    switch (type) {
+      case DRAIN_REQUEST -> pacingListener.onDrainRequest();
+      case CAP_USAGE -> pacingListener.onCapUsage(nodeId, CapUsage.readFrom(reader));
+      case REPAIR_BACKLOG ->
+          pacingListener.onRepairBacklog(
+              nodeId, findSite(reader.readString()), reader.readVarintAsInt() / 1000.0);
+      case PACKETS -> submitForwardedPackets(reader.readString(), reader);
+      default -> throw new MalformedDataException("forwarded message has unknown type=" + type);
+    }
+  }
+
+  private SiteContext findSite(String remoteSite) {
+    SiteContext site = sites.get(remoteSite);
+    if (site == null) {
+      throw new MalformedDataException("replication.sites does not list site " + remoteSite);
+    }
+    return site;
+  }
+
+  private void submitForwardedPackets(String remoteSite, ByteReader reader) {
+    SiteContext site = findSite(remoteSite);
+    int byteCount = reader.getBuffer().length;
+    if (waitingBytes.get() < MAX_WAITING_BYTES) {
+      waitingBytes.addAndGet(byteCount);
+      site.decodeScheduler()
+          .execute(
+              () -> {
+                waitingBytes.addAndGet(-byteCount);
+                deliverForwardedPackets(remoteSite, reader);
+              });
+    }
+  }
+
+  private void deliverForwardedPackets(String remoteSite, ByteReader reader) {
+    try {
+      while (reader.getRemaining() > 0) {
+        Packet packet = ForwardCodec.readPacket(reader);
+        if (findLeader(packet) == peers.getLocalNodeId()) {
+          receiver.onPacket(remoteSite, packet);
+        }
+      }
+    } catch (MalformedDataException exception) {
+      LOGGER.warn("dropped packets forwarded from {}: {}", remoteSite, exception.getMessage());
+    }
+  }
+}

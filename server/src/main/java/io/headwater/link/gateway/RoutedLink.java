@@ -1,0 +1,148 @@
+package io.headwater.link.gateway;
+
+import io.headwater.link.Bottleneck;
+import io.headwater.link.LinkStatistics;
+import io.headwater.link.Packet;
+import io.headwater.link.RoutedPacket;
+import io.headwater.link.RoutedPacket.Route;
+import io.headwater.link.SiteLink;
+import io.headwater.link.pacing.RelayCredit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link SiteLink} to one site. Packets use the direct connection, or the connection to a relay
+ * site whose gateway reaches the destination. The direct connection stays open either way. A change
+ * of path changes the connection number, so sessions resume as they do after an outage. Methods
+ * outside that interface run on the I/O scheduler, unless they say otherwise.
+ */
+final class RoutedLink implements SiteLink {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RoutedLink.class);
+
+  /** How long a relay must be available before it replaces an established direct connection. */
+  private static final int RETURN_DELAY_TICKS = 12;
+
+  /** The link in use, and what makes its connection numbers exceed those of earlier paths. */
+  private record Path(OutboundLink link, long numberOffset) {
+    long getConnectionNumber() {
+      return numberOffset + link.getConnectionNumber();
+    }
+  }
+
+  private final NodeContext node;
+  private final SiteContext site;
+  private final Route route;
+  private final OutboundLink direct;
+  private volatile Path path;
+  private int relayTickCount;
+  private int directTickCount;
+
+  RoutedLink(NodeContext node, SiteContext site, OutboundLink direct) {
+    this.node = node;
+    this.site = site;
+    this.direct = direct;
+    route = new Route(node.config().siteName(), site.name());
+    path = new Path(direct, 0);
+  }
+
+  @Override
+  public boolean isConnected() {
+    return path.link.isConnected();
+  }
+
+  @Override
+  public long getConnectionNumber() {
+    return path.getConnectionNumber();
+  }
+
+  @Override
+  public boolean hasCapacity(int partition, Traffic traffic) {
+    return path.link.hasCapacity(route.destinationSite(), partition, traffic);
+  }
+
+  @Override
+  public void send(Packet packet, Traffic traffic) {
+    path.link.sendPacket(new RoutedPacket(route, packet, traffic));
+  }
+
+  @Override
+  public double getBytesPerSecond() {
+    return path.link.getBytesPerSecond();
+  }
+
+  @Override
+  public boolean isLinkLimited() {
+    return path.link.getPathState().linkLimited();
+  }
+
+  @Override
+  public void reportRepairBacklog(int partition, double fraction) {
+    site.repairBacklog().recordPartition(partition, fraction);
+  }
+
+  @Override
+  public double getCompressionRatio(Traffic traffic) {
+    return path.link.getCompressionRatio(traffic);
+  }
+
+  /** Thread-safe. */
+  LinkStatistics getStatistics() {
+    OutboundLink link = path.link;
+    OutboundLink.PathState state = link.getPathState();
+    long nowNanos = node.clock().getNanoTime();
+    return new LinkStatistics(
+        link.isConnected(),
+        link.getFailure(),
+        state.gatewayAddress(),
+        link.equals(direct) ? null : link.getSiteName(),
+        site.sent().linkBytes.get(),
+        site.received().linkBytes.get(),
+        site.sent().uncompressedBytes.get(),
+        site.received().uncompressedBytes.get(),
+        site.sent().statementCount.get(),
+        site.received().statementCount.get(),
+        link.getQueuedBytes(),
+        state.roundTripMillis(),
+        state.queueDelayMillis(),
+        state.deliveryBytesPerSecond(),
+        state.linkLimited(),
+        site.sent().getTotals(nowNanos),
+        site.received().getTotals(nowNanos));
+  }
+
+  /** {@code relay} is the link to the site that should relay, or null if none should. */
+  void handleTick(@Nullable OutboundLink relay) {
+    relayTickCount = isAvailable(relay) ? Math.min(relayTickCount + 1, RETURN_DELAY_TICKS) : 0;
+    directTickCount = direct.isConnected() ? Math.min(directTickCount + 1, RETURN_DELAY_TICKS) : 0;
+    selectPath(relay);
+    OutboundLink link = path.link;
+    RelayCredit credit = link.getRelayCredit(route.destinationSite());
+    Bottleneck bottleneck =
+        credit != null && credit.isBacklogged() ? Bottleneck.LINK : link.getBottleneck();
+    site.sent().recordBottleneck(bottleneck, node.clock().getNanoTime());
+  }
+
+  /** {@code relay} is as in {@link #handleTick}. */
+  void selectPath(@Nullable OutboundLink relay) {
+    Path current = path;
+    OutboundLink next = current.link;
+    if (relay == null || !isAvailable(relay)) {
+      relayTickCount = 0;
+      next = direct;
+    } else if (relayTickCount == RETURN_DELAY_TICKS || directTickCount < RETURN_DELAY_TICKS) {
+      next = relay;
+    }
+    if (!next.equals(current.link)) {
+      path = new Path(next, current.getConnectionNumber() + 1 - next.getConnectionNumber());
+      LOGGER.info(
+          "link to {} is now {}",
+          route.destinationSite(),
+          next.equals(direct) ? "direct" : "relayed by " + next.getSiteName());
+    }
+  }
+
+  private boolean isAvailable(@Nullable OutboundLink relay) {
+    return relay != null && relay.getRelayCredit(route.destinationSite()) != null;
+  }
+}

@@ -1,0 +1,262 @@
+package io.headwater.link.pacing;
+
+import io.headwater.binary.MalformedDataException;
+import java.util.ArrayDeque;
+
+/**
+ * The congestion window of one connection. It keeps the link's queue at a target delay, so that the
+ * link is full at any capacity. journal/link-pacing.md has the measurements behind each rule.
+ *
+ * <ul>
+ *   <li>Queueing delay is the one-way delay minus its recent minimum, so reverse traffic that
+ *       delays acknowledgements is not mistaken for congestion. The clocks' offset cancels out.
+ *   <li>The target is higher for a slower connection. Connections see the same queue, so they
+ *       converge to the same rate per {@link #setWeight weight} whatever their round trips.
+ *   <li>The minimum is valid only if the queue is sometimes empty; see {@link #pauseForDrain}.
+ * </ul>
+ */
+public final class DelayWindow {
+  private static final double INITIAL_BYTES = 8 << 10;
+
+  /**
+   * Used until the first acknowledgement. The handshake is no sample: a cut may have held it up.
+   */
+  private static final double INITIAL_ROUND_TRIP_NANOS = 100e6;
+
+  private static final double MIN_BYTES = 2 << 10;
+  private static final double MAX_BYTES = 64 << 20;
+
+  /** An unused window shrinks to this size, because the capacity may have changed. */
+  private static final double IDLE_BYTES = 32 << 10;
+
+  private static final double IDLE_DECAY_NANOS = 2e9;
+  private static final double MIN_TARGET_NANOS = 30e6;
+  private static final double MAX_TARGET_NANOS = 300e6;
+  private static final double MIN_TARGET_BYTES_PER_SECOND = 128e6;
+
+  /** What the target gains when the rate falls by a factor of e. */
+  private static final double TARGET_SLOPE_NANOS = 25e6;
+
+  /** Without a queue the window grows by a factor of e in this time, whatever the round trip. */
+  private static final double GROWTH_NANOS = 150e6;
+
+  /** The limits of the growth per round trip. */
+  private static final double MIN_GROWTH_FACTOR = 1.5;
+
+  private static final double MAX_GROWTH_FACTOR = 2.7;
+
+  /** The time over which the deviation from the target is averaged, and that average's gain. */
+  private static final double DEVIATION_NANOS = 2e9;
+
+  private static final double DEVIATION_GAIN = 3;
+  private static final double PACING_GAIN = 1.5;
+  private static final long MAX_BURST_NANOS = 10_000_000;
+  private static final long DRAIN_MARGIN_NANOS = 30_000_000;
+  private static final long MAX_DRAIN_NANOS = 800_000_000;
+
+  /** The minimum covers one to two of these periods, and so at least one drain. */
+  private static final long BASE_PERIOD_NANOS = 6_000_000_000L;
+
+  private record SentChunk(long sendNanos, int byteCount, long inFlightBytes) {}
+
+  private final ArrayDeque<SentChunk> sentChunks = new ArrayDeque<>();
+  private double windowBytes = INITIAL_BYTES;
+  private long inFlightBytes;
+  private long acknowledgedBytes;
+  private double roundTripNanos = INITIAL_ROUND_TRIP_NANOS;
+  private double weight = 1;
+  private long queueDelayNanos;
+  private double targetNanos = MAX_TARGET_NANOS;
+  private double meanDeviationNanos;
+  private long nextSendNanos;
+  private long pauseEndNanos;
+
+  /** Chunks sent before this time saw a drained queue, which does not mean spare capacity. */
+  private long drainEndNanos;
+
+  private long basePeriodStartNanos;
+  private long currentBaseNanos = Long.MAX_VALUE;
+  private long previousBaseNanos = Long.MAX_VALUE;
+
+  private long intervalStartNanos;
+  private long intervalMinDelayNanos = Long.MAX_VALUE;
+  private long intervalRoundTripNanos;
+  private long intervalMaxInFlightBytes;
+
+  public DelayWindow(long nowNanos) {
+    nextSendNanos = nowNanos;
+    pauseEndNanos = nowNanos;
+    drainEndNanos = nowNanos;
+    basePeriodStartNanos = nowNanos;
+    intervalStartNanos = nowNanos;
+  }
+
+  /** Sets this connection's share of a full link, relative to that of an average connection. */
+  public void setWeight(double weight) {
+    this.weight = weight;
+  }
+
+  public boolean isOpen() {
+    return inFlightBytes < windowBytes;
+  }
+
+  /** Returns the time before which pacing allows no chunk. */
+  public long getNextSendNanos() {
+    return nextSendNanos;
+  }
+
+  /** Returns whether {@link #pauseForDrain} is in effect. */
+  public boolean isPaused(long nowNanos) {
+    return nowNanos < pauseEndNanos;
+  }
+
+  public long getWindowBytes() {
+    return (long) windowBytes;
+  }
+
+  public long getAcknowledgedBytes() {
+    return acknowledgedBytes;
+  }
+
+  /** Returns the rate that the window allows. */
+  public double getBytesPerSecond() {
+    return windowBytes * 1e9 / roundTripNanos;
+  }
+
+  public double getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  public long getQueueDelayNanos() {
+    return queueDelayNanos;
+  }
+
+  /** Returns whether the link has a standing queue. */
+  public boolean isCongested() {
+    return queueDelayNanos > targetNanos / 2;
+  }
+
+  public void recordChunk(int byteCount, long nowNanos) {
+    inFlightBytes += byteCount;
+    // The last chunk may overshoot the window. Scaling that excess would favor large chunks.
+    sentChunks.add(new SentChunk(nowNanos, byteCount, Math.min(inFlightBytes, getWindowBytes())));
+    nextSendNanos =
+        Math.max(nextSendNanos, nowNanos - MAX_BURST_NANOS)
+            + (long) (byteCount * 1e9 / (PACING_GAIN * getBytesPerSecond()));
+  }
+
+  /**
+   * Acknowledges the oldest chunk, which arrived at {@code arrivalNanos} on the gateway's clock.
+   */
+  public void recordAcknowledgement(long arrivalNanos, long nowNanos) {
+    SentChunk chunk = sentChunks.poll();
+    if (chunk == null) {
+      throw new MalformedDataException("acknowledgement without a chunk in flight");
+    }
+    inFlightBytes -= chunk.byteCount;
+    acknowledgedBytes += chunk.byteCount;
+    long delayNanos = arrivalNanos - chunk.sendNanos;
+    updateBaseDelay(delayNanos, nowNanos);
+    long sampleNanos = Math.max(1, nowNanos - chunk.sendNanos);
+    if (acknowledgedBytes == chunk.byteCount) {
+      roundTripNanos = (double) sampleNanos;
+    }
+    // After a stall, roundTripNanos is seconds too high. Without this limit, one drain would last
+    // until the next, and no sample would correct it.
+    drainEndNanos =
+        Math.min(drainEndNanos, pauseEndNanos + 2 * (sampleNanos + (long) MAX_TARGET_NANOS));
+    if (chunk.sendNanos < drainEndNanos) {
+      intervalStartNanos = nowNanos;
+      return;
+    }
+    // The lowest delay of an interval ignores chunks that a descheduled thread held up.
+    if (delayNanos < intervalMinDelayNanos) {
+      intervalMinDelayNanos = delayNanos;
+      intervalRoundTripNanos = sampleNanos;
+    }
+    intervalMaxInFlightBytes = Math.max(intervalMaxInFlightBytes, chunk.inFlightBytes);
+    if (nowNanos - intervalStartNanos >= roundTripNanos / 4) {
+      adjustWindow(nowNanos - intervalStartNanos);
+      intervalStartNanos = nowNanos;
+      intervalMinDelayNanos = Long.MAX_VALUE;
+      intervalMaxInFlightBytes = 0;
+    }
+  }
+
+  /**
+   * Stops sending for as long as the queue needs to empty. All connections of the site do this at
+   * the same time, so the link is idle only for the margin, and each then measures its true base
+   * delay. That corrects a connection that started behind a standing queue.
+   *
+   * @param nodeQueueDelayNanos the highest estimate among the node's busy connections, because such
+   *     a connection underestimates the queue and would resume before it is empty
+   */
+  public void pauseForDrain(long nodeQueueDelayNanos, long nowNanos) {
+    long delayNanos = Math.max(queueDelayNanos, nodeQueueDelayNanos);
+    long pauseNanos = Math.min(delayNanos + DRAIN_MARGIN_NANOS, MAX_DRAIN_NANOS);
+    // A longer queue has already shrunk the windows, and may be gone by now.
+    if (delayNanos > DRAIN_MARGIN_NANOS && delayNanos < MAX_DRAIN_NANOS) {
+      pauseEndNanos = nowNanos + pauseNanos;
+      nextSendNanos = Math.max(nextSendNanos, pauseEndNanos);
+      drainEndNanos = nowNanos + pauseNanos + (long) (2 * roundTripNanos);
+    }
+  }
+
+  private void updateBaseDelay(long delayNanos, long nowNanos) {
+    if (nowNanos - basePeriodStartNanos >= BASE_PERIOD_NANOS) {
+      basePeriodStartNanos = nowNanos;
+      previousBaseNanos = currentBaseNanos;
+      currentBaseNanos = delayNanos;
+    }
+    currentBaseNanos = Math.min(currentBaseNanos, delayNanos);
+  }
+
+  /**
+   * Scales the bytes that were in flight so that the measured queueing delay becomes the target.
+   */
+  private void adjustWindow(long elapsedNanos) {
+    queueDelayNanos =
+        Math.max(0, intervalMinDelayNanos - Math.min(currentBaseNanos, previousBaseNanos));
+    roundTripNanos += (intervalRoundTripNanos - roundTripNanos) / 2;
+    double bytesPerSecond = intervalMaxInFlightBytes * 1e9 / intervalRoundTripNanos / weight;
+    targetNanos =
+        Math.clamp(
+            MIN_TARGET_NANOS
+                + TARGET_SLOPE_NANOS * StrictMath.log(MIN_TARGET_BYTES_PER_SECOND / bytesPerSecond),
+            MIN_TARGET_NANOS,
+            MAX_TARGET_NANOS);
+    double growthFactor =
+        Math.clamp(
+            StrictMath.exp(intervalRoundTripNanos / GROWTH_NANOS),
+            MIN_GROWTH_FACTOR,
+            MAX_GROWTH_FACTOR);
+    double correctionNanos = computeCorrection(elapsedNanos);
+    double factor =
+        queueDelayNanos < targetNanos / 4
+            ? growthFactor
+            : Math.min(growthFactor, 1 + correctionNanos / intervalRoundTripNanos);
+    double desiredBytes = intervalMaxInFlightBytes * factor;
+    if (factor > 1 && desiredBytes < windowBytes) {
+      // The sender did not fill the window.
+      double decayedBytes = windowBytes / (1 + elapsedNanos / IDLE_DECAY_NANOS);
+      desiredBytes =
+          Math.max(desiredBytes, Math.max(decayedBytes, Math.min(windowBytes, IDLE_BYTES)));
+    }
+    windowBytes = Math.clamp(desiredBytes, MIN_BYTES, MAX_BYTES);
+  }
+
+  /**
+   * Returns the deviation from the target, amplified if it has lasted. The connections correct a
+   * change of the common queue within a round trip, so a lasting deviation means that this one has
+   * more or less than its share.
+   */
+  private double computeCorrection(long elapsedNanos) {
+    double deviationNanos = targetNanos - queueDelayNanos;
+    double sampleNanos = Math.abs(deviationNanos) < targetNanos / 2 ? deviationNanos : 0;
+    meanDeviationNanos +=
+        (sampleNanos - meanDeviationNanos) * Math.min(1, elapsedNanos / DEVIATION_NANOS);
+    double lastingNanos =
+        Math.clamp(meanDeviationNanos, Math.min(0, deviationNanos), Math.max(0, deviationNanos));
+    return deviationNanos + DEVIATION_GAIN * lastingNanos;
+  }
+}

@@ -1,0 +1,35 @@
+package io.headwater.replication.backup;
+
+import io.headwater.binary.MalformedDataException;
+import io.headwater.record.RecordHash;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.History;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * The snapshot of one partition that a backup holds, apart from its keys.
+ *
+ * @param position the snapshot has every change of {@code history} through it, and no later one
+ * @param tombstoneHorizon the position through which the snapshot may lack tombstones
+ * @param rootHash the root of the hash tree, which a restore must reproduce
+ * @param completeThroughMillis every write acknowledged before this time is in the snapshot
+ */
+public record BackupDescriptor(
+    String sourceSite,
+    History history,
+    Version position,
+    Version tombstoneHorizon,
+    RecordHash rootHash,
+    long keyCount,
+    long completeThroughMillis) {
+  public BackupDescriptor {
+    Stream.of(sourceSite, history, position, tombstoneHorizon, rootHash)
+        .forEach(Objects::requireNonNull);
+    history.branches().forEach(branch -> Objects.requireNonNull(branch.fork()));
+    if (history.isEmpty() || history.getLastEpoch() != position.epoch()) {
+      throw new MalformedDataException(
+          "position=" + position + " is not in the last epoch of its history");
+    }
+  }
+}

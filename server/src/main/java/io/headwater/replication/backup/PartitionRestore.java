@@ -1,0 +1,140 @@
+package io.headwater.replication.backup;
+
+import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
+import io.headwater.hashtree.TreeSummary;
+import io.headwater.partition.PartitionState;
+import io.headwater.partition.Role;
+import io.headwater.record.Key;
+import io.headwater.record.KeyState;
+import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.Coverage;
+import io.headwater.replication.protocol.History;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.RequestRefusedException;
+import io.headwater.replication.takeover.EpochTransitions;
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * Loads a backup into an empty partition through its log, so all replicas get it as they get any
+ * write. While it loads, the partition has no history, serves nothing, and ignores other sites and
+ * the site's epoch. Afterwards it is a sink that was cut off at the backup's position, or that sink
+ * promoted. journal/backup.md has the reasons.
+ */
+public final class PartitionRestore {
+  private final LeaderContext context;
+  private final ReplicationState state;
+  private ByteWriter receivedParts = new ByteWriter();
+
+  public PartitionRestore(LeaderContext context) {
+    this.context = context;
+    this.state = context.state();
+  }
+
+  public boolean isLoading() {
+    return state.restoreId != 0 && state.history.isEmpty();
+  }
+
+  public boolean hasFinished(long restoreId) {
+    return state.restoreId == restoreId && !state.history.isEmpty();
+  }
+
+  public void requireEmpty(long restoreId) {
+    if (isLoading() && state.restoreId != restoreId) {
+      throw new RequestRefusedException(
+          "an unfinished restore of another backup or role has loaded data; repeat that restore, or empty the site's data directories");
+    }
+    if (context.leader().getState().position().sequence() != 0) {
+      throw new RequestRefusedException(
+          "it has held data, and a restore never overwrites any; restore into a new site, and `sink pause` a new sink before it starts");
+    }
+  }
+
+  /** Changes the evaluated state; the caller commits it. */
+  public void beginLoading(long restoreId) {
+    state.restoreId = restoreId;
+    state.restorePending = true;
+    state.history = History.EMPTY;
+    state.coverage = new Coverage();
+    state.seeded = false;
+    state.entriesLost = false;
+    state.sink.completeThroughMillis = 0;
+    state.agreementMillis = 0;
+    state.sink.runId = 0;
+    state.takeover.previousSource = "";
+    state.takeover.forgetOwnEpochs();
+    state.source.sinks.clear();
+    setPosition(Version.ZERO);
+  }
+
+  /** Returns whether {@code part} completed a chunk, whose keys the caller must then commit. */
+  public boolean loadPart(RestoreStep.Load part) {
+    requireLoading(part.restoreId());
+    if (context.getReplica().getContext().diskFull().getAsBoolean()) {
+      throw new RequestRefusedException("its disk is full");
+    }
+    if (part.offset() == 0) {
+      receivedParts = new ByteWriter();
+    } else if (part.offset() != receivedParts.getLength()) {
+      throw new RequestRefusedException(
+          "offset=%d does not follow the %d bytes that it has received"
+              .formatted(part.offset(), receivedParts.getLength()));
+    }
+    if (receivedParts.writeBytes(part.bytes()).getLength() < part.chunkBytes()) {
+      return false;
+    }
+    byte[] chunk = receivedParts.toByteArray();
+    receivedParts = new ByteWriter();
+    SortedMap<Key, KeyState> states;
+    try {
+      states = BackupChunks.decodeChunk(chunk);
+    } catch (MalformedDataException e) {
+      throw new RequestRefusedException(String.valueOf(e.getMessage()));
+    }
+    context.leader().prefetchKeys(List.copyOf(states.keySet()));
+    states.forEach((key, keyState) -> context.leader().changeKey(key, keyState, null));
+    return true;
+  }
+
+  /** Changes the evaluated state; the caller commits it. */
+  public void finishLoading(RestoreStep.Finish finish) {
+    requireLoading(finish.restoreId());
+    BackupDescriptor backup = finish.descriptor();
+    TreeSummary tree = context.getStore().summarizeLeaves(LeafRange.ALL);
+    if (!tree.hash().equals(backup.rootHash()) || tree.keyCount() != backup.keyCount()) {
+      throw new RequestRefusedException(
+          "it has loaded %d keys with %s; expected %d with %s"
+              .formatted(tree.keyCount(), tree.hash(), backup.keyCount(), backup.rootHash()));
+    }
+    state.history = backup.history();
+    // A re-created initial source has an epoch of its own, which must not promote a sink.
+    state.epoch = Math.max(backup.position().epoch(), finish.ownEpoch());
+    state.sourceSite = backup.sourceSite();
+    state.inheritedHorizon = backup.tombstoneHorizon();
+    state.seeded = true;
+    // The gap keeps a sink from serving reads until a fullsync has compared it with its source.
+    state.coverage.closeGap(LeafRange.ALL);
+    state.coverage.openGap(LeafRange.ALL, backup.position());
+    setPosition(backup.position());
+    if (finish.asSource()) {
+      String site = context.getConfig().siteName();
+      state.sink.completeThroughMillis = backup.completeThroughMillis();
+      EpochTransitions.changeEpoch(context, finish.ownEpoch(), site, /* clockStepMillis= */ 0);
+    }
+  }
+
+  private void requireLoading(long restoreId) {
+    if (!isLoading() || state.restoreId != restoreId) {
+      throw new RequestRefusedException(
+          "it is not loading the backup with restore_id=" + restoreId);
+    }
+  }
+
+  private void setPosition(Version position) {
+    PartitionState partition = context.leader().getState().withRole(Role.REJOINING, position);
+    context.leader().setState(partition.withRetention(partition.queueStart(), Version.ZERO));
+  }
+}

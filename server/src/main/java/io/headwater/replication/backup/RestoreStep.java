@@ -1,0 +1,42 @@
+package io.headwater.replication.backup;
+
+import io.headwater.binary.MalformedDataException;
+
+/**
+ * A step of the restore of one partition. Each may be repeated. {@code restoreId} is not 0, and is
+ * the same whenever the same backup is restored in the same role.
+ */
+public sealed interface RestoreStep {
+  long restoreId();
+
+  /** Takes an empty partition out of service for loading; with {@code dryRun}, only checks it. */
+  record Begin(long restoreId, boolean dryRun) implements RestoreStep {}
+
+  /** The part at {@code offset} of a chunk of {@code chunkBytes}. The last part loads the chunk. */
+  record Load(long restoreId, int chunkBytes, int offset, byte[] bytes) implements RestoreStep {
+    public Load {
+      if (offset < 0
+          || chunkBytes > BackupChunks.MAX_BYTES
+          || (long) offset + bytes.length > chunkBytes) {
+        throw new MalformedDataException(
+            "expected 0 <= offset and offset + length <= chunk_bytes <= %d; got offset=%d length=%d chunk_bytes=%d"
+                .formatted(BackupChunks.MAX_BYTES, offset, bytes.length, chunkBytes));
+      }
+    }
+  }
+
+  /**
+   * Checks the loaded keys against {@code descriptor} and puts the partition into service.
+   *
+   * @param ownEpoch the site's epoch if its metadata names it as the source, or {@code Epochs.NONE}
+   */
+  record Finish(long restoreId, BackupDescriptor descriptor, boolean asSource, long ownEpoch)
+      implements RestoreStep {
+    public Finish {
+      if (descriptor.position().epoch() >= ownEpoch && asSource) {
+        throw new MalformedDataException(
+            "own_epoch=" + ownEpoch + " is not above the backup's epoch");
+      }
+    }
+  }
+}

@@ -1,0 +1,248 @@
+package io.headwater.replication.fullsync;
+
+import io.headwater.hashtree.TreeSummary;
+import io.headwater.partition.RetainedSnapshot;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
+import io.headwater.replication.fullsync.RepairSender.Candidate;
+import io.headwater.replication.session.SessionScope;
+import io.headwater.replication.state.ChangeIndex;
+import io.headwater.replication.state.IndexExtent;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.stream.GapTracker;
+import io.headwater.replication.stream.GapTracker.ActiveRange;
+import io.headwater.replication.stream.RangePhase;
+import io.headwater.storage.PartitionStore;
+import io.headwater.storage.PartitionView;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists the keys of one range that changed after the sink's complete position, in key order and
+ * page by page. It reads the {@link ChangeIndex} if that covers the gap, and otherwise scans the
+ * metadata of the leaves that changed. One page is read at a time, in the background.
+ */
+final class ChangedKeyListing {
+  /** A range grows until its listing reads this many keys, unless one slot group has more. */
+  private static final int RANGE_KEYS = 2048;
+
+  private static final int MAX_PAGE_KEYS = 8192;
+  private static final long MAX_PAGE_KEY_BYTES = 1 << 20;
+
+  /** Candidates in key order, and whether the range has no later one. */
+  record Page(List<Candidate> candidates, boolean last) {}
+
+  private final LeaderContext context;
+  private final ActiveRange range;
+  private final Version complete;
+  private final Version skippedThrough;
+
+  /** The leaves to scan, or null if the index is read. */
+  private final @Nullable BitSet changedLeaves;
+
+  private final long estimatedKeyCount;
+  private @Nullable Key lastListedKey;
+
+  private ChangedKeyListing(
+      LeaderContext context,
+      ActiveRange range,
+      Version skippedThrough,
+      @Nullable BitSet changedLeaves,
+      long estimatedKeyCount) {
+    this.context = context;
+    this.range = range;
+    this.complete = range.getCompletePosition();
+    this.skippedThrough = skippedThrough;
+    this.changedLeaves = changedLeaves;
+    this.estimatedKeyCount = estimatedKeyCount;
+  }
+
+  /**
+   * Activates the waiting slot groups from {@code firstSlotGroup} that have one complete position.
+   * Returns null if the index will cover their gap soon, but does not yet.
+   */
+  static @Nullable ChangedKeyListing startListing(
+      LeaderContext context, GapTracker gaps, int firstSlotGroup) {
+    Version skippedThrough = gaps.getSkippedThrough();
+    int firstLeaf = LeafRange.getSlotGroupLeaves(firstSlotGroup).start();
+    Version complete = gaps.getCoverage().getCompletePosition(firstLeaf, skippedThrough);
+    IndexExtent index =
+        ReplicationState.decodeState(context.getReplica().getAppliedReplicationState())
+            .source
+            .changeIndex;
+    if (skippedThrough.isAfter(index.end().position()) && !index.start().isAfter(complete)) {
+      return null;
+    }
+    BitSet changedLeaves = index.start().isAfter(complete) ? new BitSet() : null;
+    long keyCount = 0;
+    int endLeaf = firstLeaf;
+    for (int group = firstSlotGroup;
+        group < Key.SLOT_GROUP_COUNT
+            && keyCount < RANGE_KEYS
+            && gaps.isWaiting(group)
+            && gaps.getCoverage().getCompletePosition(endLeaf, skippedThrough).equals(complete);
+        group++) {
+      LeafRange leaves = LeafRange.getSlotGroupLeaves(group);
+      keyCount +=
+          changedLeaves == null
+              ? index.keyCount() / Key.SLOT_GROUP_COUNT
+              : selectChangedLeaves(context.getStore(), leaves, complete, changedLeaves);
+      endLeaf = leaves.end();
+    }
+    ActiveRange range =
+        gaps.activateRange(
+            new LeafRange(firstLeaf, endLeaf), complete, new RangePhase.Repairing(null));
+    return new ChangedKeyListing(context, range, skippedThrough, changedLeaves, keyCount);
+  }
+
+  /** Adds the {@code leaves} that changed after {@code complete}, and returns their key count. */
+  private static long selectChangedLeaves(
+      PartitionStore store, LeafRange leaves, Version complete, BitSet changedLeaves) {
+    long keyCount = 0;
+    for (int leaf = leaves.start(); leaf < leaves.end(); leaf++) {
+      TreeSummary summary = store.summarizeLeaves(new LeafRange(leaf, leaf + 1));
+      if (summary.maxVersion().isAfter(complete)) {
+        changedLeaves.set(leaf);
+        keyCount += summary.keyCount() + 1;
+      }
+    }
+    return keyCount;
+  }
+
+  ActiveRange getRange() {
+    return range;
+  }
+
+  void readPage(SessionScope scope, Consumer<Page> continuation) {
+    RetainedSnapshot.Lease retained = context.getReplica().getRetainedSnapshot().acquireLease();
+    scope.readInBackground(
+        Math.min(estimatedKeyCount, MAX_PAGE_KEYS) * Fullsync.METADATA_BYTES_PER_KEY,
+        view -> {
+          try (retained) {
+            Page page = changedLeaves == null ? readIndex(view) : scanLeaves(view, changedLeaves);
+            return retained == null || complete.equals(Version.ZERO)
+                ? page
+                : new Page(markRetainedKeys(page.candidates, retained.getView()), page.last);
+          }
+        },
+        continuation);
+  }
+
+  private Page readIndex(PartitionView view) {
+    var page =
+        new BiConsumer<Key, Version>() {
+          private final NavigableSet<Key> keys = new TreeSet<>();
+          private long keyBytes;
+          private @Nullable Key firstOmittedKey;
+
+          @Override
+          public void accept(Key key, Version firstChange) {
+            if (!firstChange.isAfter(skippedThrough)
+                && isUnlisted(key)
+                && (firstOmittedKey == null || key.compareTo(firstOmittedKey) < 0)
+                && keys.add(key)) {
+              keyBytes += key.getBytes().length;
+              while (keys.size() > MAX_PAGE_KEYS || keyBytes > MAX_PAGE_KEY_BYTES) {
+                firstOmittedKey = keys.removeLast();
+                keyBytes -= firstOmittedKey.getBytes().length;
+              }
+            }
+          }
+        };
+    ChangeIndex.scanKeys(view, range.getLeaves(), page);
+    List<Candidate> candidates = new ArrayList<>();
+    Iterator<@Nullable KeyMetadata> allMetadata =
+        view.getAllMetadata(List.copyOf(page.keys)).iterator();
+    for (Key key : page.keys) {
+      KeyMetadata metadata = allMetadata.next();
+      if (metadata == null) {
+        // Its tombstone has been purged.
+        candidates.add(new Candidate(key, skippedThrough, 0, true));
+      } else if (metadata.version().isAfter(complete)) {
+        candidates.add(createCandidate(key, metadata));
+      }
+      lastListedKey = key;
+    }
+    return new Page(candidates, page.firstOmittedKey == null);
+  }
+
+  private Page scanLeaves(PartitionView view, BitSet leaves) {
+    var scan =
+        new BiPredicate<Key, KeyMetadata>() {
+          private final List<Candidate> candidates = new ArrayList<>();
+          private long scannedCount;
+          private long keyBytes;
+          private boolean stopped;
+
+          @Override
+          public boolean test(Key key, KeyMetadata metadata) {
+            if (!isUnlisted(key)) {
+              return true;
+            }
+            // A page that ends inside a leaf makes the next one scan that leaf again.
+            boolean startsLeaf = lastListedKey != null && lastListedKey.getLeaf() != key.getLeaf();
+            stopped =
+                (startsLeaf ? scannedCount : candidates.size()) >= MAX_PAGE_KEYS
+                    || keyBytes > MAX_PAGE_KEY_BYTES;
+            if (stopped) {
+              leaves.clear(0, key.getLeaf());
+              return false;
+            }
+            scannedCount++;
+            lastListedKey = key;
+            if (metadata.version().isAfter(complete)) {
+              candidates.add(createCandidate(key, metadata));
+              keyBytes += key.getBytes().length;
+            }
+            return true;
+          }
+        };
+    for (LeafRange run : LeafRange.findRanges(leaves)) {
+      if (!scan.stopped) {
+        view.scanMetadata(run, scan);
+      }
+    }
+    return new Page(scan.candidates, !scan.stopped);
+  }
+
+  private boolean isUnlisted(Key key) {
+    return lastListedKey == null || key.compareTo(lastListedKey) > 0;
+  }
+
+  private static Candidate createCandidate(Key key, KeyMetadata metadata) {
+    return new Candidate(key, metadata.version(), metadata.recordBytes(), metadata.isTombstone());
+  }
+
+  /** Marks the candidates whose record at the sink is in {@code retained} as unsigned. */
+  private List<Candidate> markRetainedKeys(List<Candidate> candidates, PartitionView retained) {
+    Iterator<@Nullable KeyMetadata> bases =
+        retained
+            .getAllMetadata(
+                candidates.stream()
+                    .filter(candidate -> !candidate.unsigned())
+                    .map(Candidate::key)
+                    .toList())
+            .iterator();
+    List<Candidate> marked = new ArrayList<>(candidates.size());
+    for (Candidate candidate : candidates) {
+      KeyMetadata base = candidate.unsigned() ? null : bases.next();
+      boolean hasBase = base != null && !base.isTombstone() && !base.version().isAfter(complete);
+      marked.add(
+          hasBase
+              ? new Candidate(candidate.key(), candidate.version(), candidate.recordBytes(), true)
+              : candidate);
+    }
+    return marked;
+  }
+}

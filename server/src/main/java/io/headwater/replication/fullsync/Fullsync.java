@@ -1,0 +1,264 @@
+package io.headwater.replication.fullsync;
+
+import io.headwater.binary.MalformedDataException;
+import io.headwater.link.Statement;
+import io.headwater.record.Key;
+import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.Coverage;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.session.SendWindow;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.stream.DivergenceLog;
+import io.headwater.replication.stream.GapTracker;
+import io.headwater.replication.stream.GapTracker.ActiveRange;
+import io.headwater.replication.stream.RangePhase;
+import io.headwater.replication.stream.StreamSender;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The source's side of fullsync in one session. It takes each range of slot groups with a gap
+ * through the {@link RangePhase}s until the range's hash is equal, which closes the gap. A fullsync
+ * ends when the roots are equal.
+ */
+public final class Fullsync {
+  public static final int METADATA_BYTES_PER_KEY = 64;
+
+  /**
+   * The known gaps, and {@link GapTracker#getSkippedThrough}, at the position of a verification.
+   */
+  private record VerifiedGaps(Coverage coverage, Version skippedThrough) {}
+
+  private final LeaderContext context;
+  private final SendWindow window;
+  private final StreamSender stream;
+  private final GapTracker gaps;
+  private final FullsyncRequests requests;
+  private final RepairSender repairs;
+  private final RangeComparison comparison;
+  private final SketchExchange sketches;
+
+  /** The listing that has further pages. */
+  private @Nullable ChangedKeyListing listing;
+
+  private int nextSlotGroup;
+  private boolean reading;
+  private boolean rootCheckNeeded = true;
+  private @Nullable ActiveRange rootRange;
+  private boolean verificationInFlight;
+
+  /** Non-null from the time a verification is sent until its reply. */
+  private @Nullable VerifiedGaps verifiedGaps;
+
+  public Fullsync(
+      LeaderContext context, SendWindow window, StreamSender stream, FullsyncRequests requests) {
+    this.context = context;
+    this.window = window;
+    this.stream = stream;
+    this.gaps = stream.getGaps();
+    this.requests = requests;
+    this.repairs = new RepairSender(context, window, stream, requests, this::advanceFullsync);
+    this.comparison = new RangeComparison(context, window, stream, requests);
+    this.sketches =
+        new SketchExchange(context, window, stream, requests, repairs, this::finishSketch);
+    this.nextSlotGroup =
+        new LeafRange(gaps.getCoverage().findOldestLeaf(), Key.LEAF_COUNT).getFirstSlotGroup();
+  }
+
+  /** Starts whatever can start now. */
+  public void advanceFullsync() {
+    if (window.getScope().isClosed()) {
+      return;
+    }
+    if (requests.isVerificationDue() && !verificationInFlight) {
+      verifyRoot();
+    }
+    repairs.advanceRepairs();
+    if (gaps.getCoverage().hasGap()) {
+      rootCheckNeeded = true;
+      double backlog = 1 - gaps.getCoverage().getCurrentFraction();
+      window.getLink().reportRepairBacklog(context.getReplica().getPartition(), backlog);
+      window.getScope().setReadPriority(backlog);
+      if (!reading && repairs.isReadyForKeys() && hasRangeToRead()) {
+        reading = true;
+        window.getScope().requestReadAdmission(this::readNextRange);
+      }
+    } else if ((rootCheckNeeded || requests.isFullsyncDue()) && !isRootActive()) {
+      checkRoot();
+    }
+  }
+
+  public void receiveCheckReply(SinkMessage.CheckReply reply) {
+    comparison.receiveReply(reply);
+    advanceFullsync();
+  }
+
+  public void receiveVersionReply(SinkMessage.VersionReply reply, List<Statement> records) {
+    repairs.receiveVersionReply(reply, records);
+    advanceFullsync();
+  }
+
+  public void receiveSketchReply(SinkMessage.SketchReply reply, List<Key> sinkKeys) {
+    sketches.receiveSketchReply(reply, sinkKeys);
+    advanceFullsync();
+  }
+
+  static <T> T takeRequest(Map<Long, T> pending, long requestId) {
+    T request = pending.remove(requestId);
+    if (request == null) {
+      throw new MalformedDataException("no request has requestId=" + requestId);
+    }
+    return request;
+  }
+
+  /** Returns whether the roots are being compared, or differed although nothing was skipped. */
+  private boolean isRootActive() {
+    return rootRange != null && gaps.isActive(rootRange);
+  }
+
+  private void verifyRoot() {
+    verificationInFlight = true;
+    long requestNumber = requests.getLastRequestNumber();
+    comparison.compareRange(
+        LeafRange.ALL,
+        false,
+        () -> {
+          Coverage coverage = gaps.getCoverage().createCopy();
+          if (isRootActive()) {
+            coverage.closeGap(LeafRange.ALL);
+          }
+          verifiedGaps = new VerifiedGaps(coverage, gaps.getSkippedThrough());
+          return true;
+        },
+        (_, differingParts) -> {
+          boolean knownGap = Objects.requireNonNull(verifiedGaps).coverage.hasGap();
+          verifiedGaps = null;
+          verificationInFlight = false;
+          requests.completeVerification(
+              requestNumber, new VerifyResult(differingParts.isEmpty(), knownGap));
+        });
+  }
+
+  private void checkRoot() {
+    rootCheckNeeded = false;
+    long requestNumber = requests.getLastRequestNumber();
+    ActiveRange range =
+        gaps.activateRange(
+            LeafRange.ALL, context.getAppliedState().position(), new RangePhase.Comparing(0));
+    rootRange = range;
+    compareRange(
+        range,
+        0,
+        (position, differingParts) -> {
+          if (differingParts.isEmpty()) {
+            requests.completeFullsync(requestNumber);
+          } else if (gaps.isActive(range)) {
+            DivergenceLog.logDivergence(
+                context.getReplica().getPartition(),
+                "a sink has another root hash at position=" + position);
+          }
+        });
+  }
+
+  private void compareRange(ActiveRange range, int sketchCount, RangeComparison.Handler handler) {
+    range.setPhase(new RangePhase.Comparing(sketchCount));
+    Version skippedThrough = gaps.getSkippedThrough();
+    comparison.compareRange(
+        range.getLeaves(),
+        true,
+        () -> gaps.isActive(range),
+        (position, differingParts) -> {
+          if (differingParts.isEmpty()) {
+            gaps.recordEquality(range, position);
+            // Such replies arrive in order, so this comparison precedes that of the verification.
+            if (verifiedGaps != null && verifiedGaps.skippedThrough.equals(skippedThrough)) {
+              verifiedGaps.coverage.closeGap(range.getLeaves());
+            }
+          } else if (gaps.isActive(range)) {
+            gaps.getCoverage().openGap(range.getLeaves(), position);
+            range.setPhase(
+                new RangePhase.Sketching(sketchCount, sketches.addParts(range, differingParts)));
+          }
+          handler.onCompared(position, differingParts);
+        });
+  }
+
+  private void finishSketch(ActiveRange range) {
+    if (range.getPhase() instanceof RangePhase.Sketching(int sketchCount, int partCount)) {
+      if (partCount > 1) {
+        range.setPhase(new RangePhase.Sketching(sketchCount, partCount - 1));
+      } else {
+        compareRange(range, sketchCount + 1, (_, _) -> {});
+      }
+    }
+  }
+
+  private boolean hasRangeToRead() {
+    if (listing != null && !gaps.isActive(listing.getRange())) {
+      listing = null;
+    }
+    return sketches.hasParts()
+        ? sketches.hasCapacity()
+        : listing != null || findWaitingSlotGroup() >= 0;
+  }
+
+  private int findWaitingSlotGroup() {
+    for (int offset = 0; offset < Key.SLOT_GROUP_COUNT; offset++) {
+      int slotGroup = (nextSlotGroup + offset) % Key.SLOT_GROUP_COUNT;
+      if (gaps.isWaiting(slotGroup)) {
+        return slotGroup;
+      }
+    }
+    return -1;
+  }
+
+  private void readNextRange() {
+    if (!hasRangeToRead()) {
+      reading = false;
+    } else if (sketches.hasParts()) {
+      sketches.sendSketch(this::finishRead);
+    } else {
+      if (listing == null) {
+        listing = ChangedKeyListing.startListing(context, gaps, findWaitingSlotGroup());
+      }
+      reading = listing != null;
+      if (listing != null) {
+        listNextPage(listing);
+      }
+    }
+  }
+
+  private void listNextPage(ChangedKeyListing current) {
+    ActiveRange range = current.getRange();
+    nextSlotGroup = range.getLeaves().getEndSlotGroup();
+    current.readPage(
+        window.getScope(),
+        page ->
+            // Whether a key awaits repair is known once the stream has passed its listed version.
+            stream
+                .reserveInsertion()
+                .setAction(
+                    () -> {
+                      if (gaps.isActive(range)) {
+                        repairs.addKeys(
+                            range,
+                            page.candidates().stream()
+                                .filter(
+                                    candidate ->
+                                        gaps.isAwaitingRepair(candidate.key(), candidate.version()))
+                                .toList(),
+                            page.last() ? () -> compareRange(range, 0, (_, _) -> {}) : () -> {});
+                      }
+                      listing = page.last() ? null : listing;
+                      finishRead();
+                    }));
+  }
+
+  private void finishRead() {
+    reading = false;
+    advanceFullsync();
+  }
+}

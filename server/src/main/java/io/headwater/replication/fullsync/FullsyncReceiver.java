@@ -1,0 +1,218 @@
+package io.headwater.replication.fullsync;
+
+import io.headwater.binary.MalformedDataException;
+import io.headwater.hashtree.TreeSummary;
+import io.headwater.link.Packet;
+import io.headwater.link.SiteLink;
+import io.headwater.link.Statement;
+import io.headwater.partition.PartitionState;
+import io.headwater.partition.Role;
+import io.headwater.partition.StagedChange;
+import io.headwater.partition.StagedView;
+import io.headwater.record.Key;
+import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.Reply;
+import io.headwater.replication.protocol.SessionChannel;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.replication.session.InboundBatches;
+import io.headwater.replication.session.SessionScope;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.stream.StagingArea;
+import io.headwater.replication.stream.StatementApplier;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The sink's side of {@link Fullsync}: it answers the source's requests, and applies repairs. */
+public final class FullsyncReceiver {
+  /** The keys of a {@code VersionRequest} and, once it is answered, their reported versions. */
+  private record RequestedKeys(List<Key> keys, List<Version> versions) {
+    boolean matchesRepair(BitSet indexes, List<Statement> statements) {
+      return indexes.length() <= versions.size() && indexes.cardinality() == statements.size();
+    }
+
+    List<Key> selectKeys(BitSet indexes) {
+      return indexes.stream().mapToObj(keys::get).toList();
+    }
+  }
+
+  /** What a repair is charged to the background rate limit (journal/catch-up-tail.md). */
+  private static final long THROTTLED_BYTES_PER_REPAIR = 1536;
+
+  private final LeaderContext context;
+  private final SessionChannel channel;
+  private final SessionScope scope;
+  private final InboundBatches batches;
+  private final StatementApplier applier;
+  private final StagingArea staging;
+  private final ReplicationState state;
+  private final Map<Long, RequestedKeys> requestedKeys = new HashMap<>();
+  private double replyCreditBytes;
+
+  public FullsyncReceiver(
+      LeaderContext context,
+      SessionChannel channel,
+      SessionScope scope,
+      InboundBatches batches,
+      StatementApplier applier,
+      StagingArea staging) {
+    this.context = context;
+    this.channel = channel;
+    this.scope = scope;
+    this.batches = batches;
+    this.applier = applier;
+    this.staging = staging;
+    this.state = context.state();
+  }
+
+  /**
+   * Returns false if {@code check} started a publication, after which it must be evaluated again.
+   */
+  public boolean evaluateCheck(SourceMessage.Check check) {
+    LeafRange range = check.range();
+    if (!range.hasWholeSlotGroups()) {
+      throw new MalformedDataException("Check of " + range + " splits a slot group");
+    }
+    if (!check.binding()) {
+      boolean equal = context.getStore().summarizeLeaves(range).hash().equals(check.hash());
+      sendCheckReply(check, equal ? null : List.of());
+      return true;
+    }
+    boolean equal = staging.computeHash(range).equals(check.hash());
+    if (!equal || state.coverage.hasGap()) {
+      state.inheritedHorizon = Version.max(state.inheritedHorizon, check.tombstoneHorizon());
+      batches.requireEntry();
+    }
+    if (!equal) {
+      state.coverage.openGap(range, context.leader().getState().position());
+      sendPartHashes(check);
+    } else if (staging.hasChanges(range)) {
+      staging.publishChanges(range);
+      return false;
+    } else {
+      closeGap(range);
+      sendCheckReply(check, null);
+    }
+    return true;
+  }
+
+  private void closeGap(LeafRange range) {
+    PartitionState partition = context.leader().getState();
+    boolean hadGap = state.coverage.hasGap();
+    state.coverage.closeGap(range);
+    if (hadGap && !state.coverage.hasGap()) {
+      state.seeded = true;
+      state.restorePending = false;
+      state.takeover.forgetOwnEpochs();
+      context.leader().setState(partition.withRole(Role.SINK, partition.position()));
+    }
+  }
+
+  private void sendCheckReply(SourceMessage.Check check, @Nullable List<Long> partHashes) {
+    batches.runAfterCommit(
+        () -> channel.sendMessage(new SinkMessage.CheckReply(check.requestId(), partHashes)));
+  }
+
+  private void sendPartHashes(SourceMessage.Check check) {
+    LeafRange range = check.range();
+    long[] hashes = RangeComparison.readPartHashes(context.getStore(), range);
+    int partLeafCount = range.getLeafCount() / hashes.length;
+    scope.readInBackground(
+        0,
+        view -> {
+          StagedChange.scanChanges(
+              view,
+              range,
+              null,
+              (key, change) -> {
+                hashes[(key.getLeaf() - range.start()) / partLeafCount] +=
+                    change.getHashDifference().low();
+                return true;
+              });
+          return new SinkMessage.CheckReply(
+              check.requestId(), Arrays.stream(hashes).boxed().toList());
+        },
+        channel::sendMessage);
+  }
+
+  public void answerSketch(SourceMessage.Sketch sketch) {
+    TreeSummary summary = context.getStore().summarizeLeaves(sketch.range());
+    scope.readInBackground(
+        summary.keyCount() * Fullsync.METADATA_BYTES_PER_KEY,
+        view -> SketchReader.compareSketch(view, sketch, summary.hash()),
+        channel::sendReply);
+  }
+
+  public void answerVersionRequest(SourceMessage.VersionRequest request, List<Key> keys) {
+    if (requestedKeys.size() > 2 * RepairSender.MAX_REQUESTED_CHUNKS) {
+      throw new MalformedDataException(
+          "more than " + requestedKeys.size() + " version requests await their repairs");
+    }
+    requestedKeys.put(request.requestId(), new RequestedKeys(keys, List.of()));
+
+    Version position = context.getAppliedState().position();
+
+    var reader = new SinkVersionReader(state.coverage.createCopy(), position);
+    boolean staged = staging.hasChanges(LeafRange.ALL);
+    // The source sends no repair before this answer, so the background rate limit also paces
+    // repairs.
+    scope.readInBackground(
+        keys.size() * THROTTLED_BYTES_PER_REPAIR,
+        view ->
+            reader.readAnswer(
+                staged ? new StagedView(view, LeafRange.ALL) : view, keys, request.unsignedKeys()),
+        answer -> {
+          requestedKeys.put(
+              request.requestId(),
+              new RequestedKeys(
+                  keys,
+                  answer.keyVersions().stream().map(SinkMessage.SinkKeyVersion::version).toList()));
+          sendAnswer(request, answer, position.epoch());
+        });
+  }
+
+  private void sendAnswer(
+      SourceMessage.VersionRequest request, SinkVersionReader.Answer answer, long epoch) {
+    // Unused credit expires, so that no burst delays the acknowledgements behind it.
+    replyCreditBytes =
+        Math.min(replyCreditBytes, request.replyCreditBytes()) + request.replyCreditBytes();
+    Reply reply = answer.createReply(request.requestId(), epoch, replyCreditBytes > 0);
+    Packet packet =
+        channel.sendPacket(reply.message(), reply.statements(), SiteLink.Traffic.STREAM);
+    if (request.replyCreditBytes() > 0) {
+      replyCreditBytes -=
+          (double) packet.estimateBytes()
+              * channel.getLink().getCompressionRatio(SiteLink.Traffic.STREAM);
+    }
+  }
+
+  /** Returns the keys of {@code repair}, or none if {@link #evaluateRepair} would refuse it. */
+  public List<Key> findRepairedKeys(SourceMessage.Repair repair, List<Statement> statements) {
+    RequestedKeys requested = requestedKeys.get(repair.requestId());
+    return requested != null && requested.matchesRepair(repair.repairedKeys(), statements)
+        ? requested.selectKeys(repair.repairedKeys())
+        : List.of();
+  }
+
+  /** Returns false if {@code repair} opened a gap that the source does not know of. */
+  public boolean evaluateRepair(SourceMessage.Repair repair, List<Statement> statements) {
+    RequestedKeys requested = requestedKeys.remove(repair.requestId());
+    BitSet indexes = repair.repairedKeys();
+    if (requested == null || !requested.matchesRepair(indexes, statements)) {
+      throw new MalformedDataException(
+          "Repair with requestId=" + repair.requestId() + " matches no answered version request");
+    }
+    batches.requireEntry();
+    state.inheritedHorizon = Version.max(state.inheritedHorizon, repair.tombstoneHorizon());
+    return applier.applyRepairs(
+        requested.selectKeys(indexes),
+        indexes.stream().mapToObj(requested.versions::get).toList(),
+        statements);
+  }
+}

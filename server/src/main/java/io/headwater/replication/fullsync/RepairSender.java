@@ -1,0 +1,350 @@
+package io.headwater.replication.fullsync;
+
+import io.headwater.binary.MalformedDataException;
+import io.headwater.link.Packet;
+import io.headwater.link.SiteLink;
+import io.headwater.link.Statement;
+import io.headwater.partition.RetainedSnapshot;
+import io.headwater.record.Key;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.replication.protocol.Statements;
+import io.headwater.replication.session.SendWindow;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.RepairCache;
+import io.headwater.replication.stream.GapTracker;
+import io.headwater.replication.stream.RangePhase;
+import io.headwater.replication.stream.StreamSender;
+import io.headwater.runtime.HeapBudget;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repairs listed keys in chunks, in order. It requests the versions that the sink holds of a
+ * chunk's keys, and then sends their state at a later stream position.
+ */
+final class RepairSender {
+  /** A chunk is one log entry at the sink, and reads there wait while it is applied. */
+  private static final int MAX_CHUNK_BYTES = 128 << 10;
+
+  /**
+   * All partitions of a node may see free capacity at once and queue one chunk each. On a slow
+   * link, full chunks would delay the stream and the heartbeats behind them past the silence
+   * timeout.
+   */
+  private static final double CHUNK_SECONDS = 0.05;
+
+  private static final int MIN_CHUNK_BYTES = 4 << 10;
+  private static final int MAX_CHUNK_KEYS = 128;
+  private static final int MAX_LISTED_CHUNKS = 8;
+
+  /**
+   * The range of the number of version requests in flight. Above the minimum, a session requests as
+   * many chunks as it sent in the last {@link #READ_AHEAD_PERIOD}, which hides their round trip at
+   * any rate.
+   */
+  private static final int MIN_REQUESTED_CHUNKS = 8;
+
+  static final int MAX_REQUESTED_CHUNKS = 64;
+  private static final Duration READ_AHEAD_PERIOD = Duration.ofMillis(750);
+
+  /**
+   * A sink's record gives a smaller delta than its signatures, and travels in the idle direction.
+   * Its replies may take this share of the repairs' bytes; a full reverse link would delay
+   * acknowledgements and slow the repairs (journal/repair-bases.md).
+   */
+  private static final double REPLY_SHARE = 0.55;
+
+  /** How the keys of a chunk are sent. */
+  enum Method {
+    /** Leaves out a key whose version the sink already holds. */
+    DELTA_IF_CHANGED,
+    DELTA_ALWAYS,
+    WHOLE
+  }
+
+  /**
+   * A key that may differ.
+   *
+   * @param unsigned see {@link SourceMessage.VersionRequest#unsignedKeys}
+   */
+  record Candidate(Key key, Version version, int recordBytes, boolean unsigned) {}
+
+  /** Candidates of {@code range}, and the action to run once their repairs are sent. */
+  private record Chunk(
+      GapTracker.ActiveRange range, List<Candidate> candidates, Method method, Runnable onSent) {}
+
+  /** A chunk whose versions have been requested. */
+  private static final class Request {
+    private final Chunk chunk;
+    private final long id;
+    private @Nullable List<SinkMessage.SinkKeyVersion> keyVersions;
+
+    Request(Chunk chunk, long id) {
+      this.chunk = chunk;
+      this.id = id;
+    }
+  }
+
+  private final LeaderContext context;
+  private final SendWindow window;
+  private final HeapBudget.Account memory;
+  private final StreamSender stream;
+  private final FullsyncRequests requests;
+  private final Runnable onProgress;
+  private final Deque<Chunk> listings = new ArrayDeque<>();
+  private final Deque<Request> requestedChunks = new ArrayDeque<>();
+  private final Deque<Long> recentLoadNanos = new ArrayDeque<>();
+  private double linkBytesPerRecordByte = 1;
+  private int listedKeyCount;
+  private long lastRequestId;
+  private boolean loading;
+
+  RepairSender(
+      LeaderContext context,
+      SendWindow window,
+      StreamSender stream,
+      FullsyncRequests requests,
+      Runnable onProgress) {
+    this.context = context;
+    this.window = window;
+    this.memory = window.getMemory(SiteLink.Traffic.REPAIR);
+    this.stream = stream;
+    this.requests = requests;
+    this.onProgress = onProgress;
+  }
+
+  boolean isReadyForKeys() {
+    return listings.size() < MAX_LISTED_CHUNKS
+        && listedKeyCount < MAX_LISTED_CHUNKS * MAX_CHUNK_KEYS;
+  }
+
+  /**
+   * Adds {@code candidates} of {@code range}, in key order, and runs {@code onSent} after their
+   * repairs.
+   */
+  void addKeys(GapTracker.ActiveRange range, List<Candidate> candidates, Runnable onSent) {
+    Method method = Method.DELTA_IF_CHANGED;
+    if (range.getPhase() instanceof RangePhase.Sketching sketching) {
+      // A delta that failed once, for example by a signature collision, would fail again.
+      method = sketching.sketchCount() == 0 ? Method.DELTA_ALWAYS : Method.WHOLE;
+    }
+    listings.add(new Chunk(range, candidates, method, onSent));
+    listedKeyCount += candidates.size();
+  }
+
+  /** Cuts the next chunk as late as possible, because its size depends on the link's rate. */
+  private Chunk cutChunk() {
+    Chunk listing = listings.remove();
+    List<Candidate> candidates = listing.candidates;
+
+    long maxBytes =
+        (long)
+            Math.clamp(
+                window.getLink().getBytesPerSecond() * CHUNK_SECONDS / linkBytesPerRecordByte,
+                MIN_CHUNK_BYTES,
+                MAX_CHUNK_BYTES);
+    int end = 0;
+    for (long byteCount = 0;
+        end < candidates.size() && byteCount < maxBytes && end < MAX_CHUNK_KEYS;
+        end++) {
+      byteCount += getCandidateBytes(candidates.get(end));
+    }
+    listedKeyCount -= end;
+    if (end == candidates.size()) {
+      return listing;
+    }
+    listings.addFirst(
+        new Chunk(
+            listing.range,
+            candidates.subList(end, candidates.size()),
+            listing.method,
+            listing.onSent));
+    return new Chunk(listing.range, candidates.subList(0, end), listing.method, () -> {});
+  }
+
+  void receiveVersionReply(SinkMessage.VersionReply reply, List<Statement> records) {
+    for (Request request : requestedChunks) {
+      if (request.id == reply.requestId()
+          && request.chunk.candidates.size() == reply.keyVersions().size()) {
+        request.keyVersions = reply.keyVersions();
+        records.forEach(record -> cacheSinkRecord(request.chunk, reply, record));
+        return;
+      }
+    }
+    throw new MalformedDataException(
+        "no version request has requestId=%d and %d keys"
+            .formatted(reply.requestId(), reply.keyVersions().size()));
+  }
+
+  private void cacheSinkRecord(Chunk chunk, SinkMessage.VersionReply reply, Statement record) {
+    long index = record.version().sequence();
+    if (index < 0 || index >= chunk.candidates.size()) {
+      throw new MalformedDataException("VersionReply has a record for index=" + index);
+    }
+    context
+        .site()
+        .repairCache()
+        .putEntry(
+            new RepairCache.Entry(
+                chunk.candidates.get((int) index).key,
+                reply.keyVersions().get((int) index).version(),
+                Statements.getWholeRecord(record),
+                Version.ZERO,
+                null));
+  }
+
+  /** Returns whether another sink has sent the record that this one probably holds. */
+  private boolean hasCachedBase(Key key, Chunk chunk) {
+    RepairCache.Entry cached = context.site().repairCache().findEntry(key);
+    return chunk.method == Method.DELTA_IF_CHANGED
+        && cached != null
+        && cached.base() != null
+        && !cached.baseVersion().isAfter(chunk.range.getCompletePosition())
+        && (cached.delta() == null || cached.version().isAfter(chunk.range.getCompletePosition()));
+  }
+
+  void advanceRepairs() {
+    while (!recentLoadNanos.isEmpty()
+        && context.hasElapsed(READ_AHEAD_PERIOD, recentLoadNanos.element())) {
+      recentLoadNanos.remove();
+    }
+    int maxRequestCount =
+        Math.min(MAX_REQUESTED_CHUNKS, MIN_REQUESTED_CHUNKS + recentLoadNanos.size());
+    while (requestedChunks.size() < maxRequestCount && !listings.isEmpty()) {
+      requestVersions(cutChunk());
+    }
+    Request request = requestedChunks.peek();
+    if (!loading
+        && request != null
+        && request.keyVersions != null
+        && window.hasCapacity(SiteLink.Traffic.REPAIR)
+        && memory.tryReserve(
+            getChunkBytes(request.chunk), () -> window.getScope().executeTask(onProgress))) {
+      loading = true;
+      List<SinkMessage.SinkKeyVersion> keyVersions = request.keyVersions;
+      window
+          .getScope()
+          .requestReadAdmission(
+              () -> {
+                // The sessions that were admitted earlier may have used the capacity.
+                loading = window.hasCapacity(SiteLink.Traffic.REPAIR);
+                if (loading) {
+                  loadChunk(requestedChunks.remove(), keyVersions);
+                }
+              });
+    }
+  }
+
+  private void requestVersions(Chunk chunk) {
+    var request = new Request(chunk, ++lastRequestId);
+    requestedChunks.add(request);
+    if (chunk.candidates.isEmpty()) {
+      request.keyVersions = List.of();
+      return;
+    }
+    BitSet unsignedKeys = new BitSet();
+    for (int index = 0; index < chunk.candidates.size(); index++) {
+      Candidate candidate = chunk.candidates.get(index);
+      unsignedKeys.set(index, candidate.unsigned || hasCachedBase(candidate.key, chunk));
+    }
+    // Records cost CPU time at both sites, which pays only while the link is the bottleneck.
+    int replyCreditBytes =
+        window.getLink().isLinkLimited()
+            ? (int) (REPLY_SHARE * linkBytesPerRecordByte * getChunkBytes(chunk))
+            : 0;
+    requests.countPacket(
+        window.sendPacket(
+            new SourceMessage.VersionRequest(request.id, unsignedKeys, replyCreditBytes),
+            Statements.createNames(getKeys(chunk)),
+            SiteLink.Traffic.REPAIR),
+        0);
+  }
+
+  private void loadChunk(Request request, List<SinkMessage.SinkKeyVersion> keyVersions) {
+    recentLoadNanos.add(context.getNanoTime());
+    Chunk chunk = request.chunk;
+    StreamSender.Insertion insertion = stream.reserveInsertion();
+    RetainedSnapshot.Lease retained = context.getReplica().getRetainedSnapshot().acquireLease();
+    List<Key> keys = getKeys(chunk);
+    Version complete = chunk.range.getCompletePosition();
+    // A key that was re-created after the purge of its tombstone has lost its last transaction.
+    boolean markersLost = context.getTombstoneHorizon().isAfter(complete);
+    window
+        .getScope()
+        .readInBackground(
+            chunk.candidates.stream().mapToLong(Candidate::recordBytes).sum(),
+            view -> {
+              try (retained) {
+                return new RepairReader(
+                        view,
+                        retained == null ? null : retained.getView(),
+                        context.site().repairCache(),
+                        insertion.getPosition(),
+                        chunk.method,
+                        metadata -> markersLost || metadata.lastTransaction().isAfter(complete))
+                    .readRepairs(keys, keyVersions);
+              }
+            },
+            repairs -> {
+              // The records may have grown since they were listed.
+              memory.chargeBytes(repairs.recordBytes());
+              memory.cancelReservation();
+              insertion.setAction(
+                  () -> {
+                    if (!keys.isEmpty()) {
+                      window.announceRecords(repairs.recordBytes());
+                      sendRepairs(request, keys, repairs.statements());
+                    }
+                    memory.releaseBytes(repairs.recordBytes());
+                    chunk.onSent.run();
+                    loading = false;
+                    onProgress.run();
+                  });
+            });
+  }
+
+  private void sendRepairs(Request request, List<Key> keys, SortedMap<Integer, Statement> repairs) {
+    Chunk chunk = request.chunk;
+    BitSet repairedKeys = new BitSet();
+    repairs.keySet().forEach(repairedKeys::set);
+    SourceMessage message =
+        new SourceMessage.Repair(request.id, repairedKeys, context.getTombstoneHorizon());
+    Packet packet =
+        window.sendPacket(message, List.copyOf(repairs.values()), SiteLink.Traffic.REPAIR);
+    requests.countPacket(packet, repairs.size());
+    double linkBytes =
+        (double) packet.estimateBytes()
+            * window.getLink().getCompressionRatio(SiteLink.Traffic.REPAIR);
+    long recordBytes = getChunkBytes(chunk);
+    linkBytesPerRecordByte +=
+        (linkBytes / (double) Math.max(1, recordBytes) - linkBytesPerRecordByte) / 2;
+    repairs.forEach(
+        (index, statement) -> {
+          if (statement.kind() != Statement.Kind.DELETE) {
+            stream.recordRepair(keys.get(index), statement.version());
+          }
+        });
+    if (chunk.range.getPhase() instanceof RangePhase.Repairing) {
+      chunk.range.setPhase(new RangePhase.Repairing(keys.getLast()));
+    }
+  }
+
+  private static long getChunkBytes(Chunk chunk) {
+    return chunk.candidates.stream().mapToLong(RepairSender::getCandidateBytes).sum();
+  }
+
+  private static long getCandidateBytes(Candidate candidate) {
+    return (long) candidate.recordBytes + candidate.key.getBytes().length;
+  }
+
+  private static List<Key> getKeys(Chunk chunk) {
+    return chunk.candidates.stream().map(Candidate::key).toList();
+  }
+}

@@ -1,0 +1,88 @@
+package io.headwater.replication.fullsync;
+
+import io.headwater.delta.BlockSignatures;
+import io.headwater.link.Statement;
+import io.headwater.record.Epochs;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.Coverage;
+import io.headwater.replication.protocol.Reply;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SinkMessage.SinkKeyVersion;
+import io.headwater.replication.protocol.Statements;
+import io.headwater.storage.PartitionView;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+
+/** At a sink, reads the answer to a {@code VersionRequest}, in the background. */
+final class SinkVersionReader {
+  /** Below this size, a record costs no more than its signatures and a delta. */
+  private static final int MIN_SIGNED_RECORD_BYTES = 96;
+
+  /** A larger record has so many blocks that its signatures give a good delta. */
+  private static final int MAX_SENT_RECORD_BYTES = 16 << 10;
+
+  /** The version and signatures of each key, and the records that may replace signatures. */
+  record Answer(List<SinkKeyVersion> keyVersions, List<Statement> records) {
+    /** Returns the reply with either the records or their signatures. */
+    Reply createReply(long requestId, long commonEpoch, boolean sendsRecords) {
+      List<Statement> sentRecords = sendsRecords ? records : List.of();
+      List<SinkKeyVersion> sentVersions = new ArrayList<>(keyVersions);
+      for (Statement record : sentRecords) {
+        int index = (int) record.version().sequence();
+        sentVersions.set(
+            index,
+            new SinkKeyVersion(
+                keyVersions.get(index).version(), SinkKeyVersion.NOTHING.signatures()));
+      }
+      return new Reply(
+          new SinkMessage.VersionReply(requestId, commonEpoch, sentVersions), sentRecords);
+    }
+  }
+
+  private final Coverage coverage;
+  private final Version position;
+
+  /** The sink has {@code coverage} at {@code position}. */
+  SinkVersionReader(Coverage coverage, Version position) {
+    this.coverage = coverage;
+    this.position = position;
+  }
+
+  Answer readAnswer(PartitionView view, List<Key> keys, BitSet unsignedKeys) {
+    List<@Nullable KeyMetadata> allMetadata = view.getAllMetadata(keys);
+    var answer = new Answer(new ArrayList<>(keys.size()), new ArrayList<>());
+    for (int index = 0; index < keys.size(); index++) {
+      Key key = keys.get(index);
+      KeyMetadata metadata = allMetadata.get(index);
+      if (metadata == null) {
+        answer.keyVersions.add(SinkKeyVersion.NOTHING);
+        continue;
+      }
+      Version version = metadata.version();
+      boolean sourceHasRecord =
+          unsignedKeys.get(index)
+              && !version.isAfter(coverage.getCompletePosition(key.getLeaf(), position));
+      byte[] record =
+          sourceHasRecord || metadata.recordBytes() < MIN_SIGNED_RECORD_BYTES
+              ? null
+              : view.getRecord(key);
+      byte[] signatures =
+          record == null
+              ? SinkKeyVersion.NOTHING.signatures()
+              : BlockSignatures.computeSignatures(record);
+      if (record != null && record.length <= MAX_SENT_RECORD_BYTES) {
+
+        var reference = new Version(Epochs.NONE, index);
+        answer.records.add(
+            Statements.createWhole(null, reference, reference, null, OptionalInt.empty(), record));
+      }
+      answer.keyVersions.add(new SinkKeyVersion(version, signatures));
+    }
+    return answer;
+  }
+}

@@ -1,0 +1,156 @@
+package io.headwater.replication.lostwrites;
+
+import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
+import io.headwater.link.Statement;
+import io.headwater.record.KeyState;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.replication.protocol.Statements;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.RowRange;
+import io.headwater.replication.state.SinkRecord;
+import io.headwater.storage.Table;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * At the source, repeats each group of one sink's lost writes as one write, or not at all.
+ *
+ * <p>An applied group leaves a row in {@link Table#APPLIED_GROUPS} until the sink has no lost
+ * write, so a request that is repeated after a lost reply has no effect. The row's key is the
+ * sink's name, the group's last version and its size.
+ */
+public final class LostWriteReceiver {
+  private final LeaderContext context;
+  private final String sinkName;
+  private final SinkRecord sink;
+
+  public LostWriteReceiver(LeaderContext context, String sinkName, SinkRecord sink) {
+    this.context = context;
+    this.sinkName = sinkName;
+    this.sink = sink;
+  }
+
+  public void recordAck(SinkMessage.Ack ack) {
+    boolean resolved =
+        (sink.lostWriteCount > 0 || !sink.tombstonesReleased)
+            && ack.lostWriteCount() == 0
+            && !ack.needsTombstones();
+    sink.lostWriteCount = ack.lostWriteCount();
+    sink.conflictCount = ack.conflictCount();
+    sink.tombstonesReleased |= !ack.needsTombstones();
+    if (resolved) {
+      RowRange.matchPrefix(new ByteWriter().writeString(sinkName).toByteArray())
+          .deleteRows(context.leader(), Table.APPLIED_GROUPS);
+      MissedRemovals.releaseRows(context);
+      context.commitState(() -> {});
+    }
+  }
+
+  /**
+   * Writes the groups of {@code statements} that do not conflict, and replies once they are
+   * durable.
+   */
+  public void applyGroups(
+      boolean acceptingWrites,
+      SinkMessage.Restore restore,
+      List<Statement> statements,
+      Consumer<SourceMessage> reply) {
+    BitSet appliedGroups = new BitSet();
+    if (!acceptingWrites || context.getReplica().getContext().diskFull().getAsBoolean()) {
+      reply.accept(new SourceMessage.RestoreReply(false, appliedGroups));
+      return;
+    }
+    if (restore.groupEnds().length() != statements.size()) {
+      throw new MalformedDataException(
+          "the groups of a Restore have %d statements; expected %d"
+              .formatted(restore.groupEnds().length(), statements.size()));
+    }
+    statements.forEach(Statements::getWholeRecord);
+    context.leader().prefetchKeys(Statements.getKeys(statements));
+    for (int groupIndex = 0, start = 0; start < statements.size(); groupIndex++) {
+      int end = restore.groupEnds().nextSetBit(start) + 1;
+      boolean superseded = !restore.supersededWrites().get(start, end).isEmpty();
+      appliedGroups.set(
+          groupIndex, applyGroup(statements.subList(start, end), superseded, restore.overwrite()));
+      start = end;
+    }
+    context
+        .leader()
+        .commitEntry(() -> reply.accept(new SourceMessage.RestoreReply(true, appliedGroups)));
+  }
+
+  /** Returns whether {@code group} has taken effect, now or earlier. */
+  private boolean applyGroup(List<Statement> group, boolean superseded, boolean overwrite) {
+    byte[] rowKey =
+        new ByteWriter()
+            .writeString(sinkName)
+            .writeBytes(group.getLast().version().encodeSortable())
+            .writeInt(group.size())
+            .toByteArray();
+    if (RowRange.matchPrefix(rowKey).findFirstValue(context.getStore(), Table.APPLIED_GROUPS)
+        != null) {
+      return true;
+    }
+    // One equal key proves nothing: both epochs may have spent the same balance.
+    if (!group.stream().allMatch(this::hasEqualRecord)) {
+      if (!overwrite && (superseded || !group.stream().allMatch(this::isUnchanged))) {
+        return false;
+      }
+      for (Statement write : group) {
+        context
+            .leader()
+            .writeRecord(
+                Statements.getKey(write), Statements.getWholeRecord(write), null, group.size() > 1);
+      }
+    }
+    context.leader().changeRow(Table.APPLIED_GROUPS, rowKey, new byte[0]);
+    return true;
+  }
+
+  private boolean hasEqualRecord(Statement lostWrite) {
+    KeyState current = context.leader().getKeyState(Statements.getKey(lostWrite));
+    return Arrays.equals(
+        current == null ? null : current.record(), Statements.getWholeRecord(lostWrite));
+  }
+
+  /**
+   * Returns whether the key still has the record at the base version of {@code lostWrite} or, if
+   * that is null, has no record and provably no newer delete. A record that preceded the lost write
+   * and was adopted after the rejoin is no change.
+   */
+  private boolean isUnchanged(Statement lostWrite) {
+    if (MissedRemovals.mayContainKey(context, Statements.getKey(lostWrite))) {
+      return false;
+    }
+    KeyState current = context.leader().getKeyState(Statements.getKey(lostWrite));
+    Version version = lostWrite.version();
+    Version origin = current == null ? Version.ZERO : current.metadata().origin();
+    if (current != null && current.record() != null) {
+      return current.metadata().version().equals(lostWrite.baseVersion())
+          || (origin.epoch() == version.epoch() && !origin.isAfter(version));
+    }
+    return lostWrite.baseVersion() == null
+        && !context.state().takeover.isOwnEpoch(origin.epoch())
+        && !origin.isAfter(version)
+        && hasAllTombstonesAfter(version);
+  }
+
+  /** Only the source of an epoch is certain to have had a tombstone for each of its deletes. */
+  private boolean hasAllTombstonesAfter(Version version) {
+    ReplicationState state = context.state();
+    Version horizon = context.getTombstoneHorizon();
+    return !sink.tombstonesReleased
+        && !horizon.isAfter(version)
+        && !state.takeover.isOwnEpoch(horizon.epoch())
+        && state.history.branches().stream()
+            .allMatch(
+                branch ->
+                    branch.epoch() <= version.epoch() || state.takeover.isOwnEpoch(branch.epoch()));
+  }
+}

@@ -1,0 +1,78 @@
+package io.headwater.replication.lostwrites;
+
+import io.headwater.keyspace.KeyValueService;
+import io.headwater.replication.lostwrites.UnresolvedWriteTable.Groups;
+import io.headwater.replication.lostwrites.UnresolvedWriteTable.Row;
+import io.headwater.replication.state.Incident;
+import io.headwater.storage.PartitionView;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The whole groups of lost writes that one {@link SinkMessage.Restore} carries. */
+final class RestorePage {
+  /** A page ends with the group that reaches one of these sizes. */
+  private static final int MAX_ROW_COUNT = 256;
+
+  private static final long MAX_PAGE_BYTES = 1 << 20;
+
+  final List<List<Row>> groups = new ArrayList<>();
+
+  /** The keys of the groups that were left out because no single write can repeat them. */
+  long refusedCount;
+
+  /** Null if no row was left to read. */
+  @Nullable Row lastRow;
+
+  private final boolean incomplete;
+  private final List<Row> openGroup = new ArrayList<>();
+  private long groupRowCount;
+  private long groupBytes;
+  private long pageRowCount;
+  private long pageBytes;
+
+  /** Reads the first page of {@code source}. */
+  RestorePage(PartitionView view, Groups source) {
+    incomplete = source.grouping() == Incident.Grouping.INCOMPLETE_SLOTS;
+    source.scanRows(view, this::addRow);
+    closeGroup();
+  }
+
+  private boolean addRow(Row row) {
+    if (lastRow != null && !isSameGroup(lastRow, row)) {
+      closeGroup();
+      if (pageRowCount >= MAX_ROW_COUNT || pageBytes >= MAX_PAGE_BYTES) {
+        return false;
+      }
+    }
+    lastRow = row;
+    groupRowCount++;
+    groupBytes += row.content().getByteCount();
+    if (groupRowCount <= KeyValueService.MAX_OPERATION_KEYS
+        && groupBytes <= KeyValueService.MAX_OPERATION_BYTES
+        && !(incomplete && row.content().marked())) {
+      openGroup.add(row);
+    }
+    return true;
+  }
+
+  private static boolean isSameGroup(Row first, Row second) {
+    return Arrays.equals(first.groupPrefix(), second.groupPrefix());
+  }
+
+  private void closeGroup() {
+    if (openGroup.size() < groupRowCount) {
+      refusedCount += groupRowCount;
+    } else if (groupRowCount > 0) {
+      openGroup.sort(Comparator.comparing(row -> row.content().version()));
+      groups.add(List.copyOf(openGroup));
+    }
+    pageRowCount += groupRowCount;
+    pageBytes += groupBytes;
+    openGroup.clear();
+    groupRowCount = 0;
+    groupBytes = 0;
+  }
+}

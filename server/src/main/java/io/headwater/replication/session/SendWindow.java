@@ -1,0 +1,143 @@
+package io.headwater.replication.session;
+
+import io.headwater.link.Packet;
+import io.headwater.link.SiteLink;
+import io.headwater.link.Statement;
+import io.headwater.replication.protocol.SessionChannel;
+import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.SessionBudgets;
+import io.headwater.runtime.HeapBudget;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * The sending half of a source's session. It bounds what the sink must hold in memory, and does
+ * nothing once closed.
+ */
+public final class SendWindow {
+  /** Keeps a gigabit link full at 150 ms with a few dozen sessions. */
+  private static final long MAX_STREAM_BYTES = 4 << 20;
+
+  /** Lower, so that the stream has room and waits behind little work at the sink. */
+  private static final long MAX_REPAIR_BYTES = 2 << 20;
+
+  /** A packet whose records are smaller needs no {@link SourceMessage.Reserve}. */
+  private static final long MIN_RESERVED_BYTES = 384 << 10;
+
+  private record SentPacket(
+      long offset, long byteCount, HeapBudget.Account memory, long heapBytes) {}
+
+  private final LeaderContext context;
+  private final SessionChannel channel;
+  private final SessionScope scope;
+  private final HeapBudget.Account streamMemory;
+  private final HeapBudget.Account repairMemory;
+  private final Deque<SentPacket> unconfirmedPackets = new ArrayDeque<>();
+  private long unconfirmedBytes;
+  private long lastSendNanos;
+
+  /**
+   * One packet at a time is timed: the first that was sent after the last timed one's confirmation.
+   */
+  private long timedOffset = -1;
+
+  private long timedSendMillis;
+  private long confirmedSendMillis;
+
+  public SendWindow(LeaderContext context, SessionChannel channel, String sink) {
+    this.context = context;
+    this.channel = channel;
+    this.scope = new SessionScope(context);
+    SessionBudgets budgets = context.site().budgets();
+    streamMemory = scope.openAccount(budgets.getSendBudget(sink, SiteLink.Traffic.STREAM));
+    repairMemory = scope.openAccount(budgets.getSendBudget(sink, SiteLink.Traffic.REPAIR));
+  }
+
+  /** Returns the account to which unconfirmed packets of {@code traffic} are charged. */
+  public HeapBudget.Account getMemory(SiteLink.Traffic traffic) {
+    return traffic == SiteLink.Traffic.STREAM ? streamMemory : repairMemory;
+  }
+
+  /** Call this before sending statements whose results have {@code recordBytes}. */
+  public void announceRecords(long recordBytes) {
+    if (recordBytes >= MIN_RESERVED_BYTES) {
+      sendMessage(new SourceMessage.Reserve(Math.toIntExact(recordBytes)));
+    }
+  }
+
+  public SessionChannel getChannel() {
+    return channel;
+  }
+
+  public SiteLink getLink() {
+    return channel.getLink();
+  }
+
+  public SessionScope getScope() {
+    return scope;
+  }
+
+  public boolean hasCapacity(SiteLink.Traffic traffic) {
+    long maxBytes = traffic == SiteLink.Traffic.STREAM ? MAX_STREAM_BYTES : MAX_REPAIR_BYTES;
+    return !scope.isClosed()
+        && unconfirmedBytes < maxBytes
+        && getLink().hasCapacity(context.getReplica().getPartition(), traffic);
+  }
+
+  public boolean isIdleFor(Duration duration) {
+    return context.hasElapsed(duration, lastSendNanos);
+  }
+
+  /** Sends a small message regardless of capacity, and returns its offset. */
+  public long sendMessage(SourceMessage message) {
+    return scope.isClosed()
+        ? -1
+        : transmitPacket(message, List.of(), SiteLink.Traffic.STREAM).offset();
+  }
+
+  /** Sends a packet regardless of capacity. The session must be open. */
+  public Packet sendPacket(
+      SourceMessage message, List<Statement> statements, SiteLink.Traffic traffic) {
+    Packet packet = transmitPacket(message, statements, traffic);
+    unconfirmedPackets.add(
+        new SentPacket(
+            packet.offset(),
+            packet.estimateBytes(),
+            getMemory(traffic),
+            packet.estimateHeapBytes()));
+    getMemory(traffic).chargeBytes(unconfirmedPackets.getLast().heapBytes);
+    unconfirmedBytes += unconfirmedPackets.getLast().byteCount;
+    return packet;
+  }
+
+  private Packet transmitPacket(
+      SourceMessage message, List<Statement> statements, SiteLink.Traffic traffic) {
+    lastSendNanos = context.getNanoTime();
+    Packet packet = channel.sendPacket(message, statements, traffic);
+    if (timedOffset < 0) {
+      timedOffset = packet.offset();
+      timedSendMillis = context.getClock().getWallTimeMillis();
+    }
+    return packet;
+  }
+
+  /** Returns when a recently confirmed packet was sent, or 0 before the first confirmation. */
+  public long getConfirmedSendMillis() {
+    return confirmedSendMillis;
+  }
+
+  public void confirmPackets(long endOffset) {
+    if (timedOffset >= 0 && timedOffset < endOffset) {
+      timedOffset = -1;
+      confirmedSendMillis = timedSendMillis;
+    }
+    while (!unconfirmedPackets.isEmpty() && unconfirmedPackets.element().offset < endOffset) {
+      SentPacket confirmed = unconfirmedPackets.remove();
+      unconfirmedBytes -= confirmed.byteCount;
+      confirmed.memory.releaseBytes(confirmed.heapBytes);
+    }
+  }
+}

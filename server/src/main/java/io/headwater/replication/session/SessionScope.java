@@ -1,0 +1,88 @@
+package io.headwater.replication.session;
+
+import io.headwater.partition.Leader;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.runtime.HeapBudget;
+import io.headwater.storage.PartitionView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The lifetime of one end of a session. Continuations do not run once it is closed. */
+public final class SessionScope {
+  private final LeaderContext context;
+  private final List<HeapBudget.Account> accounts = new ArrayList<>();
+  private boolean closed;
+  private double readPriority;
+
+  public SessionScope(LeaderContext context) {
+    this.context = context;
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  public void closeScope() {
+    closed = true;
+    accounts.forEach(HeapBudget.Account::closeAccount);
+  }
+
+  /** Returns an account of {@code budget} that is closed with this scope. */
+  public HeapBudget.Account openAccount(HeapBudget budget) {
+    accounts.add(budget.openAccount());
+    return accounts.getLast();
+  }
+
+  /** See {@link LeaderContext#commitState}. */
+  public void commitState(Runnable onApplied) {
+    context.commitState(() -> runIfOpen(onApplied));
+  }
+
+  /** See {@link Leader#execute}. */
+  public void executeTask(Runnable task) {
+    context.leader().execute(() -> runIfOpen(task));
+  }
+
+  /** See {@link ReadAdmission#requestAdmission}. */
+  public void setReadPriority(double priority) {
+    readPriority = priority;
+  }
+
+  /** See {@link ReadAdmission#requestAdmission}. */
+  public void requestReadAdmission(Runnable task) {
+    context
+        .site()
+        .readAdmission()
+        .requestAdmission(context.leader(), readPriority, () -> runIfOpen(task));
+  }
+
+  /** See {@link Leader#readInBackground}. */
+  public <T> void readInBackground(
+      long estimatedBytes, Function<PartitionView, T> work, Consumer<T> continuation) {
+    context
+        .leader()
+        .readInBackground(
+            estimatedBytes, work, result -> runIfOpen(() -> continuation.accept(result)));
+  }
+
+  /** Charges {@code byteCount} to the background rate limit, and runs {@code task} in its turn. */
+  public void awaitRateLimit(long byteCount, Runnable task) {
+    context
+        .getReplica()
+        .getContext()
+        .backgroundExecutor()
+        .submit(
+            () -> {
+              executeTask(task);
+              return byteCount;
+            });
+  }
+
+  private void runIfOpen(Runnable task) {
+    if (!closed) {
+      task.run();
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package io.headwater.replication.state;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.History;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The durable progress of a former source that saves its unreplicated writes. */
+public final class ExportProgress {
+  /** This site's history and its epochs as the source, before it rejoined. */
+  public final History ownHistory;
+
+  public final List<Long> ownEpochs;
+
+  /** The deletes of transactions through this version are saved. */
+  public Version exportedThrough;
+
+  /** The group of each lost transaction by its sequence. Loaded once per Raft term. */
+  public @Nullable Long2LongMap groupIds;
+
+  public ExportProgress(History ownHistory, List<Long> ownEpochs, Version exportedThrough) {
+    this.ownHistory = ownHistory;
+    this.ownEpochs = ownEpochs;
+    this.exportedThrough = exportedThrough;
+  }
+
+  static ExportProgress readFrom(ByteReader reader) {
+    return new ExportProgress(
+        History.readFrom(reader), reader.readList(ByteReader::readLong), Version.readFrom(reader));
+  }
+
+  void writeTo(ByteWriter writer) {
+    ownHistory.writeTo(writer);
+    exportedThrough.writeTo(
+        writer.writeList(ownEpochs, (epoch, output) -> output.writeLong(epoch)));
+  }
+}

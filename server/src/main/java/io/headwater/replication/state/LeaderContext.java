@@ -1,0 +1,92 @@
+package io.headwater.replication.state;
+
+import io.headwater.partition.Leader;
+import io.headwater.partition.PartitionState;
+import io.headwater.partition.Replica;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.EpochClaim;
+import io.headwater.replication.protocol.SessionChannel;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.runtime.Clock;
+import io.headwater.storage.PartitionStore;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** What the replication classes of one partition share during one Raft term. */
+public record LeaderContext(Leader leader, ReplicationState state, ReplicationContext site) {
+  /** Commits the leader's entry together with {@link #state}. */
+  public void commitState(Runnable onApplied) {
+    leader.setReplicationState(state.encodeState());
+    leader.commitEntry(onApplied);
+  }
+
+  public Replica getReplica() {
+    return leader.getReplica();
+  }
+
+  public PartitionStore getStore() {
+    return getReplica().getStore();
+  }
+
+  public PartitionState getAppliedState() {
+    return getReplica().getAppliedState();
+  }
+
+  public ReplicationConfig getConfig() {
+    return site.config().get();
+  }
+
+  public SiteDirective getDirective() {
+    return site.directive().get();
+  }
+
+  /** Returns whether this site is the source of the partition's epoch. */
+  public boolean isSourceSite() {
+    return state.sourceSite.equals(getConfig().siteName());
+  }
+
+  /**
+   * Returns the claim to the partition's epoch, or null at a source whose directive has another
+   * epoch and so does not tell whether a sink follows it.
+   */
+  public @Nullable EpochClaim findClaim() {
+    SiteDirective directive = getDirective();
+    if (isSourceSite() && directive.epoch() != state.epoch) {
+      return null;
+    }
+    return isSourceSite() && directive.ownClaim() != null
+        ? directive.ownClaim()
+        : EpochClaim.createFollowed(state.epoch, state.sourceSite);
+  }
+
+  public void announceClaim(String remoteSite, EpochClaim claim) {
+    createChannel(remoteSite, 0)
+        .sendMessage(new SinkMessage.Announce(state.history.getRootEpoch(), claim));
+  }
+
+  public Clock getClock() {
+    return getReplica().getContext().clock();
+  }
+
+  public long getNanoTime() {
+    return getClock().getNanoTime();
+  }
+
+  public boolean hasElapsed(Duration duration, long sinceNanos) {
+    return getNanoTime() - sinceNanos >= duration.toNanos();
+  }
+
+  public long createRandomId() {
+    return getReplica().getContext().random().nextLong();
+  }
+
+  public SessionChannel createChannel(String remoteSite, long sessionId) {
+    return new SessionChannel(
+        site.links().apply(remoteSite), getReplica().getPartition(), sessionId);
+  }
+
+  /** Returns the position through which this site may lack the tombstone of a deleted key. */
+  public Version getTombstoneHorizon() {
+    return Version.max(state.inheritedHorizon, leader.getState().purgedThrough());
+  }
+}

@@ -1,0 +1,18 @@
+package io.headwater.replication.state;
+
+import io.headwater.config.CatchUp;
+import java.time.Duration;
+
+/**
+ * The replication settings of one partition.
+ *
+ * @param queueMaxBytes the partition's share of {@code replication.queue_max_bytes}
+ * @param tombstoneMaxBytes the partition's share of {@code replication.tombstone_max_bytes}
+ * @param catchUp how a backlog that the queue still holds is sent
+ */
+public record ReplicationConfig(
+    String siteName,
+    long queueMaxBytes,
+    long tombstoneMaxBytes,
+    Duration fullsyncInterval,
+    CatchUp catchUp) {}

@@ -1,0 +1,163 @@
+package io.headwater.replication.state;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.partition.ReplicationStateFormat;
+import io.headwater.record.Epochs;
+import io.headwater.record.RecordHash;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.Coverage;
+import io.headwater.replication.protocol.History;
+import java.util.Map;
+
+/**
+ * The durable replication state of one partition. Its leader changes the fields and then commits
+ * the encoding, which is one version byte, the result of {@link #hasData} and the fields in order.
+ */
+public final class ReplicationState {
+  private static final int FORMAT_VERSION = 2;
+
+  public static final ReplicationStateFormat FORMAT =
+      new ReplicationStateFormat() {
+        @Override
+        public boolean hasData(byte[] state) {
+          return state.length > 0 && (state[0] == 1 ? decodeState(state).hasData() : state[1] != 0);
+        }
+      };
+
+  /**
+   * The highest epoch accepted. It is above that of {@link #history} until its source starts a
+   * stream.
+   */
+  public long epoch = Epochs.NONE;
+
+  public String sourceSite = "";
+  public History history = History.EMPTY;
+  public Coverage coverage = new Coverage();
+
+  /** Whether the partition was created as a source, was restored, or has completed a fullsync. */
+  public boolean seeded;
+
+  /**
+   * Whether a former source was behind one of its sinks, and so may have shown newer records than
+   * it holds.
+   */
+  public boolean entriesLost;
+
+  /**
+   * A time on this site's clock at which all sites followed one source and had all its writes. No
+   * later epoch had begun, so it is what a site knows about its lag when the epoch changes.
+   */
+  public long agreementMillis;
+
+  /** Through this position, tombstones may be missing because another site had purged them. */
+  public Version inheritedHorizon = Version.ZERO;
+
+  /** The restore that is loading or has loaded this partition, or 0. */
+  public long restoreId;
+
+  /**
+   * Whether restored data has yet to be compared with other sites. A source then holds writes until
+   * it has adopted from all reachable sinks; a sink has served no read, so it offers nothing.
+   */
+  public boolean restorePending;
+
+  public final SourceState source = new SourceState();
+  public final SinkState sink = new SinkState();
+  public final TakeoverState takeover = new TakeoverState();
+  public Incidents incidents = new Incidents();
+
+  public static ReplicationState decodeState(byte[] bytes) {
+    ReplicationState state = new ReplicationState();
+    if (bytes.length == 0) {
+      return state;
+    }
+    ByteReader reader = new ByteReader(bytes);
+    int formatVersion = reader.readFormatVersion("replication state", 1, FORMAT_VERSION);
+    if (formatVersion > 1) {
+      var _ = reader.readBoolean();
+      state.entriesLost = reader.readBoolean();
+    }
+    state.epoch = reader.readLong();
+    state.sourceSite = reader.readString();
+    state.history = History.readFrom(reader);
+    state.coverage = Coverage.readFrom(reader);
+    if (formatVersion == 1) {
+      // Its leaves are those of store format 1, whose keys are now spread over all leaves.
+      state.coverage.extendGapToAllLeaves();
+    }
+    state.seeded = reader.readBoolean();
+    state.sink.completeThroughMillis = reader.readVarint();
+    state.inheritedHorizon = Version.readFrom(reader);
+    state.agreementMillis = reader.readVarint();
+    state.sink.runId = reader.readLong();
+    state.sink.resetId = reader.readVarint();
+    state.takeover.ownEpochs.addAll(reader.readList(ByteReader::readLong));
+    state.takeover.unexportedEpochs.addAll(reader.readList(ByteReader::readLong));
+    state.takeover.lastForeignPosition = Version.readFrom(reader);
+    state.takeover.previousSource = reader.readString();
+    state.takeover.lossStartMillis = reader.readVarint();
+    state.takeover.lossEndMillis = reader.readVarint();
+    state.takeover.unfencedSources.addAll(reader.readList(ByteReader::readString));
+    state.takeover.adoptedKeyCount = reader.readVarint();
+    reader
+        .readList(input -> Map.entry(input.readString(), SinkRecord.readFrom(input, formatVersion)))
+        .forEach(sink -> state.source.sinks.put(sink.getKey(), sink.getValue()));
+    state.source.drainRevision = reader.readVarint();
+    // Version 1 omits these two fields if nothing was restored, and has no later field.
+    if (formatVersion > 1 || reader.getRemaining() > 0) {
+      state.restoreId = reader.readLong();
+      state.restorePending = reader.readBoolean();
+    }
+    if (formatVersion > 1) {
+      reader
+          .readList(input -> Map.entry(input.readVarintAsInt(), RecordHash.readFrom(input)))
+          .forEach(group -> state.sink.stagedHashDifferences.put(group.getKey(), group.getValue()));
+      state.source.changeIndex = IndexExtent.readFrom(reader);
+      state.incidents = Incidents.readFrom(reader);
+      state.takeover.exclusiveAdoption = reader.readNullable(AdoptionProgress::readFrom);
+      state.takeover.unreachedSites.addAll(reader.readList(ByteReader::readString));
+      state.takeover.handedOver = reader.readBoolean();
+    }
+    return state;
+  }
+
+  byte[] encodeState() {
+    ByteWriter writer = new ByteWriter(256).writeByte(FORMAT_VERSION);
+    writer.writeBoolean(hasData()).writeBoolean(entriesLost);
+    history.writeTo(writer.writeLong(epoch).writeString(sourceSite));
+    coverage.writeTo(writer);
+    inheritedHorizon.writeTo(writer.writeBoolean(seeded).writeVarint(sink.completeThroughMillis));
+    writer.writeVarint(agreementMillis).writeLong(sink.runId).writeVarint(sink.resetId);
+    writer.writeList(takeover.ownEpochs, (ownEpoch, output) -> output.writeLong(ownEpoch));
+    writer.writeList(takeover.unexportedEpochs, (ownEpoch, output) -> output.writeLong(ownEpoch));
+    takeover.lastForeignPosition.writeTo(writer);
+    writer
+        .writeString(takeover.previousSource)
+        .writeVarint(takeover.lossStartMillis)
+        .writeVarint(takeover.lossEndMillis);
+    writer
+        .writeList(takeover.unfencedSources, (site, output) -> output.writeString(site))
+        .writeVarint(takeover.adoptedKeyCount);
+    writer.writeList(
+        source.sinks.entrySet(),
+        (sink, output) -> sink.getValue().writeTo(output.writeString(sink.getKey())));
+    writer.writeVarint(source.drainRevision);
+    writer.writeLong(restoreId).writeBoolean(restorePending);
+    writer.writeList(
+        sink.stagedHashDifferences.entrySet(),
+        (group, output) -> group.getValue().writeTo(output.writeVarint(group.getKey())));
+    source.changeIndex.writeTo(writer);
+    incidents.writeTo(writer);
+    writer.writeNullable(takeover.exclusiveAdoption, AdoptionProgress::writeTo);
+    writer
+        .writeList(takeover.unreachedSites, (site, output) -> output.writeString(site))
+        .writeBoolean(takeover.handedOver);
+    return writer.toByteArray();
+  }
+
+  /** Returns whether nothing shows that the partition lacks data that clients have seen. */
+  public boolean hasData() {
+    return seeded && !entriesLost && !source.isBehindSink();
+  }
+}

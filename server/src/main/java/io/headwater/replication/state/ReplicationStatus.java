@@ -1,0 +1,104 @@
+package io.headwater.replication.state;
+
+import io.headwater.record.Version;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replication state of one partition, as its leader reports it. Times are milliseconds since
+ * 1970 on this site's clock.
+ *
+ * @param epoch the highest epoch that the partition has accepted
+ * @param position the last change that the partition wrote or received
+ * @param seeded whether the partition has received its data and has not lost it since
+ * @param loadingCause null if the partition answers clients
+ * @param acceptingWrites false at a sink, during a drain once no write is in progress, and while a
+ *     promotion pulls from other sinks
+ * @param upstream at a sink, its state as seen from here; null at the source
+ * @param sinks empty at a sink
+ * @param promotion at a source that took over, the result of that
+ */
+public record ReplicationStatus(
+    long epoch,
+    String sourceSite,
+    Version position,
+    boolean seeded,
+    @Nullable LoadingCause loadingCause,
+    boolean acceptingWrites,
+    long keyCount,
+    long queueBytes,
+    long tombstoneBytes,
+    UnresolvedWrite.Counts unresolvedWrites,
+    @Nullable Progress upstream,
+    List<Sink> sinks,
+    @Nullable Promotion promotion) {
+
+  /** The state of a sink, from best to worst. A site has the worst state of its partitions. */
+  public enum State {
+    STREAMING,
+    FULLSYNC,
+    DISCONNECTED,
+    PAUSED;
+
+    /** Returns the state of a sink that receives data. */
+    public static State selectByGap(boolean hasGap) {
+      return hasGap ? FULLSYNC : STREAMING;
+    }
+  }
+
+  /**
+   * How current a sink is.
+   *
+   * @param cause why the state is not {@code STREAMING}; otherwise empty
+   * @param completeThroughMillis every write acknowledged before this time is in the sink; 0 if
+   *     unknown
+   * @param lagMillis the age of {@code completeThroughMillis}, never understated
+   * @param repairedFraction the share of the key space without a gap, from 0 to 1
+   * @param delayedState if only silence makes {@code state} {@code DISCONNECTED}, the state that
+   *     holds if a full link delays the packets; otherwise null
+   */
+  public record Progress(
+      State state,
+      String cause,
+      long completeThroughMillis,
+      long lagMillis,
+      double repairedFraction,
+      @Nullable State delayedState) {}
+
+  /**
+   * One sink, as the source sees it.
+   *
+   * @param pendingWrites the changes above the sink's complete position, dropped ones included
+   * @param queueBytes the part of the queue that this sink still needs
+   * @param fullsyncCount completed fullsyncs
+   * @param fullsyncKeysSent the keys that those fullsyncs sent
+   */
+  public record Sink(
+      String name,
+      Progress progress,
+      long pendingWrites,
+      long queueBytes,
+      long queueOverflowCount,
+      long fullsyncCount,
+      long fullsyncKeysSent,
+      UnresolvedWrite.Counts unresolvedWrites) {}
+
+  /**
+   * The loss window of a promotion.
+   *
+   * @param completeThroughMillis the window's start if no awaited site was promoted too
+   * @param lossless whether the previous source has handed over all its writes
+   * @param lossStartMillis every write acknowledged before this time is present or superseded
+   * @param lossEndMillis the time of the promotion or, once the old source is fenced, of that
+   * @param awaitedSites sites whose newer records have not been adopted yet
+   */
+  public record Promotion(
+      String previousSource,
+      long completeThroughMillis,
+      long lossStartMillis,
+      long lossEndMillis,
+      boolean sourceFenced,
+      boolean lossless,
+      long adoptedKeyCount,
+      List<String> awaitedSites) {}
+}

@@ -1,0 +1,119 @@
+package io.headwater.replication.state;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.record.Version;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a source partition durably knows about one sink. It may understate the sink's progress. */
+public final class SinkRecord {
+  /**
+   * A stream that the sink may have started, and the last position that it can have reached in it.
+   */
+  record Run(long id, Version end) {
+    /** The end of a run of the current leader. */
+    static final Version OPEN_END = new Version(Long.MAX_VALUE, 0);
+  }
+
+  public Version completePosition = Version.ZERO;
+
+  /** How far the sink has confirmed the stream, or the stream has skipped. */
+  public Version streamPosition = Version.ZERO;
+
+  public long completeThroughMillis;
+
+  /**
+   * Whether the queue lacks changes that the sink needs, and that overflow is counted or was none.
+   */
+  public boolean backlogDropped = true;
+
+  /** Whether the sink may have shown changes that this source has not adopted yet. */
+  public boolean awaitingAdoption;
+
+  /** Whether the sink holds writes of this source that this source has lost. */
+  public boolean aheadOfSource;
+
+  public long overflowCount;
+  public long fullsyncCount;
+  public long fullsyncKeysSent;
+  public long lastFullsyncMillis;
+
+  /**
+   * The last reset of the directive that the sink has carried out, or that predates this source.
+   */
+  public long resetId;
+
+  List<Run> runs = List.of();
+
+  /** The sink's unresolved keys, as of its last acknowledgement. */
+  public long lostWriteCount;
+
+  public long conflictCount;
+
+  /**
+   * False while every delete since this site became the source has left a tombstone that is kept
+   * for the sink's lost writes.
+   */
+  public boolean tombstonesReleased;
+
+  static SinkRecord readFrom(ByteReader reader, int formatVersion) {
+    SinkRecord record = new SinkRecord();
+    record.completePosition = Version.readFrom(reader);
+    record.streamPosition = Version.readFrom(reader);
+    record.completeThroughMillis = reader.readVarint();
+    record.backlogDropped = reader.readBoolean();
+    record.awaitingAdoption = reader.readBoolean();
+    record.aheadOfSource = formatVersion > 1 && reader.readBoolean();
+    record.overflowCount = reader.readVarint();
+    record.fullsyncCount = reader.readVarint();
+    record.fullsyncKeysSent = reader.readVarint();
+    record.lastFullsyncMillis = reader.readVarint();
+    record.resetId = reader.readVarint();
+    record.runs = reader.readList(input -> new Run(input.readLong(), Version.readFrom(input)));
+    if (formatVersion > 1) {
+      record.lostWriteCount = reader.readVarint();
+      record.conflictCount = reader.readVarint();
+      record.tombstonesReleased = reader.readBoolean();
+    }
+    return record;
+  }
+
+  void writeTo(ByteWriter writer) {
+    completePosition.writeTo(writer);
+    streamPosition.writeTo(writer);
+    writer
+        .writeVarint(completeThroughMillis)
+        .writeBoolean(backlogDropped)
+        .writeBoolean(awaitingAdoption)
+        .writeBoolean(aheadOfSource);
+    writer.writeVarint(overflowCount).writeVarint(fullsyncCount).writeVarint(fullsyncKeysSent);
+    writer.writeVarint(lastFullsyncMillis).writeVarint(resetId);
+    writer.writeList(runs, (run, output) -> run.end.writeTo(output.writeLong(run.id)));
+    writer.writeVarint(lostWriteCount).writeVarint(conflictCount).writeBoolean(tombstonesReleased);
+  }
+
+  /** Ends the runs of earlier leaders, which cannot have sent anything after {@code position}. */
+  public void closeRuns(Version position) {
+    runs = runs.stream().map(run -> new Run(run.id, Version.min(run.end, position))).toList();
+  }
+
+  /**
+   * Returns whether this source has every change that a sink received up to {@code position} in run
+   * {@code runId}.
+   */
+  public boolean isKnownPosition(long runId, Version position) {
+    return !position.isAfter(streamPosition)
+        || runs.stream().anyMatch(run -> run.id == runId && !position.isAfter(run.end));
+  }
+
+  /**
+   * Adds run {@code newRunId}, and keeps only the one that the sink stays in if that never starts.
+   */
+  public void beginRun(long currentRunId, long newRunId) {
+    List<Run> kept = new ArrayList<>(runs);
+    kept.removeIf(run -> run.id != currentRunId);
+    kept.add(new Run(newRunId, Run.OPEN_END));
+    runs = kept;
+  }
+}

@@ -1,0 +1,99 @@
+package io.headwater.replication.state;
+
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.History;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The part of {@link ReplicationState} that describes this site's epochs as the source. */
+public final class TakeoverState {
+  /**
+   * The epochs in which this site is or was the source, ascending. Another site's epoch may lie
+   * between two of them. A former source keeps them until it has exported its unreplicated writes;
+   * otherwise a sink has none.
+   */
+  public final List<Long> ownEpochs = new ArrayList<>();
+
+  /**
+   * Earlier {@link #ownEpochs}, of a site that was promoted again before it had finished rejoining.
+   */
+  public final List<Long> unexportedEpochs = new ArrayList<>();
+
+  /** At a current or former source, the last position at which it took another site's change. */
+  public Version lastForeignPosition = Version.ZERO;
+
+  /** At a source that took over, its predecessor and the loss window. */
+  public String previousSource = "";
+
+  public long lossStartMillis;
+
+  public long lossEndMillis;
+
+  /** The sources of earlier epochs that may still accept writes. */
+  public final Set<String> unfencedSources = new TreeSet<>();
+
+  public long adoptedKeyCount;
+
+  /** At the source, set until an {@link ExclusiveAdoption} has finished. */
+  public @Nullable AdoptionProgress exclusiveAdoption;
+
+  /** At the source, the sites that may have had an epoch that it has not heard of. */
+  public final Set<String> unreachedSites = new TreeSet<>();
+
+  /**
+   * Whether this source's epoch began by a switchover, and no site has shown a lost write since.
+   */
+  public boolean handedOver;
+
+  public boolean isOwnEpoch(long candidate) {
+    return ownEpochs.contains(candidate);
+  }
+
+  /**
+   * Returns whether {@code metadata} is a write of this site as a source that {@code sourceHistory}
+   * lacks.
+   */
+  public boolean isLostWrite(KeyMetadata metadata, History sourceHistory) {
+    long originEpoch = metadata.origin().epoch();
+    // A delete that was adopted by absence has the origin of the record that it removed.
+    return metadata.origin().equals(metadata.version())
+        && (isOwnEpoch(originEpoch) || unexportedEpochs.contains(originEpoch))
+        && !sourceHistory.containsVersion(metadata.version());
+  }
+
+  /**
+   * Returns whether {@code sink} may lack a change that this source took from another site. Such a
+   * change can have been acknowledged before the sink's {@code completeThroughMillis}.
+   */
+  public boolean lacksAdoptedChange(SinkRecord sink) {
+    return lastForeignPosition.isAfter(sink.completePosition);
+  }
+
+  /** Returns whether the data at {@code position} may include unexported writes of this site. */
+  public boolean holdsOwnWrites(Version position) {
+    boolean unwritten =
+        isOwnEpoch(position.epoch())
+            && position.sequence() == lastForeignPosition.sequence()
+            && adoptedKeyCount == 0
+            && unexportedEpochs.isEmpty();
+    return !ownEpochs.isEmpty() && !unwritten;
+  }
+
+  /** Makes this site an ordinary sink, which holds no unreplicated write. */
+  public void forgetOwnEpochs() {
+    ownEpochs.clear();
+    unexportedEpochs.clear();
+  }
+
+  /**
+   * Returns the part of {@code horizon}, through which tombstones are missing, that concerns other
+   * sites' deletes. A former source's own deletes are lost writes, which it never offers.
+   */
+  public Version limitToForeignDeletes(Version horizon, Version position) {
+    return isOwnEpoch(position.epoch()) ? Version.min(horizon, lastForeignPosition) : horizon;
+  }
+}

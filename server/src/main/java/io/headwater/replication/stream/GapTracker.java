@@ -1,0 +1,148 @@
+package io.headwater.replication.stream;
+
+import io.headwater.partition.Change;
+import io.headwater.record.Key;
+import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.Coverage;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the source assumes a sink lacks. A key <i>awaits repair</i> if it changed in a skipped part
+ * of the stream and no repair has been sent since. Its further changes are withheld, because the
+ * sink has no base for them and the repair will include them. A wrong assumption costs bytes, never
+ * a wrong answer: only a hash comparison closes a gap.
+ */
+public final class GapTracker {
+  /** Bounds {@link #withheldChanges} to 8 MiB. */
+  private static final int MAX_TRACKED_CHANGES = 1 << 26;
+
+  /** Consecutive slot groups that fullsync repairs together. A skip abandons the range. */
+  public static final class ActiveRange {
+    private final LeafRange leaves;
+    private final Version completePosition;
+    private RangePhase phase;
+
+    private ActiveRange(LeafRange leaves, Version completePosition, RangePhase phase) {
+      this.leaves = leaves;
+      this.completePosition = completePosition;
+      this.phase = phase;
+    }
+
+    public LeafRange getLeaves() {
+      return leaves;
+    }
+
+    /** Returns the position through which the sink has every change of the range. */
+    public Version getCompletePosition() {
+      return completePosition;
+    }
+
+    public RangePhase getPhase() {
+      return phase;
+    }
+
+    public void setPhase(RangePhase newPhase) {
+      phase = newPhase;
+    }
+  }
+
+  private final Coverage coverage;
+
+  /** By slot group. */
+  private final @Nullable ActiveRange[] activeRanges = new ActiveRange[Key.SLOT_GROUP_COUNT];
+
+  /** By the distance of their version from {@link #skippedThrough}. */
+  private BitSet withheldChanges = new BitSet();
+
+  private Version skippedThrough;
+
+  public GapTracker(Coverage coverage, Version start) {
+    this.coverage = coverage;
+    this.skippedThrough = start;
+  }
+
+  public Coverage getCoverage() {
+    return coverage;
+  }
+
+  /** Returns the position after which the stream has passed every change. */
+  public Version getSkippedThrough() {
+    return skippedThrough;
+  }
+
+  void recordSkip(Version from, Version through) {
+    coverage.openGap(LeafRange.ALL, from);
+    skippedThrough = through;
+    Arrays.fill(activeRanges, null);
+    withheldChanges = new BitSet();
+  }
+
+  /** Returns whether {@code slotGroup} has a gap and is in no active range. */
+  public boolean isWaiting(int slotGroup) {
+    return activeRanges[slotGroup] == null
+        && coverage.hasGap(LeafRange.getSlotGroupLeaves(slotGroup).start());
+  }
+
+  public ActiveRange activateRange(LeafRange leaves, Version completePosition, RangePhase phase) {
+    var range = new ActiveRange(leaves, completePosition, phase);
+    Arrays.fill(activeRanges, leaves.getFirstSlotGroup(), leaves.getEndSlotGroup(), range);
+    return range;
+  }
+
+  public boolean isActive(ActiveRange range) {
+    return range.equals(activeRanges[range.leaves.getFirstSlotGroup()]);
+  }
+
+  /** Records that the sink has found {@code range} equal at {@code position}. */
+  public void recordEquality(ActiveRange range, Version position) {
+    coverage.closeGap(range.leaves);
+    if (isActive(range)) {
+      Arrays.fill(
+          activeRanges, range.leaves.getFirstSlotGroup(), range.leaves.getEndSlotGroup(), null);
+    } else {
+      coverage.openGap(range.leaves, position);
+    }
+    if (!coverage.hasGap()) {
+      withheldChanges = new BitSet();
+    }
+  }
+
+  /**
+   * Returns whether {@code key} awaits repair, given that the stream has passed its {@code
+   * version}.
+   */
+  public boolean isAwaitingRepair(Key key, @Nullable Version version) {
+    if (version == null || !coverage.hasGap(key.getLeaf()) || isRepairSent(key)) {
+      return false;
+    }
+    if (!version.isAfter(skippedThrough)) {
+      return version.isAfter(coverage.getCompletePosition(key.getLeaf(), skippedThrough));
+    }
+    long distance = version.sequence() - skippedThrough.sequence();
+    return distance >= MAX_TRACKED_CHANGES || withheldChanges.get((int) distance);
+  }
+
+  /** Returns whether {@code change} must be left out of the stream, and remembers that. */
+  boolean withholdChange(Change change) {
+    long distance = change.version().sequence() - skippedThrough.sequence();
+    if (distance >= MAX_TRACKED_CHANGES || !isAwaitingRepair(change.key(), change.baseVersion())) {
+      return false;
+    }
+    withheldChanges.set((int) distance);
+    return true;
+  }
+
+  /** Once a range's hash is sent, the sink may have closed its gap, and needs all its changes. */
+  private boolean isRepairSent(Key key) {
+    ActiveRange range = activeRanges[key.getSlotGroup()];
+    return range != null
+        && switch (range.phase) {
+          case RangePhase.Repairing repairing ->
+              repairing.lastSentKey() != null && key.compareTo(repairing.lastSentKey()) <= 0;
+          case RangePhase.Comparing _, RangePhase.Sketching _ -> true;
+        };
+  }
+}

@@ -1,0 +1,269 @@
+package io.headwater.replication.stream;
+
+import io.headwater.link.SiteLink;
+import io.headwater.link.Statement;
+import io.headwater.partition.Change;
+import io.headwater.partition.ChangeQueue;
+import io.headwater.record.Key;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.KeyReferences;
+import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.replication.protocol.Statements;
+import io.headwater.replication.session.SendWindow;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.SinkRecord;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a session's real-time stream from the queue, and lets fullsync insert messages at exact
+ * positions.
+ */
+public final class StreamSender {
+  /** Fewer and larger packets cost fewer link bytes and fewer log entries at the sink. */
+  private static final Duration BATCH_INTERVAL = Duration.ofMillis(70);
+
+  private static final int MAX_PACKET_CHANGES = 64;
+
+  /** The sink holds all records that a packet's deltas produce until it has committed them. */
+  private static final int MAX_PACKET_RECORD_BYTES = 256 << 10;
+
+  private static final int MAX_MARKS = 64;
+
+  /**
+   * A stream position at which something must be sent. The stream waits there until that is known.
+   */
+  public final class Insertion {
+    private final Version position;
+    private @Nullable Runnable action;
+
+    private Insertion(Version position) {
+      this.position = position;
+    }
+
+    public Version getPosition() {
+      return position;
+    }
+
+    /** Runs {@code readyAction} when the stream is at this position, which may be now. */
+    public void setAction(Runnable readyAction) {
+      action = readyAction;
+      sendStream(true);
+    }
+  }
+
+  private record PendingMark(Version position, long probeMillis) {}
+
+  private final LeaderContext context;
+  private final SendWindow window;
+  private final GapTracker gaps;
+  private final SinkRecord record;
+  private final QueueBuffer buffer;
+  private final Deque<Insertion> insertions = new ArrayDeque<>();
+  private final Deque<PendingMark> marks = new ArrayDeque<>();
+
+  /** By {@link KeyReferences#getIndex}: whether the sink knows the key of a recent version. */
+  private final BitSet sentVersions = new BitSet();
+
+  private Version sentPosition;
+
+  private long lastBatchNanos;
+  private boolean blocked;
+  private boolean sending;
+
+  public StreamSender(
+      LeaderContext context, SendWindow window, GapTracker gaps, SinkRecord record, Version start) {
+    this.context = context;
+    this.window = window;
+    this.gaps = gaps;
+    this.record = record;
+    this.sentPosition = start;
+    this.buffer = new QueueBuffer(context, window, record, start, this::resumeStream);
+    record.streamPosition = start;
+    record.backlogDropped = false;
+    this.lastBatchNanos = context.getNanoTime() - BATCH_INTERVAL.toNanos();
+  }
+
+  public GapTracker getGaps() {
+    return gaps;
+  }
+
+  public QueueBuffer getBuffer() {
+    return buffer;
+  }
+
+  /**
+   * Reserves the applied position. The caller reads the state that it will send in the same task.
+   */
+  public Insertion reserveInsertion() {
+    insertions.add(new Insertion(context.getAppliedState().position()));
+    return insertions.getLast();
+  }
+
+  public void addMark(Version position, long probeMillis) {
+    if (marks.size() == MAX_MARKS) {
+      marks.removeLast();
+    }
+    marks.add(new PendingMark(position, probeMillis));
+  }
+
+  /**
+   * Notes that the sink got {@code version} of {@code key} in a repair, so later changes can refer
+   * to it.
+   */
+  public void recordRepair(Key key, Version version) {
+    if (KeyReferences.isReferable(key, version, sentPosition)) {
+      sentVersions.set(KeyReferences.getIndex(version));
+    }
+  }
+
+  /** Continues a stream that stopped for lack of capacity or of rows. */
+  public void resumeStream() {
+    if (blocked) {
+      sendStream(true);
+    }
+  }
+
+  /** Sends what capacity allows. Unless {@code urgent}, it does so only once per batch interval. */
+  public void sendStream(boolean urgent) {
+    boolean batchDue = context.hasElapsed(BATCH_INTERVAL, lastBatchNanos);
+    if (sending || !(urgent || blocked || batchDue)) {
+      return;
+    }
+    sending = true;
+    blocked = false;
+    if (batchDue) {
+      lastBatchNanos = context.getNanoTime();
+    }
+    while (!window.getScope().isClosed() && sendNext()) {}
+    if (!window.getScope().isClosed()
+        && !marks.isEmpty()
+        && !marks.element().position.isAfter(sentPosition)) {
+      window.sendMessage(new SourceMessage.Stream(0, OptionalInt.empty(), takeMark(), false));
+    }
+    sending = false;
+  }
+
+  /** Takes one step, and returns whether another may follow. */
+  private boolean sendNext() {
+    Insertion insertion = insertions.peek();
+    Version limit = insertion != null ? insertion.position : context.getAppliedState().position();
+    if (limit.equals(sentPosition)) {
+      if (insertion == null || insertion.action == null) {
+        return false;
+      }
+      insertions.remove();
+      insertion.action.run();
+      return true;
+    }
+    buffer.requestRows();
+    if (buffer.isEmpty() && !buffer.isReading()) {
+      skipStream(limit);
+    } else if (!buffer.isEmpty() && window.hasCapacity(SiteLink.Traffic.STREAM)) {
+      sendChanges(limit);
+    } else {
+      blocked = true;
+    }
+    return !blocked;
+  }
+
+  private void skipStream(Version position) {
+    gaps.recordSkip(sentPosition, position);
+    window.sendMessage(new SourceMessage.Skip(position));
+    sentVersions.clear();
+    sentPosition = position;
+    buffer.skipRows(position);
+    record.streamPosition = position;
+    record.backlogDropped = context.leader().getState().queueStart().position().isAfter(position);
+  }
+
+  private void sendChanges(Version limit) {
+    boolean hasGap = gaps.getCoverage().hasGap();
+    long firstSequence = sentPosition.sequence();
+    List<Statement> statements = new ArrayList<>();
+    int checksum = 0;
+    long recordBytes = 0;
+    long rowBytes = 0;
+    while (!buffer.isEmpty()
+        && limit.isAfter(sentPosition)
+        && statements.size() < MAX_PACKET_CHANGES
+        && recordBytes < MAX_PACKET_RECORD_BYTES) {
+      ChangeQueue.Row row = buffer.removeRow();
+      rowBytes += row.byteCount();
+      sentPosition = row.getEndPosition();
+      for (Change change : row.changes()) {
+        boolean withheld = hasGap && gaps.withholdChange(change);
+        if (!withheld) {
+          statements.add(createStatement(change, hasGap).withTransactional(change.transactional()));
+          recordBytes += change.recordBytes();
+          checksum = SourceMessage.Stream.extendChecksum(checksum, change.key(), change.checksum());
+        }
+        sentVersions.set(
+            KeyReferences.getIndex(change.version()),
+            !withheld
+                && KeyReferences.isReferable(change.key(), change.version(), change.version()));
+      }
+    }
+    SourceMessage message =
+        new SourceMessage.Stream(
+            sentPosition.sequence() - firstSequence,
+            hasGap ? OptionalInt.empty() : OptionalInt.of(checksum),
+            takeMark(),
+            buffer.recordSentRows(sentPosition, rowBytes));
+    window.announceRecords(recordBytes);
+    window.sendPacket(message, statements, SiteLink.Traffic.STREAM);
+    buffer.releaseRemovedRows();
+  }
+
+  /** With a gap, the sink must be able to accept or reject each statement by itself. */
+  private Statement createStatement(Change change, boolean hasGap) {
+    Version base = change.baseVersion();
+    boolean referable =
+        base != null
+            && KeyReferences.isReferable(change.key(), base, change.version())
+            && sentVersions.get(KeyReferences.getIndex(base));
+    Key key = referable ? null : change.key();
+    OptionalInt checksum = hasGap ? OptionalInt.of(change.checksum()) : OptionalInt.empty();
+    if (change.kind() == Change.Kind.DELTA) {
+      return new Statement(
+          Statement.Kind.DELTA,
+          key,
+          change.version(),
+          change.origin(),
+          referable || hasGap ? base : null,
+          checksum,
+          change.payload());
+    }
+    return Statements.createWhole(
+        key,
+        change.version(),
+        change.origin(),
+        referable || hasGap ? base : null,
+        checksum,
+        change.kind() == Change.Kind.PUT ? change.payload() : null);
+  }
+
+  /** Returns the newest mark that the stream has reached, or null. */
+  private SourceMessage.@Nullable Mark takeMark() {
+    PendingMark reached = null;
+    while (!marks.isEmpty() && !marks.element().position.isAfter(sentPosition)) {
+      reached = marks.remove();
+    }
+    if (reached == null) {
+      return null;
+    }
+    Version confirmed = Version.min(context.getAppliedState().confirmedPosition(), sentPosition);
+    return new SourceMessage.Mark(
+        reached.probeMillis,
+        confirmed.epoch() == sentPosition.epoch()
+            ? sentPosition.sequence() - confirmed.sequence() + 1
+            : 0,
+        Math.max(0, context.getClock().getWallTimeMillis() - context.state().agreementMillis));
+  }
+}

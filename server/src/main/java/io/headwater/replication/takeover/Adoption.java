@@ -1,0 +1,195 @@
+package io.headwater.replication.takeover;
+
+import io.headwater.link.Statement;
+import io.headwater.record.Key;
+import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
+import io.headwater.replication.fullsync.Fullsync;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.replication.protocol.Statements;
+import io.headwater.replication.session.SendWindow;
+import io.headwater.replication.session.SessionOwner;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.takeover.AdoptionRule.Decision;
+import io.headwater.replication.takeover.AdoptionRule.Outcome;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes over the changes of earlier epochs that a sink has shown and this source lacks, so that no
+ * read at that sink goes back. A change that no transaction can link to another key is adopted on
+ * arrival. The others wait in the {@link OfferTable} until their slot group is complete.
+ */
+public final class Adoption {
+  /**
+   * Bounds the deletes of one entry, since a part of an offer can span any number of local keys.
+   */
+  private static final int MAX_UNLISTED_BYTES = 512 << 10;
+
+  private final LeaderContext context;
+  private final SessionOwner sink;
+  private final SendWindow window;
+  private final SinkMessage.Hello hello;
+  private final Runnable onFinished;
+  private final OfferTable table;
+  private @Nullable OfferPublisher publisher;
+  private long firstHash;
+  private boolean absenceAccepted;
+  private @Nullable Key undecidableKey;
+
+  public Adoption(
+      LeaderContext context,
+      SessionOwner sink,
+      SendWindow window,
+      SinkMessage.Hello hello,
+      Runnable onFinished) {
+    this.context = context;
+    this.sink = sink;
+    this.window = window;
+    this.hello = hello;
+    this.onFinished = onFinished;
+    this.table = new OfferTable(context, sink.getName());
+    window.sendMessage(new SourceMessage.Pull(firstHash));
+  }
+
+  public void receiveOffer(SinkMessage.Offer offer, List<Statement> statements) {
+    if (closeIfDraining()) {
+      return;
+    }
+    List<Key> keys = Statements.getKeys(statements);
+    statements.forEach(Statements::getWholeRecord);
+    var rule =
+        new AdoptionRule(hello.history(), hello.tombstoneHorizon(), offer.keyHashes() != null);
+    if (publisher == null) {
+      table.clearRows();
+      publisher =
+          new OfferPublisher(
+              context, rule.createProgress(sink.getName()), false, this::commitEntry);
+    }
+    context.leader().prefetchKeys(keys);
+    for (int index = 0; index < statements.size(); index++) {
+      Statement statement = statements.get(index);
+      var change =
+          new OfferedChange(
+              keys.get(index),
+              statement.version(),
+              statement.origin(),
+              Statements.getWholeRecord(statement),
+              offer.lostWrites().get(index));
+      receiveChange(rule, change, statement.transactional());
+    }
+    firstHash =
+        offer.keyHashes() == null
+            ? offer.nextHash()
+            : receiveUnlistedKeys(rule, new LongOpenHashSet(offer.keyHashes()), offer.nextHash());
+    OfferPublisher current = publisher;
+    commitEntry(
+        () -> current.publishSlots(countCompleteSlotGroups(), () -> continueAdoption(current)));
+  }
+
+  private int countCompleteSlotGroups() {
+    return firstHash == 0
+        ? Key.SLOT_GROUP_COUNT
+        : Key.getLeaf(firstHash) * Key.SLOT_GROUP_COUNT / Key.LEAF_COUNT;
+  }
+
+  private void receiveChange(AdoptionRule rule, OfferedChange change, boolean marked) {
+    Decision decision = rule.decideChange(context, change);
+    absenceAccepted |= decision.isAdopted() && change.origin().equals(Version.ZERO);
+    if (decision.outcome() == Outcome.UNDECIDABLE && !change.lost()) {
+      undecidableKey = change.key();
+    }
+    if (marked
+        ? decision.outcome() != Outcome.KNOWN
+        : decision.isAdopted() && decision.concurrent()) {
+      table.addChange(change);
+    } else if (decision.isAdopted()) {
+      AdoptedKeys.writeChange(context, change, decision.origin(), false);
+    }
+  }
+
+  /**
+   * Treats each local key of the offered part that the sink lacks as absent at the sink's complete
+   * position. A transaction may have deleted it.
+   *
+   * @return the hash at which the next pull starts, or 0 after the last key
+   */
+  private long receiveUnlistedKeys(AdoptionRule rule, LongSet sinkKeyHashes, long endHash) {
+    List<Key> unlistedKeys = new ArrayList<>();
+    long[] byteCount = {0};
+    long[] nextHash = {endHash};
+    context
+        .getStore()
+        .scanMetadata(
+            new LeafRange(Key.getLeaf(firstHash), Key.LEAF_COUNT),
+            (key, _) -> {
+              long hash = key.getHash();
+              if (Long.compareUnsigned(hash, endHash - 1) > 0) {
+                return false;
+              }
+              if (byteCount[0] >= MAX_UNLISTED_BYTES && hash != unlistedKeys.getLast().getHash()) {
+                nextHash[0] = hash;
+                return false;
+              }
+              if (Long.compareUnsigned(hash, firstHash) >= 0 && !sinkKeyHashes.contains(hash)) {
+                unlistedKeys.add(key);
+                byteCount[0] += key.getBytes().length + Fullsync.METADATA_BYTES_PER_KEY;
+              }
+              return true;
+            });
+    for (Key key : unlistedKeys) {
+      Version position = hello.coverage().getCompletePosition(key.getLeaf(), hello.position());
+      receiveChange(rule, new OfferedChange(key, position, Version.ZERO, null, false), true);
+    }
+    return nextHash[0];
+  }
+
+  private void continueAdoption(OfferPublisher current) {
+    Key refusedKey = undecidableKey != null ? undecidableKey : current.getUndecidableKey();
+    ReplicationState state = context.state();
+    if (refusedKey == null && firstHash != 0) {
+      window.sendMessage(new SourceMessage.Pull(firstHash));
+    } else if (refusedKey == null && current.hasSkippedLargeSlot()) {
+      // That ends this session. The next one finds nothing to adopt.
+      state.takeover.exclusiveAdoption = current.getProgress();
+    } else {
+      // What was adopted before a refusal stays, and so does the doubt about its purged deletes.
+      if (refusedKey == null || absenceAccepted) {
+        state.inheritedHorizon = Version.max(state.inheritedHorizon, hello.tombstoneHorizon());
+      }
+      commitEntry(refusedKey == null ? onFinished : () -> refuseSink(refusedKey));
+    }
+  }
+
+  private void refuseSink(Key key) {
+    sink.refuseSession(
+        "tombstones were purged beyond replication.tombstone_max_bytes or by a reset, so it may have shown a newer state of key "
+            + key
+            + "; discard its data with `sink reset`");
+  }
+
+  private void commitEntry(Runnable continuation) {
+    window
+        .getScope()
+        .commitState(
+            () -> {
+              if (!closeIfDraining()) {
+                continuation.run();
+              }
+            });
+  }
+
+  /** A switchover needs the position to stand still. The next source adopts instead. */
+  private boolean closeIfDraining() {
+    boolean draining = context.getDirective().draining();
+    if (draining) {
+      sink.closeSession();
+    }
+    return draining;
+  }
+}

@@ -1,0 +1,99 @@
+package io.headwater.replication.takeover;
+
+import io.headwater.record.Epochs;
+import io.headwater.replication.protocol.EpochClaim;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.session.SessionOwner;
+import io.headwater.replication.state.LeaderContext;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a partition out of an epoch that no site follows until the site's metadata has accepted it,
+ * so that all partitions of a site choose the same source.
+ */
+public final class ClaimGate {
+  private static final Duration SUBMIT_INTERVAL = Duration.ofMillis(200);
+
+  /** The sender of an {@code Open} has started another session by then. */
+  private static final Duration DEFERRAL_TIMEOUT = SessionOwner.MAX_OPEN_TIMEOUT;
+
+  private record DeferredOpen(EpochClaim claim, long receiveNanos, Runnable retry) {}
+
+  private final LeaderContext context;
+  private @Nullable DeferredOpen deferred;
+  private long lastSubmitNanos;
+
+  public ClaimGate(LeaderContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Returns whether the partition may enter the higher epoch of {@code claim} now. Otherwise the
+   * control plane decides, and the directive brings the result.
+   */
+  public boolean admitClaim(EpochClaim claim) {
+    if (claim.isFollowed()
+        || claim.epoch() == context.getDirective().epoch()
+        || (claim.sourceSite().equals(context.state().sourceSite)
+            && claim.sourceSite().equals(context.getDirective().sourceSite()))) {
+      return true;
+    }
+    submitClaim(claim);
+    return false;
+  }
+
+  /** Returns the reply of a sink that will never accept {@code claim}, or null. */
+  public SinkMessage.@Nullable Refuse findRefusal(EpochClaim claim) {
+    EpochClaim current = context.findClaim();
+    if (current == null || context.isSourceSite() || !current.hasLaterBase(claim)) {
+      return null;
+    }
+    return new SinkMessage.Refuse(
+        ("it follows %1$s in epoch %2$s, which this site's promotion has missed; this site becomes"
+                + " a sink when %1$s is reachable. If %1$s is lost, promote %3$s, or run"
+                + " `promote --force --above-epoch %4$d` here")
+            .formatted(
+                current.sourceSite(),
+                Epochs.formatEpoch(current.epoch()),
+                context.getConfig().siteName(),
+                Epochs.getNumber(current.epoch())),
+        Epochs.NONE);
+  }
+
+  /** Runs {@code retry} once the directive has the epoch of {@code claim} or a higher one. */
+  public void deferOpen(EpochClaim claim, Runnable retry) {
+    deferred = new DeferredOpen(claim, context.getNanoTime(), retry);
+  }
+
+  public void discardDeferredOpen() {
+    deferred = null;
+  }
+
+  public void runTick() {
+    DeferredOpen open = deferred;
+    if (open == null) {
+      return;
+    }
+    if (context.getDirective().epoch() >= open.claim.epoch()) {
+      deferred = null;
+      open.retry.run();
+    } else if (context.hasElapsed(DEFERRAL_TIMEOUT, open.receiveNanos)) {
+      deferred = null;
+    } else if (open.claim.epoch() > context.state().epoch
+        && context.hasElapsed(SUBMIT_INTERVAL, lastSubmitNanos)) {
+      submitClaim(open.claim);
+    }
+  }
+
+  private void submitClaim(EpochClaim claim) {
+    lastSubmitNanos = context.getNanoTime();
+    context.site().claimListener().accept(claim);
+    String source = context.state().sourceSite;
+    // The claim's site may have no link to this sink's source, which alone can raise the epoch.
+    if (context.getDirective().findRemoteSite(source) != null
+        && !source.equals(claim.sourceSite())) {
+      context.announceClaim(source, claim);
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package io.headwater.replication.takeover;
+
+import io.headwater.partition.PartitionState;
+import io.headwater.partition.Role;
+import io.headwater.record.Epochs;
+import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
+import io.headwater.replication.lostwrites.MissedRemovals;
+import io.headwater.replication.state.ChangeIndex;
+import io.headwater.replication.state.IndexExtent;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.SinkRecord;
+import io.headwater.replication.state.SiteDirective;
+import io.headwater.replication.stream.StagingArea;
+import java.util.Set;
+
+/** The changes of a partition's durable state when it accepts a higher epoch. */
+public final class EpochTransitions {
+  private EpochTransitions() {}
+
+  /**
+   * Changes the evaluated state; the caller commits it.
+   *
+   * @param clockStepMillis how far the wall clock has been set back since the partition was last
+   *     complete. A loss window spans the readings from before and after that step.
+   */
+  public static void changeEpoch(
+      LeaderContext context, long epoch, String sourceSite, long clockStepMillis) {
+    StagingArea.discardChanges(context);
+    ChangeIndex.restartIndex(context, IndexExtent.EMPTY.end());
+    ReplicationState state = context.state();
+    state.sink.completeThroughMillis =
+        LossWindows.subtractClockStep(state.sink.completeThroughMillis, clockStepMillis);
+    state.agreementMillis = LossWindows.subtractClockStep(state.agreementMillis, clockStepMillis);
+    boolean promoted = sourceSite.equals(context.getConfig().siteName());
+    boolean passesUnknownEpoch = passesUnknownEpoch(context, epoch, promoted);
+    if (promoted) {
+      becomeSource(context, epoch, passesUnknownEpoch);
+      state.takeover.lossEndMillis += clockStepMillis;
+    } else if (context.leader().getState().role() == Role.SOURCE) {
+      fenceSource(context, sourceSite);
+    } else {
+      // The new source may have acknowledged writes while this site still followed the old one.
+      state.sink.completeThroughMillis =
+          Math.min(state.sink.completeThroughMillis, state.agreementMillis);
+    }
+    state.source.drainRevision = 0;
+    Set<String> unfencedSources = state.takeover.unfencedSources;
+    unfencedSources.add(state.sourceSite);
+    if (passesUnknownEpoch) {
+      context.getDirective().remoteSites().forEach(site -> unfencedSources.add(site.name()));
+    }
+    unfencedSources.removeIf(site -> context.getDirective().findRemoteSite(site) == null);
+    state.epoch = epoch;
+    state.sourceSite = sourceSite;
+  }
+
+  /**
+   * Returns whether {@code epoch} shows that an epoch exists that this partition has not accepted:
+   * its number skips one, or an operator has promoted the current source. Any other site may be the
+   * source of that epoch. A restore's window starts at its backup instead.
+   */
+  private static boolean passesUnknownEpoch(LeaderContext context, long epoch, boolean promoted) {
+    ReplicationState state = context.state();
+    // A reset raises the epoch and keeps its identifier.
+    if (state.history.isEmpty()
+        || state.restorePending
+        || Epochs.hasSameIdentifier(epoch, state.epoch)) {
+      return false;
+    }
+    return Epochs.getNumber(epoch) > Epochs.getNumber(state.epoch) + 1
+        || (promoted && context.leader().getState().role() == Role.SOURCE);
+  }
+
+  private static void becomeSource(LeaderContext context, long epoch, boolean passesUnknownEpoch) {
+    ReplicationState state = context.state();
+    PartitionState partition = context.leader().getState();
+    long nowMillis = context.getClock().getWallTimeMillis();
+    boolean takesOver = partition.role() != Role.SOURCE && !state.history.isEmpty();
+    if (state.history.isEmpty()) {
+      state.agreementMillis = nowMillis;
+    }
+    state.history =
+        state.history.createBranch(
+            epoch, state.coverage.getCompletePosition(partition.position()), nowMillis);
+    state.coverage.closeGap(LeafRange.ALL);
+    state.seeded = true;
+    if (partition.role() != Role.SOURCE) {
+      state.incidents.closeCurrentIncident();
+      state.takeover.unexportedEpochs.addAll(state.takeover.ownEpochs);
+      state.takeover.lastForeignPosition = partition.position();
+      state.takeover.ownEpochs.clear();
+      state.takeover.adoptedKeyCount = 0;
+    }
+    state.takeover.ownEpochs.add(epoch);
+    if (takesOver) {
+      LossWindows.openWindow(state, state.sourceSite, state.sink.completeThroughMillis, nowMillis);
+      for (SiteDirective.RemoteSite site : context.getDirective().remoteSites()) {
+        SinkRecord record = new SinkRecord();
+        record.resetId = site.resetId();
+        record.completeThroughMillis =
+            Math.min(state.sink.completeThroughMillis, state.agreementMillis);
+        state.source.sinks.put(site.name(), record);
+      }
+    } else if (state.takeover.previousSource.isEmpty() && Epochs.getNumber(epoch) > 1) {
+      LossWindows.openWindow(state, context.getConfig().siteName(), nowMillis, nowMillis);
+    }
+    if (passesUnknownEpoch) {
+      // The unknown epoch began after all sites last followed one source.
+      long startMillis = takesOver ? state.takeover.lossStartMillis : nowMillis;
+      LossWindows.openWindow(
+          state,
+          state.takeover.previousSource,
+          Math.min(startMillis, state.agreementMillis),
+          nowMillis);
+    }
+    SiteDirective directive = context.getDirective();
+    boolean selfPromoted = directive.epoch() == epoch && directive.ownClaim() != null;
+    state.takeover.handedOver =
+        takesOver && !selfPromoted && !passesUnknownEpoch && !state.restorePending;
+    if (!state.restorePending) {
+      state.takeover.unreachedSites.addAll(state.source.sinks.keySet());
+      // The predecessor can have started another epoch only after the window's start.
+      state.takeover.unreachedSites.remove(state.sourceSite);
+    }
+    for (SinkRecord record : state.source.sinks.values()) {
+      // A source that raises its epoch may pass that of another site, which its sinks have
+      // followed.
+      record.awaitingAdoption = true;
+      record.backlogDropped = true;
+      record.closeRuns(partition.position());
+      if (state.takeover.lacksAdoptedChange(record)) {
+        record.completeThroughMillis =
+            Math.min(record.completeThroughMillis, state.agreementMillis);
+      }
+    }
+    PartitionState promoted =
+        partition.withRole(Role.SOURCE, new Version(epoch, partition.position().sequence()));
+    context.leader().setState(promoted.withRetention(promoted.queueStart(), Version.ZERO));
+  }
+
+  private static void fenceSource(LeaderContext context, String newSource) {
+    ReplicationState state = context.state();
+    PartitionState partition = context.leader().getState();
+    SinkRecord successor = state.source.sinks.get(newSource);
+    boolean lossless = successor != null && successor.completePosition.equals(partition.position());
+    state.sink.completeThroughMillis = state.agreementMillis;
+    if (lossless) {
+      // It keeps serving reads, so if a third site takes over, it must offer its writes like any
+      // sink.
+      state.takeover.forgetOwnEpochs();
+    }
+    state.source.sinks.keySet().forEach(sink -> new OfferTable(context, sink).clearRows());
+    state.entriesLost |= state.source.isBehindSink();
+    state.source.sinks.clear();
+    MissedRemovals.releaseRows(context);
+    state.takeover.unreachedSites.clear();
+    state.takeover.previousSource = "";
+    context
+        .leader()
+        .setState(
+            lossless
+                ? partition.withRole(Role.SINK, partition.position())
+                : partition.beginRejoining());
+  }
+}

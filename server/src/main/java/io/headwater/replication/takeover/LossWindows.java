@@ -1,0 +1,100 @@
+package io.headwater.replication.takeover;
+
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.ReplicationStatus.Promotion;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maintains and reports the loss window of a partition. Any site that the source has not reached in
+ * its epoch may have been promoted too, at the earliest at {@link
+ * ReplicationState#agreementMillis}. The window includes that period until the site has answered.
+ */
+public final class LossWindows {
+  private LossWindows() {}
+
+  static void openWindow(
+      ReplicationState state, String previousSource, long startMillis, long endMillis) {
+    state.takeover.previousSource = previousSource;
+    state.takeover.lossStartMillis = startMillis;
+    state.takeover.lossEndMillis = Math.max(startMillis, endMillis);
+  }
+
+  /** {@code site} has accepted this source's epoch, so it acknowledges no further write. */
+  public static void recordHello(LeaderContext context, String site, SinkMessage.Hello hello) {
+    ReplicationState state = context.state();
+    boolean hadUnknownEpoch =
+        state.takeover.unreachedSites.remove(site)
+            && !state.history.containsEpoch(hello.history().getLastEpoch());
+    if (hadUnknownEpoch) {
+      state.takeover.lossStartMillis =
+          Math.min(state.takeover.lossStartMillis, state.agreementMillis);
+    }
+    if (state.takeover.unfencedSources.remove(site) || hadUnknownEpoch) {
+      state.takeover.lossEndMillis =
+          Math.max(state.takeover.lossEndMillis, context.getClock().getWallTimeMillis());
+      state.takeover.handedOver &= state.history.containsVersion(hello.position());
+    }
+  }
+
+  public static @Nullable Promotion describePromotion(ReplicationState state) {
+    if (state.takeover.previousSource.isEmpty()) {
+      return null;
+    }
+    boolean allReached =
+        state.takeover.unreachedSites.stream().noneMatch(state.source.sinks::containsKey);
+    boolean fenced = allReached && state.takeover.unfencedSources.isEmpty();
+    boolean lossless =
+        state.takeover.handedOver
+            && !state.takeover.unfencedSources.contains(state.takeover.previousSource);
+    return new Promotion(
+        state.takeover.previousSource,
+        state.takeover.lossStartMillis,
+        allReached
+            ? state.takeover.lossStartMillis
+            : Math.min(state.takeover.lossStartMillis, state.agreementMillis),
+        state.takeover.lossEndMillis,
+        fenced,
+        lossless,
+        state.takeover.adoptedKeyCount,
+        state.source.sinks.entrySet().stream()
+            .filter(sink -> sink.getValue().awaitingAdoption)
+            .map(Map.Entry::getKey)
+            .toList());
+  }
+
+  /**
+   * Returns the window of a promotion that starts now and reaches no other site. This leader would
+   * take it from its evaluated state, and its successor from {@code durable}.
+   *
+   * @param clockStepMillis see {@link Watermark#getBackwardStepMillis}
+   */
+  public static Promotion forecastPromotion(
+      LeaderContext context, ReplicationState durable, long clockStepMillis) {
+    ReplicationState state = context.state();
+    long nowMillis = context.getClock().getWallTimeMillis();
+    long completeThroughMillis =
+        context.isSourceSite()
+            ? nowMillis
+            : Math.min(state.sink.completeThroughMillis, durable.sink.completeThroughMillis);
+    long startMillis =
+        Math.min(completeThroughMillis, Math.min(state.agreementMillis, durable.agreementMillis));
+    return new Promotion(
+        state.sourceSite,
+        subtractClockStep(completeThroughMillis, clockStepMillis),
+        subtractClockStep(startMillis, clockStepMillis),
+        Math.max(completeThroughMillis, nowMillis + clockStepMillis),
+        /* sourceFenced= */ false,
+        /* lossless= */ false,
+        0,
+        List.of());
+  }
+
+  /** Converts {@code wallMillis} from before a backward step of the clock. 0 stays unknown. */
+  static long subtractClockStep(long wallMillis, long clockStepMillis) {
+    return Math.max(0, wallMillis - clockStepMillis);
+  }
+}

@@ -1,0 +1,197 @@
+package io.headwater.replication.takeover;
+
+import io.headwater.record.Key;
+import io.headwater.replication.lostwrites.UnresolvedWriteTable;
+import io.headwater.replication.state.AdoptionProgress;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.UnresolvedWrite;
+import io.headwater.replication.takeover.AdoptionRule.Decision;
+import io.headwater.replication.takeover.AdoptionRule.Outcome;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adopts the changes of an {@link OfferTable} slot by slot, so that transactions stay whole. If it
+ * adopts some of a slot's changes while the source has a concurrent change of any of their keys, it
+ * stores all of them as one conflict.
+ *
+ * <p>A slot that fits one page is decided and written in one task and one log entry. A larger one
+ * is left for an {@link ExclusiveAdoption}, unless no reader would notice its changes.
+ */
+final class OfferPublisher {
+  private static final long MAX_BYTES_PER_TASK = 512 << 10;
+
+  /** What the pages of a slot have shown before any is written. */
+  private static final class Assessment {
+    private final @Nullable Key startCursor;
+    private int pageCount;
+    private boolean visible;
+    private boolean concurrent;
+    private @Nullable Key undecidableKey;
+
+    Assessment(@Nullable Key startCursor) {
+      this.startCursor = startCursor;
+    }
+  }
+
+  private final LeaderContext context;
+  private final AdoptionProgress progress;
+  private final AdoptionRule rule;
+  private final OfferTable table;
+  private final boolean exclusive;
+  private final Consumer<Runnable> committer;
+  private @Nullable Key cursor;
+  private @Nullable Assessment assessment;
+  private @Nullable Key undecidableKey;
+  private boolean largeSlotSkipped;
+
+  /**
+   * @param exclusive whether the partition serves no client and no sink meanwhile
+   * @param committer commits the entry with the replication state, and then runs its argument
+   */
+  OfferPublisher(
+      LeaderContext context,
+      AdoptionProgress progress,
+      boolean exclusive,
+      Consumer<Runnable> committer) {
+    this.context = context;
+    this.progress = progress;
+    this.rule = new AdoptionRule(progress);
+    this.table = new OfferTable(context, progress.sinkName);
+    this.exclusive = exclusive;
+    this.committer = committer;
+  }
+
+  AdoptionProgress getProgress() {
+    return progress;
+  }
+
+  /** Returns a key whose slot was skipped because it is {@link Outcome#UNDECIDABLE}, or null. */
+  @Nullable Key getUndecidableKey() {
+    return undecidableKey;
+  }
+
+  boolean hasSkippedLargeSlot() {
+    return largeSlotSkipped;
+  }
+
+  /** Publishes the slot groups below {@code endSlotGroup}, all of whose rows must be applied. */
+  void publishSlots(int endSlotGroup, Runnable onPublished) {
+    long byteCount = 0;
+    while (byteCount < MAX_BYTES_PER_TASK) {
+      OfferTable.Page page = table.readPage(cursor, endSlotGroup);
+      if (page == null) {
+        break;
+      }
+      byteCount += page.byteCount();
+      if (page.slot() == progress.slot) {
+        writePage(page);
+      } else {
+        assessPage(page);
+      }
+    }
+    if (byteCount == 0) {
+      onPublished.run();
+    } else {
+      committer.accept(() -> publishSlots(endSlotGroup, onPublished));
+    }
+  }
+
+  private void assessPage(OfferTable.Page page) {
+    Assessment slot = assessment == null ? new Assessment(cursor) : assessment;
+    assessment = page.endsSlot() ? null : slot;
+    cursor = page.changes().getLast().key();
+    slot.pageCount++;
+    decideChanges(
+        page,
+        (change, decision) -> {
+          slot.visible |= isVisible(change, decision);
+          slot.concurrent |= decision.concurrent();
+          if (decision.outcome() == Outcome.UNDECIDABLE) {
+            slot.undecidableKey = change.key();
+          }
+        });
+    if (!page.endsSlot()) {
+      return;
+    }
+    if (slot.visible && slot.undecidableKey != null) {
+      undecidableKey = slot.undecidableKey;
+      return;
+    }
+    if (slot.pageCount > 1 && slot.visible && !exclusive) {
+      largeSlotSkipped = true;
+      return;
+    }
+    progress.slot = page.slot();
+    progress.visible = slot.visible;
+    progress.conflictId =
+        isConflict(slot) ? context.leader().getState().position().getNext().sequence() : 0;
+    if (slot.pageCount == 1) {
+      writeChanges(page);
+    } else {
+      cursor = slot.startCursor;
+    }
+  }
+
+  /** Returns whether {@code change} may require a change that readers of the source notice. */
+  private static boolean isVisible(OfferedChange change, Decision decision) {
+    return !change.lost()
+        && (decision.outcome() == Outcome.ADOPTED || decision.outcome() == Outcome.UNDECIDABLE);
+  }
+
+  private boolean isConflict(Assessment slot) {
+    return slot.visible && (slot.concurrent || rule.mayHideConflict(context));
+  }
+
+  /** Writes a page of a slot that has several. */
+  private void writePage(OfferTable.Page page) {
+    boolean[] visible = {false};
+    if (!exclusive) {
+      decideChanges(page, (change, decision) -> visible[0] |= isVisible(change, decision));
+    }
+    if (visible[0]) {
+      // An adoption from another sink has changed some keys, so the rest is assessed again.
+      progress.slot = AdoptionProgress.NO_SLOT;
+    } else {
+      cursor = page.changes().getLast().key();
+      writeChanges(page);
+    }
+  }
+
+  private void writeChanges(OfferTable.Page page) {
+    decideChanges(
+        page,
+        (change, decision) -> {
+          if (decision.isAdopted() && (progress.visible || !change.lost())) {
+            AdoptedKeys.writeChange(context, change, decision.origin(), true);
+          }
+          if (progress.conflictId != 0) {
+            addConflict(change, !decision.isAdopted() && decision.outcome() != Outcome.KNOWN);
+          }
+          table.deleteChange(change.key());
+        });
+  }
+
+  private void addConflict(OfferedChange change, boolean superseded) {
+    UnresolvedWriteTable.addRow(
+        context,
+        context
+            .state()
+            .incidents
+            .getOrCreateIncident(UnresolvedWrite.Kind.CONFLICT, rule.history().getLastEpoch()),
+        new UnresolvedWriteTable.Content(
+            change.key(),
+            change.getFirstVersion(),
+            change.record(),
+            true,
+            progress.conflictId,
+            superseded,
+            null));
+  }
+
+  private void decideChanges(OfferTable.Page page, BiConsumer<OfferedChange, Decision> consumer) {
+    context.leader().prefetchKeys(page.changes().stream().map(OfferedChange::key).toList());
+    page.changes().forEach(change -> consumer.accept(change, rule.decideChange(context, change)));
+  }
+}

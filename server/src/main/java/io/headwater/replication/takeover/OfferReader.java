@@ -1,0 +1,170 @@
+package io.headwater.replication.takeover;
+
+import io.headwater.link.Statement;
+import io.headwater.partition.PartitionState;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.History;
+import io.headwater.replication.protocol.Reply;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.Statements;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.PartitionView;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.BiPredicate;
+
+/**
+ * At a sink, finds what it holds outside the history of a new source. The sink does not change
+ * meanwhile.
+ */
+public final class OfferReader {
+  private static final int MAX_OFFER_BYTES = 512 << 10;
+  private static final int MAX_SCANNED_KEYS = 1 << 17;
+
+  private final ReplicationState state;
+  private final History sourceHistory;
+  private final Version commonPrefix;
+  private final boolean listsKeys;
+  private final Version tombstoneHorizon;
+  private final BitSet candidateLeaves = new BitSet();
+
+  /** Reads the applied state, which must equal the evaluated one. */
+  public OfferReader(LeaderContext context, History sourceHistory) {
+    this.state = ReplicationState.decodeState(context.getReplica().getAppliedReplicationState());
+    this.sourceHistory = sourceHistory;
+    this.commonPrefix = state.history.findCommonPrefix(sourceHistory);
+    // The partial data of a first fullsync or a reset is not offered while no client can read it.
+    boolean mayOffer =
+        !state.history.isEmpty()
+            && (state.seeded || context.getReplica().isServing())
+            && !state.restorePending
+            && state.history.getLastEpoch() != sourceHistory.getLastEpoch();
+    PartitionState applied = context.getAppliedState();
+    Version purged =
+        state.takeover.limitToForeignDeletes(applied.purgedThrough(), applied.position());
+    // A delete from an abandoned epoch can sort below the common prefix without being part of it.
+    boolean purgedUnknownDelete =
+        purged.isAfter(commonPrefix)
+            || (purged.isAfter(Version.ZERO) && !sourceHistory.containsVersion(purged));
+    // A restored source has keys whose deletes this sink learned only as absences.
+    Version inherited =
+        state.takeover.limitToForeignDeletes(state.inheritedHorizon, applied.position());
+    boolean deletesUnknown = purgedUnknownDelete || inherited.isAfter(commonPrefix);
+    this.listsKeys = mayOffer && state.seeded && deletesUnknown;
+    // A key list shows every purged delete as an absence, a former source's own deletes too.
+    this.tombstoneHorizon =
+        listsKeys
+            ? context.getTombstoneHorizon()
+            : state.takeover.limitToForeignDeletes(
+                context.getTombstoneHorizon(), applied.position());
+    for (int leaf = 0; mayOffer && leaf < Key.LEAF_COUNT; leaf++) {
+      candidateLeaves.set(
+          leaf,
+          listsKeys
+              || context
+                  .getStore()
+                  .summarizeLeaves(new LeafRange(leaf, leaf + 1))
+                  .maxVersion()
+                  .isAfter(getThreshold(leaf)));
+    }
+  }
+
+  /** Returns the position through which an offered absence may stand for a purged delete. */
+  public Version getTombstoneHorizon() {
+    return tombstoneHorizon;
+  }
+
+  public boolean hasOffer() {
+    return !candidateLeaves.isEmpty();
+  }
+
+  /** Returns the offer for the keys from {@code firstHash}. Thread-safe. */
+  public Reply readOffer(PartitionView view, long firstHash) {
+    Scan scan = new Scan(view, firstHash);
+    for (LeafRange range : LeafRange.findRanges(candidateLeaves)) {
+      if (scan.nextHash == 0 && range.end() > Key.getLeaf(firstHash)) {
+        view.scanMetadata(
+            new LeafRange(Math.max(range.start(), Key.getLeaf(firstHash)), range.end()), scan);
+      }
+    }
+    return new Reply(
+        new SinkMessage.Offer(scan.nextHash, listsKeys ? scan.keyHashes : null, scan.lostWrites),
+        scan.statements);
+  }
+
+  /** The source has every change of {@code leaf} through the returned position. */
+  private Version getThreshold(int leaf) {
+    return state.coverage.getCompletePosition(leaf, commonPrefix);
+  }
+
+  /** See {@link OfferedChange#lost} for why a lost write can be offered. */
+  private boolean isOffered(Key key, KeyMetadata metadata) {
+    Version origin =
+        metadata.origin().equals(Version.ZERO) ? metadata.version() : metadata.origin();
+    // A delete that was adopted by absence is newer than its origin, which the source's history may
+    // contain.
+    boolean known =
+        sourceHistory.containsVersion(metadata.isTombstone() ? metadata.version() : origin);
+    return metadata.version().isAfter(getThreshold(key.getLeaf()))
+        && !known
+        && (!state.takeover.isLostWrite(metadata, sourceHistory)
+            || (isMarked(key, metadata)
+                && (listsKeys || state.takeover.lastForeignPosition.isAfter(commonPrefix))));
+  }
+
+  /** Returns whether {@code key} may be part of a transaction that the source lacks. */
+  private boolean isMarked(Key key, KeyMetadata metadata) {
+    return listsKeys || metadata.lastTransaction().isAfter(getThreshold(key.getLeaf()));
+  }
+
+  private final class Scan implements BiPredicate<Key, KeyMetadata> {
+    private final PartitionView view;
+    private final long firstHash;
+    private final List<Statement> statements = new ArrayList<>();
+    private final LongList keyHashes = new LongArrayList();
+    private final BitSet lostWrites = new BitSet();
+    private long byteCount;
+    private long nextHash;
+
+    Scan(PartitionView view, long firstHash) {
+      this.view = view;
+      this.firstHash = firstHash;
+    }
+
+    @Override
+    public boolean test(Key key, KeyMetadata metadata) {
+      if (Long.compareUnsigned(key.getHash(), firstHash) < 0) {
+        return true;
+      }
+      if ((byteCount >= MAX_OFFER_BYTES || keyHashes.size() >= MAX_SCANNED_KEYS)
+          && key.getHash() != keyHashes.getLong(keyHashes.size() - 1)) {
+        nextHash = key.getHash();
+        return false;
+      }
+      keyHashes.add(key.getHash());
+      byteCount += listsKeys ? 8 * Long.BYTES : 0;
+      if (isOffered(key, metadata)) {
+        byte[] record = view.getRecord(key);
+        if ((record == null) != metadata.isTombstone()) {
+          throw new DamagedDataException("the record of key=" + key + " contradicts its metadata");
+        }
+        lostWrites.set(statements.size(), state.takeover.isLostWrite(metadata, sourceHistory));
+        statements.add(
+            Statements.createWhole(
+                    key, metadata.version(), metadata.origin(), null, OptionalInt.empty(), record)
+                .withTransactional(isMarked(key, metadata)));
+        byteCount += statements.getLast().estimateBytes();
+      }
+      return true;
+    }
+  }
+}

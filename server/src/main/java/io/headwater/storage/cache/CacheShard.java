@@ -1,0 +1,252 @@
+package io.headwater.storage.cache;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lock's share of the {@link RecordCache}: a ring of variable-size entries with second-chance
+ * eviction. A record that still fits its entry is overwritten in place, so steady writes to a
+ * working set evict nothing. Entries lie in [0, head) and [tail, limit); the rest is free.
+ *
+ * <pre>
+ * 8 bytes  index key: the key's hash combined with the owner
+ * 4 each   entry size, flags, key length, metadata length, record length
+ * rest     key, metadata, record, slack
+ * </pre>
+ */
+public final class CacheShard {
+  private static final int SIZE_OFFSET = 8;
+  private static final int FLAGS_OFFSET = 12;
+  private static final int KEY_LENGTH_OFFSET = 16;
+  private static final int METADATA_LENGTH_OFFSET = 20;
+  private static final int RECORD_LENGTH_OFFSET = 24;
+  private static final int HEADER_BYTES = 28;
+
+  private static final int INDEXED_FLAG = 1;
+  private static final int VALID_FLAG = 2;
+  private static final int REFERENCED_FLAG = 4;
+
+  /** Replaces {@link #VALID_FLAG} in an entry that only states that its key has no record. */
+  private static final int MISSING_FLAG = 8;
+
+  /** Keeps the index, which is on the heap, below an eighth of the ring's size. */
+  private static final int MIN_ENTRY_BYTES = 256;
+
+  /** Bounds the time of one insertion when every entry is in use. */
+  private static final int MAX_SECOND_CHANCES = 16;
+
+  private static final int ABSENT = -1;
+  private static final byte[] NO_BYTES = {};
+
+  private final ReentrantLock lock = new ReentrantLock();
+  private final MemorySegment ring;
+  private final int capacity;
+  private final Long2IntOpenHashMap offsets = new Long2IntOpenHashMap();
+  private int head;
+  private int tail;
+  private int limit;
+
+  CacheShard(MemorySegment ring) {
+    this.ring = ring;
+    capacity = Math.toIntExact(ring.byteSize());
+    offsets.defaultReturnValue(ABSENT);
+  }
+
+  public @Nullable KeyState getState(int owner, Key key) {
+    return readEntry(
+        owner, key, VALID_FLAG, offset -> new KeyState(readMetadata(offset), copyRecord(offset)));
+  }
+
+  public @Nullable KeyMetadata getMetadata(int owner, Key key) {
+    return readEntry(owner, key, VALID_FLAG, this::readMetadata);
+  }
+
+  /** Like {@link #getRecord}, but misses instead of waiting for the lock. */
+  public byte @Nullable [] tryGetRecord(int owner, Key key) {
+    if (!lock.tryLock()) {
+      return null;
+    }
+    try {
+      return getRecord(owner, key);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  public byte @Nullable [] getRecord(int owner, Key key) {
+    return readEntry(owner, key, VALID_FLAG, this::copyRecord);
+  }
+
+  public boolean containsState(int owner, Key key) {
+    return readEntry(owner, key, VALID_FLAG, _ -> NO_BYTES) != null;
+  }
+
+  /** Returns whether {@code key} is known to have no record. */
+  public boolean isMissing(int owner, Key key) {
+    return readEntry(owner, key, MISSING_FLAG, _ -> NO_BYTES) != null;
+  }
+
+  /** Hides the entry of {@code key} but keeps its space; returns whether there was one. */
+  public boolean invalidateEntry(int owner, Key key) {
+    lock.lock();
+    try {
+      int offset = offsets.get(computeIndexKey(owner, key));
+      if (offset != ABSENT) {
+        ring.set(JAVA_INT, offset + FLAGS_OFFSET, INDEXED_FLAG);
+      }
+      return offset != ABSENT;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
+   * Stores {@code state} if {@code condition} holds under this shard's lock.
+   *
+   * @param state null states that {@code key} has no record; only {@link #isMissing} finds that
+   */
+  public void putState(int owner, Key key, @Nullable KeyState state, BooleanSupplier condition) {
+    byte[] record = state == null ? null : state.record();
+    ByteWriter metadata = new ByteWriter();
+    if (state != null) {
+      state.metadata().writeTo(metadata);
+    }
+    lock.lock();
+    try {
+      if (condition.getAsBoolean()) {
+        writeEntry(owner, key, metadata.toByteArray(), record == null ? NO_BYTES : record);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Applies {@code reader} to the offset of the key's entry; returns null without one. */
+  private <T> @Nullable T readEntry(int owner, Key key, int typeFlag, IntFunction<T> reader) {
+    lock.lock();
+    try {
+      int offset = findEntry(owner, key, typeFlag);
+      return offset == ABSENT ? null : reader.apply(offset);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void writeEntry(int owner, Key key, byte[] metadata, byte[] record) {
+    byte[] keyBytes = key.getBytes();
+    int usedBytes = HEADER_BYTES + keyBytes.length + metadata.length + record.length;
+
+    long indexKey = computeIndexKey(owner, key);
+    int offset = offsets.get(indexKey);
+    int typeFlag = record.length == 0 ? MISSING_FLAG : VALID_FLAG;
+    int flags = INDEXED_FLAG | typeFlag | (offset == ABSENT ? 0 : REFERENCED_FLAG);
+    if (offset == ABSENT || getField(offset, SIZE_OFFSET) < usedBytes) {
+      // A changed number may gain a digit. An entry that has outgrown its space may grow further.
+      int slackBytes = usedBytes / (offset == ABSENT ? 64 : 8);
+      if (offset != ABSENT) {
+        ring.set(JAVA_INT, offset + FLAGS_OFFSET, 0);
+        offsets.remove(indexKey);
+      }
+      int size = Math.max(MIN_ENTRY_BYTES, (usedBytes + slackBytes + Long.BYTES - 1) & -Long.BYTES);
+      if (size > capacity / 4) {
+        return;
+      }
+      offset = allocateEntry(size);
+      offsets.put(indexKey, offset);
+      ring.set(JAVA_LONG, offset, indexKey);
+      ring.set(JAVA_INT, offset + SIZE_OFFSET, size);
+    }
+    ring.set(JAVA_INT, offset + FLAGS_OFFSET, flags);
+    ring.set(JAVA_INT, offset + KEY_LENGTH_OFFSET, keyBytes.length);
+    ring.set(JAVA_INT, offset + METADATA_LENGTH_OFFSET, metadata.length);
+    ring.set(JAVA_INT, offset + RECORD_LENGTH_OFFSET, record.length);
+    writeBytes(record, writeBytes(metadata, writeBytes(keyBytes, offset + HEADER_BYTES)));
+  }
+
+  /** Equal keys of different owners differ in this value, so the owner need not be stored. */
+  private static long computeIndexKey(int owner, Key key) {
+    return key.getHash() + owner;
+  }
+
+  private int findEntry(int owner, Key key, int typeFlag) {
+    int offset = offsets.get(computeIndexKey(owner, key));
+    if (offset == ABSENT
+        || (getField(offset, FLAGS_OFFSET) & typeFlag) == 0
+        || !Arrays.equals(
+            key.getBytes(),
+            copyBytes(offset + HEADER_BYTES, getField(offset, KEY_LENGTH_OFFSET)))) {
+      return ABSENT;
+    }
+    ring.set(JAVA_INT, offset + FLAGS_OFFSET, INDEXED_FLAG | typeFlag | REFERENCED_FLAG);
+    return offset;
+  }
+
+  private int allocateEntry(int size) {
+    int secondChanceCount = 0;
+    while ((tail == limit ? capacity : tail) - head < size) {
+      if (tail == limit) {
+        limit = head;
+        head = 0;
+        tail = 0;
+        continue;
+      }
+      int tailSize = getField(tail, SIZE_OFFSET);
+      int flags = getField(tail, FLAGS_OFFSET);
+      long indexKey = ring.get(JAVA_LONG, tail);
+      if ((flags & REFERENCED_FLAG) != 0 && secondChanceCount++ < MAX_SECOND_CHANCES) {
+        MemorySegment.copy(ring, tail, ring, head, tailSize);
+        ring.set(JAVA_INT, head + FLAGS_OFFSET, flags & ~REFERENCED_FLAG);
+        offsets.put(indexKey, head);
+        head += tailSize;
+      } else if ((flags & INDEXED_FLAG) != 0) {
+        offsets.remove(indexKey);
+      }
+      tail += tailSize;
+    }
+    head += size;
+    return head - size;
+  }
+
+  private KeyMetadata readMetadata(int offset) {
+    int metadataOffset = offset + HEADER_BYTES + getField(offset, KEY_LENGTH_OFFSET);
+    return KeyMetadata.readFrom(
+        new ByteReader(copyBytes(metadataOffset, getField(offset, METADATA_LENGTH_OFFSET))));
+  }
+
+  private byte[] copyRecord(int offset) {
+    int metadataOffset = offset + HEADER_BYTES + getField(offset, KEY_LENGTH_OFFSET);
+    return copyBytes(
+        metadataOffset + getField(offset, METADATA_LENGTH_OFFSET),
+        getField(offset, RECORD_LENGTH_OFFSET));
+  }
+
+  private int getField(int offset, int fieldOffset) {
+    return ring.get(JAVA_INT, offset + fieldOffset);
+  }
+
+  private byte[] copyBytes(int offset, int length) {
+    byte[] bytes = new byte[length];
+    MemorySegment.copy(ring, JAVA_BYTE, offset, bytes, 0, length);
+    return bytes;
+  }
+
+  /** Returns the offset after the copy. */
+  private int writeBytes(byte[] bytes, int offset) {
+    MemorySegment.copy(bytes, 0, ring, JAVA_BYTE, offset, bytes.length);
+    return offset + bytes.length;
+  }
+}

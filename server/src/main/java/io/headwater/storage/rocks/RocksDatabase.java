@@ -1,0 +1,424 @@
+package io.headwater.storage.rocks;
+
+import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.Engine.Snapshot;
+import io.headwater.storage.EngineView;
+import io.headwater.storage.Family;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * One open RocksDB database with a column family per {@link Family}, without a write-ahead log and
+ * with atomic flushes. Reads continue after a flush or a compaction has failed. Thread-safe.
+ */
+final class RocksDatabase implements EngineView, AutoCloseable {
+  /** A call came after {@link #close}. */
+  static final class ClosedException extends IllegalStateException {
+    ClosedException(Path directory) {
+      super("the database in %s is closed".formatted(directory));
+    }
+  }
+
+  private interface NativeCall<T extends @Nullable Object> {
+    T runCall() throws RocksDBException;
+  }
+
+  private static final int RECORD_READS_PER_FILL = 16;
+
+  private final Path directory;
+  private final RocksOptions.DatabaseOptions options;
+  private final ParallelReader parallelReader;
+  private final RocksDB database;
+  private final List<ColumnFamilyHandle> handles = new ArrayList<>();
+
+  /** A write that waits inside RocksDB can wait forever after a failed compaction. */
+  private final WriteOptions writeOptions =
+      new WriteOptions().setDisableWAL(true).setNoSlowdown(true);
+
+  private final ReadOptions readOptions = new ReadOptions();
+  private final ReadOptions uncachedReadOptions = new ReadOptions().setFillCache(false);
+
+  /** Native calls hold it shared, because a call on a closed database would crash the process. */
+  private final StampedLock closeLock = new StampedLock();
+
+  private final Set<NativeResource> openResources = ConcurrentHashMap.newKeySet();
+  private final RocksSpaceReclaimer spaceReclaimer = new RocksSpaceReclaimer();
+  private boolean closed;
+  private volatile @Nullable String damage;
+
+  /**
+   * Opens or creates the database in {@code directory}.
+   *
+   * @throws DamagedDataException if a file is corrupt, unreadable or missing
+   * @throws java.io.UncheckedIOException for other failures, such as a full disk
+   */
+  RocksDatabase(
+      Path directory,
+      RocksOptions sharedOptions,
+      RocksOptions.Mode mode,
+      ParallelReader parallelReader) {
+    this.directory = directory;
+    this.parallelReader = parallelReader;
+    options = sharedOptions.createDatabaseOptions();
+    List<ColumnFamilyDescriptor> families = sharedOptions.getDescriptors(mode);
+    try {
+      database =
+          mode == RocksOptions.Mode.READ_ONLY
+              ? RocksDB.openReadOnly(options.options(), directory.toString(), families, handles)
+              : RocksDB.open(options.options(), directory.toString(), families, handles);
+    } catch (RocksDBException exception) {
+      closeOptions();
+      throw RocksErrors.translateException(directory, exception);
+    }
+  }
+
+  Path getDirectory() {
+    return directory;
+  }
+
+  /** Returns the last damage that a call has found in this database's files, if any. */
+  @Nullable String getDamage() {
+    return damage;
+  }
+
+  RocksDB getNativeDatabase() {
+    return database;
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  ColumnFamilyHandle getHandle(Family family) {
+    return handles.get(family.ordinal());
+  }
+
+  /** Returns the sum of the numeric RocksDB property {@code name} over all families. */
+  long getPropertySum(String name) {
+    return callDatabase(() -> database.getAggregatedLongProperty(name));
+  }
+
+  long getFileBytes() {
+    return callDatabase(() -> options.fileManager().getTotalSize());
+  }
+
+  @Override
+  public byte @Nullable [] getValue(Family family, byte[] key) {
+    ReadOptions options = shouldFillCache(family) ? readOptions : uncachedReadOptions;
+    return this.<byte @Nullable []>callDatabase(
+        () -> database.get(getHandle(family), options, key));
+  }
+
+  /**
+   * The record cache keeps the records that are read, so their blocks would only displace metadata.
+   * A few record reads still fill the block cache, because only those cache index partitions.
+   */
+  private static boolean shouldFillCache(Family family) {
+    return family != Family.RECORDS
+        || ThreadLocalRandom.current().nextInt(RECORD_READS_PER_FILL) == 0;
+  }
+
+  @Override
+  public Cursor openCursor(Family family, byte[] startKey, byte[] endKey) {
+    return callDatabase(() -> new RocksCursor(family, startKey, endKey, null));
+  }
+
+  @Override
+  public void runReads(int count, IntConsumer read) {
+    parallelReader.runReads(count, read);
+  }
+
+  Snapshot openSnapshot() {
+    return callDatabase(RocksSnapshot::new);
+  }
+
+  /** Returns false during a write stall. Throws the error of a failed flush or compaction. */
+  boolean tryWrite(WriteBatch batch) {
+    return callDatabase(
+        () -> {
+          try {
+            database.write(writeOptions, batch);
+            return true;
+          } catch (RocksDBException exception) {
+            if (RocksErrors.hasCode(exception, Status.Code.Incomplete)) {
+              return false;
+            }
+            throw exception;
+          }
+        });
+  }
+
+  /** Returns once all earlier writes are durable. */
+  void flushMemtables() {
+    callDatabase(
+        () -> {
+          try (FlushOptions flushOptions = new FlushOptions().setAllowWriteStall(true)) {
+            database.flush(flushOptions, handles);
+          }
+          options.updateDeletionRate();
+          return true;
+        });
+  }
+
+  /**
+   * Throws if a flush or a compaction has ever failed. RocksJava's event listener cannot report
+   * this: it does not know the error reason of a flush without a write-ahead log.
+   */
+  void checkBackgroundWork() {
+    if (getPropertySum("rocksdb.background-errors") > 0) {
+      try (WriteBatch emptyBatch = new WriteBatch()) {
+        tryWrite(emptyBatch);
+      }
+      // Only a lack of space leaves the database writable.
+      throw RocksErrors.createNoSpaceException(directory);
+    }
+  }
+
+  /** See {@link RocksSpaceReclaimer}. */
+  void reclaimSpace() {
+    for (Family family : List.of(Family.RECORDS, Family.METADATA)) {
+      callDatabase(
+          () -> {
+            spaceReclaimer.compactIfSparse(database, family, getHandle(family));
+            return true;
+          });
+    }
+  }
+
+  /** Creates the directory {@code target} with the durable contents, sharing the data files. */
+  void linkFiles(Path target) {
+    callDatabase(
+        () -> {
+          database.disableFileDeletions();
+          try {
+            RocksFiles.runOnDirectory(target, () -> RocksFiles.linkDatabase(directory, target));
+          } finally {
+            database.enableFileDeletions();
+          }
+          return true;
+        });
+  }
+
+  /** Returns the names of the files that opening this database needs. */
+  List<String> listLiveFiles() {
+    return callDatabase(() -> database.getLiveFiles(false)).files.stream()
+        .map(path -> path.substring(path.lastIndexOf('/') + 1))
+        .filter(name -> RocksFiles.isDataFile(name) || RocksFiles.isManifestFile(name))
+        .sorted()
+        .toList();
+  }
+
+  /** Deletes the files below level 0 that hold only keys below {@code endKey}. */
+  void deleteFilesBefore(Family family, byte[] endKey) {
+    callDatabase(
+        () -> {
+          database.deleteFilesInRanges(getHandle(family), List.of(new byte[1], endKey), false);
+          return true;
+        });
+  }
+
+  /** Ends flushes and compactions permanently; a waiting {@link #flushMemtables} then fails. */
+  void stopBackgroundWork(boolean waitForJobs) {
+    callDatabase(
+        () -> {
+          database.cancelAllBackgroundWork(waitForJobs);
+          return true;
+        });
+  }
+
+  /** Closes the database unless it has an open snapshot or cursor; returns whether it is closed. */
+  boolean closeIfUnused() {
+    return openResources.isEmpty() && closeDatabase(false);
+  }
+
+  /** Discards unflushed writes. Later calls, on cursors and snapshots too, throw an exception. */
+  @Override
+  public void close() {
+    spaceReclaimer.cancelCompactions();
+    closeDatabase(true);
+  }
+
+  private boolean closeDatabase(boolean releaseResources) {
+    long stamp = closeLock.writeLock();
+    try {
+      if (!closed && (releaseResources || openResources.isEmpty())) {
+        closed = true;
+        openResources.forEach(NativeResource::releaseResource);
+        handles.forEach(ColumnFamilyHandle::close);
+        database.close();
+        closeOptions();
+      }
+      return closed;
+    } finally {
+      closeLock.unlockWrite(stamp);
+    }
+  }
+
+  private void closeOptions() {
+    readOptions.close();
+    uncachedReadOptions.close();
+    writeOptions.close();
+    spaceReclaimer.close();
+    options.close();
+  }
+
+  private <T extends @Nullable Object> T callDatabase(NativeCall<T> call) {
+    long stamp = closeLock.readLock();
+    try {
+      if (closed) {
+        throw new ClosedException(directory);
+      }
+      return call.runCall();
+    } catch (RocksDBException exception) {
+      RuntimeException failure = RocksErrors.translateException(directory, exception);
+      if (failure instanceof DamagedDataException) {
+        damage = failure.getMessage();
+      }
+      throw failure;
+    } finally {
+      closeLock.unlockRead(stamp);
+    }
+  }
+
+  /** Native objects that are released once, by their user or when the database closes. */
+  private abstract class NativeResource implements AutoCloseable {
+    private boolean released;
+
+    abstract void releaseResource();
+
+    final <T extends @Nullable Object> T callResource(NativeCall<T> call) {
+      if (released) {
+        throw new IllegalStateException(getClass().getSimpleName() + " is closed");
+      }
+      return callDatabase(call);
+    }
+
+    @Override
+    public final void close() {
+      long stamp = closeLock.readLock();
+      try {
+        if (!closed && openResources.remove(this)) {
+          released = true;
+          releaseResource();
+        }
+      } finally {
+        closeLock.unlockRead(stamp);
+      }
+    }
+  }
+
+  private final class RocksSnapshot extends NativeResource implements Snapshot {
+    private final org.rocksdb.Snapshot snapshot = database.getSnapshot();
+    private final ReadOptions snapshotOptions = new ReadOptions().setSnapshot(snapshot);
+
+    private final ReadOptions uncachedOptions =
+        new ReadOptions(snapshotOptions).setFillCache(false);
+
+    RocksSnapshot() {
+      openResources.add(this);
+    }
+
+    @Override
+    public byte @Nullable [] getValue(Family family, byte[] key) {
+      ReadOptions options = shouldFillCache(family) ? snapshotOptions : uncachedOptions;
+      return this.<byte @Nullable []>callResource(
+          () -> database.get(getHandle(family), options, key));
+    }
+
+    @Override
+    public Cursor openCursor(Family family, byte[] startKey, byte[] endKey) {
+      return callResource(() -> new RocksCursor(family, startKey, endKey, snapshot));
+    }
+
+    @Override
+    public void runReads(int count, IntConsumer read) {
+      parallelReader.runReads(count, read);
+    }
+
+    @Override
+    void releaseResource() {
+      snapshotOptions.close();
+      uncachedOptions.close();
+      database.releaseSnapshot(snapshot);
+    }
+  }
+
+  private final class RocksCursor extends NativeResource implements Cursor {
+    private static final byte[] NO_BYTES = {};
+
+    private final Slice upperBound;
+    private final ReadOptions cursorOptions;
+    private final RocksIterator iterator;
+    private byte @Nullable [] pendingSeekKey;
+    private boolean exhausted;
+    private byte[] key = NO_BYTES;
+    private byte[] value = NO_BYTES;
+
+    RocksCursor(
+        Family family, byte[] startKey, byte[] endKey, org.rocksdb.@Nullable Snapshot snapshot) {
+      upperBound = new Slice(endKey);
+      cursorOptions =
+          new ReadOptions()
+              .setFillCache(false)
+              .setIterateUpperBound(upperBound)
+              .setSnapshot(snapshot);
+      iterator = database.newIterator(getHandle(family), cursorOptions);
+      pendingSeekKey = startKey;
+      openResources.add(this);
+    }
+
+    @Override
+    public boolean advanceRow() {
+      return !exhausted && callResource(this::readNextRow);
+    }
+
+    @Override
+    public byte[] getKey() {
+      return key;
+    }
+
+    @Override
+    public byte[] getValue() {
+      return value;
+    }
+
+    @Override
+    void releaseResource() {
+      iterator.close();
+      cursorOptions.close();
+      upperBound.close();
+    }
+
+    private boolean readNextRow() throws RocksDBException {
+      if (pendingSeekKey == null) {
+        iterator.next();
+      } else {
+        iterator.seek(pendingSeekKey);
+        pendingSeekKey = null;
+      }
+      if (!iterator.isValid()) {
+        exhausted = true;
+        iterator.status();
+        return false;
+      }
+      key = iterator.key();
+      value = iterator.value();
+      return true;
+    }
+  }
+}

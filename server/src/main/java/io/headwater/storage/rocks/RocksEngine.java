@@ -1,0 +1,479 @@
+package io.headwater.storage.rocks;
+
+import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.EmptyView;
+import io.headwater.storage.Engine;
+import io.headwater.storage.EngineView;
+import io.headwater.storage.Export;
+import io.headwater.storage.Family;
+import io.headwater.storage.Mutation;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link Engine} of one partition: a current {@link RocksDatabase}, which the first write
+ * creates.
+ *
+ * <p>After any failed write, flush or compaction, reads continue in the failed database and writes
+ * wait. The engine repeatedly tries to open a copy of its durable files and to replay the {@link
+ * RocksRedoLog} there, so recovery does not depend on the kind of error (journal/storage-unit.md).
+ */
+final class RocksEngine implements Engine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RocksEngine.class);
+
+  private static final Duration RECOVERY_INTERVAL = Duration.ofSeconds(1);
+
+  private final RocksEngineProvider provider;
+  private final RocksDirectory directory;
+
+  /** Serializes flushes and changes of {@link #database}. Taken before this object's lock. */
+  private final Object lifecycleLock = new Object();
+
+  private final RocksRedoLog redoLog;
+  private final List<Runnable> flushCallbacks = new ArrayList<>();
+
+  /** Replaced databases, until their last snapshot or cursor is closed. */
+  private final Queue<RocksDatabase> obsoleteDatabases = new ConcurrentLinkedQueue<>();
+
+  private boolean flushScheduled;
+  private boolean closed;
+  private int exportCount;
+  private @Nullable RocksImporter importer;
+  private volatile @Nullable RocksDatabase database;
+
+  /** The size of the batches that no scheduled or running flush covers. */
+  private volatile long dirtyBytes;
+
+  /** Why writes wait for a recovery. */
+  private volatile @Nullable RuntimeException failure;
+
+  private volatile @Nullable String damage;
+
+  /**
+   * Whether {@link #damage} prevents recovery, so that only {@link #clear} makes the engine
+   * writable.
+   */
+  private boolean unrecoverable;
+
+  /**
+   * Opens the current generation of {@code directory}, if any.
+   *
+   * @throws DamagedDataException if damage prevents that
+   */
+  RocksEngine(RocksEngineProvider provider, RocksDirectory directory) {
+    this.provider = provider;
+    this.directory = directory;
+    redoLog = provider.createRedoLog();
+    directory.deleteTemporaryFiles();
+    Path generation = directory.recoverCurrentGeneration();
+    if (generation != null) {
+      directory.deleteSubdirectory(RocksDirectory.IMPORT_NAME);
+      try {
+        database = provider.openDatabase(generation, RocksOptions.Mode.NORMAL);
+      } catch (UncheckedIOException exception) {
+        if (RocksErrors.isLockFailure(exception)) {
+          throw exception;
+        }
+        // A node whose disk is full still starts, and serves reads.
+        database = provider.openDatabase(generation, RocksOptions.Mode.READ_ONLY);
+        recordFailure(exception);
+      }
+    }
+  }
+
+  @Override
+  public byte @Nullable [] getValue(Family family, byte[] key) {
+    return this.<byte @Nullable []>readDatabase(current -> current.getValue(family, key), null);
+  }
+
+  @Override
+  public Cursor openCursor(Family family, byte[] startKey, byte[] endKey) {
+    return readDatabase(
+        current -> current.openCursor(family, startKey, endKey), EmptyView.INSTANCE);
+  }
+
+  @Override
+  public Snapshot openSnapshot() {
+    return readDatabase(RocksDatabase::openSnapshot, EmptyView.INSTANCE);
+  }
+
+  @Override
+  public void runReads(int count, IntConsumer read) {
+    provider.getParallelReader().runReads(count, read);
+  }
+
+  @Override
+  public boolean isReadingFromDevice() {
+    return provider.getParallelReader().isReadingFromDevice();
+  }
+
+  @Override
+  public CompletableFuture<Void> startReads(int count, IntConsumer read) {
+    return provider.getParallelReader().startReads(count, read);
+  }
+
+  @Override
+  public void runInBackground(Runnable task) {
+    provider.runInBackground(task);
+  }
+
+  @Override
+  public @Nullable String getDamage() {
+    RocksDatabase current = database;
+    return damage != null || current == null ? damage : current.getDamage();
+  }
+
+  @Nullable RuntimeException getFailure() {
+    return failure;
+  }
+
+  long getDirtyBytes() {
+    return dirtyBytes;
+  }
+
+  /** Applies {@code reader} to the current database; returns {@code emptyResult} without one. */
+  <T extends @Nullable Object> T readDatabase(Function<RocksDatabase, T> reader, T emptyResult) {
+    for (RocksDatabase current; (current = database) != null; ) {
+      try {
+        return reader.apply(current);
+      } catch (RocksDatabase.ClosedException exception) {
+        if (current.equals(database)) {
+          throw exception;
+        }
+      }
+    }
+    return emptyResult;
+  }
+
+  @Override
+  public void writeBatch(List<Mutation> mutations) {
+    RocksRedoLog.Batch batch = RocksRedoLog.encodeBatch(mutations);
+    try {
+      provider.retryWrite(() -> provider.hasWriteMemory() && tryWrite(batch));
+    } catch (RuntimeException exception) {
+      batch.nativeBatch().close();
+      throw exception;
+    }
+    provider.limitDirtyBytes();
+  }
+
+  @Override
+  public synchronized void flush(Runnable callback) {
+    flushCallbacks.add(callback);
+    scheduleFlush();
+  }
+
+  /** Flushes in the background, or recovers after a failure. */
+  synchronized void scheduleFlush() {
+    provider.addDirtyBytes(-dirtyBytes);
+    dirtyBytes = 0;
+    if (!flushScheduled && !closed) {
+      flushScheduled = true;
+      provider.scheduleFlush(
+          failure == null ? Duration.ZERO : RECOVERY_INTERVAL,
+          () -> runFlush().forEach(Runnable::run));
+    }
+  }
+
+  @Override
+  public void clear() {
+    provider.retryWrite(
+        () -> tryClear(List.of(RocksDirectory.DAMAGED_NAME, RocksDirectory.IMPORT_NAME)));
+  }
+
+  @Override
+  public Export openExport(Function<EngineView, byte[]> headerReader) {
+    synchronized (lifecycleLock) {
+      RocksDatabase current = database;
+      if (current == null) {
+        throw new IllegalStateException("the engine in %s is empty".formatted(directory.getPath()));
+      }
+      Path target = directory.getExportDirectory(exportCount++);
+      try {
+        current.linkFiles(target);
+        try (RocksDatabase copy = provider.openDatabase(target, RocksOptions.Mode.READ_ONLY)) {
+          return new Export(
+              headerReader.apply(copy), new RocksExporter(target, copy.listLiveFiles()));
+        }
+      } catch (RuntimeException exception) {
+        RocksFiles.runOnDirectory(target, () -> RocksFiles.deleteDirectory(target));
+        throw exception;
+      }
+    }
+  }
+
+  @Override
+  public byte[] beginImport() {
+    provider.retryWrite(() -> tryClear(List.of(RocksDirectory.DAMAGED_NAME)));
+    importer = new RocksImporter(directory.getPath().resolve(RocksDirectory.IMPORT_NAME));
+    return importer.createResumeToken();
+  }
+
+  @Override
+  public CompletableFuture<Void> importChunk(byte[] chunk) {
+    RocksImporter current = Objects.requireNonNull(importer);
+    return CompletableFuture.runAsync(
+        () -> current.writeChunk(chunk), provider.getImportExecutor());
+  }
+
+  @Override
+  public void finishImport() {
+    synchronized (lifecycleLock) {
+      replaceDatabase(
+          openGeneration(
+              directory.createGeneration(Objects.requireNonNull(importer)::linkDatabase)));
+      importer = null;
+      directory.deleteSubdirectory(RocksDirectory.IMPORT_NAME);
+    }
+  }
+
+  /**
+   * Detects a failed compaction, which no write or flush may report. Does not wait for the disk.
+   */
+  void checkBackgroundWork() {
+    RocksDatabase current = database;
+    if (current != null && failure == null) {
+      try {
+        current.checkBackgroundWork();
+      } catch (UncheckedIOException | DamagedDataException exception) {
+        synchronized (this) {
+          if (current.equals(database) && !closed && !unrecoverable) {
+            recordFailure(exception);
+          }
+        }
+      } catch (RocksDatabase.ClosedException exception) {
+        // The database was replaced meanwhile.
+      }
+    }
+  }
+
+  /** See {@link RocksSpaceReclaimer}. */
+  void reclaimSpace() {
+    RocksDatabase current = database;
+    if (current != null && failure == null && getDamage() == null) {
+      try {
+        current.reclaimSpace();
+      } catch (UncheckedIOException
+          | DamagedDataException
+          | RocksDatabase.ClosedException exception) {
+        // The compaction was canceled, or checkBackgroundWork finds its failure.
+      }
+    }
+  }
+
+  void deleteObsoleteDatabases() {
+    for (RocksDatabase obsolete : List.copyOf(obsoleteDatabases)) {
+      if (obsolete.closeIfUnused()) {
+        directory.deleteGeneration(obsolete.getDirectory());
+        obsoleteDatabases.remove(obsolete);
+      }
+    }
+  }
+
+  /** Flushes if possible. Later calls, on cursors and snapshots too, throw an exception. */
+  void close() {
+    synchronized (lifecycleLock) {
+      runFlush();
+      synchronized (this) {
+        closed = true;
+        redoLog.releaseFirstBatches(redoLog.getBatchCount());
+      }
+      obsoleteDatabases.forEach(RocksDatabase::close);
+      RocksDatabase current = database;
+      if (current != null) {
+        current.close();
+      }
+    }
+  }
+
+  private synchronized boolean tryWrite(RocksRedoLog.Batch batch) {
+    if (closed) {
+      throw new RocksDatabase.ClosedException(directory.getPath());
+    }
+    if (unrecoverable) {
+      throw new DamagedDataException(String.valueOf(damage));
+    }
+    if (failure != null) {
+      return false;
+    }
+    try {
+      RocksDatabase current = database;
+      if (current == null) {
+        directory.deleteSubdirectory(RocksDirectory.IMPORT_NAME);
+        current = openGeneration(directory.prepareGeneration());
+        database = current;
+      }
+      if (!current.tryWrite(batch.nativeBatch())) {
+        return false;
+      }
+    } catch (UncheckedIOException | DamagedDataException exception) {
+      recordFailure(exception);
+      return false;
+    }
+    redoLog.addBatch(batch);
+    if (!flushScheduled) {
+      dirtyBytes += batch.byteCount();
+      provider.addDirtyBytes(batch.byteCount());
+    }
+    return true;
+  }
+
+  private boolean tryClear(List<String> subdirectoryNames) {
+    synchronized (lifecycleLock) {
+      importer = null;
+      try {
+        stopBackgroundWork();
+        directory.markGenerationsObsolete();
+        subdirectoryNames.forEach(directory::deleteSubdirectory);
+      } catch (UncheckedIOException exception) {
+        recordFailure(exception);
+        return false;
+      }
+      synchronized (this) {
+        replaceDatabase(null);
+        damage = null;
+        unrecoverable = false;
+        scheduleFlush();
+      }
+      return true;
+    }
+  }
+
+  /** Makes all batches durable, and returns the callbacks that are due. */
+  private List<Runnable> runFlush() {
+    synchronized (lifecycleLock) {
+      int batchCount;
+      int callbackCount;
+      synchronized (this) {
+        flushScheduled = false;
+        if (closed || unrecoverable) {
+          return List.of();
+        }
+        batchCount = redoLog.getBatchCount();
+        callbackCount = flushCallbacks.size();
+      }
+      try {
+        if (failure != null) {
+          recoverDatabase();
+        } else if (batchCount > 0) {
+          Objects.requireNonNull(database).flushMemtables();
+          synchronized (this) {
+            redoLog.releaseFirstBatches(batchCount);
+          }
+        }
+      } catch (UncheckedIOException | DamagedDataException exception) {
+        recordFailure(exception);
+        return List.of();
+      }
+      synchronized (this) {
+        List<Runnable> dueCallbacks = List.copyOf(flushCallbacks.subList(0, callbackCount));
+        flushCallbacks.subList(0, callbackCount).clear();
+        return dueCallbacks;
+      }
+    }
+  }
+
+  private synchronized void recordFailure(RuntimeException exception) {
+    if (unrecoverable) {
+      return;
+    }
+    if (exception instanceof DamagedDataException) {
+      damage = exception.getMessage();
+    }
+    RocksDatabase current = database;
+    if (failure == null) {
+      LOGGER.warn("Storage failed, and its writes wait: {}", exception.getMessage());
+      failure = exception;
+      if (current != null) {
+        current.stopBackgroundWork(false);
+      }
+    }
+    scheduleFlush();
+  }
+
+  /** No write changes the redo log meanwhile, because {@link #failure} is set. */
+  private void recoverDatabase() {
+    RocksDatabase failed = database;
+    stopBackgroundWork();
+    damage = getDamage();
+    try {
+      replaceDatabase(
+          openGeneration(
+              failed == null
+                  ? directory.prepareGeneration()
+                  : directory.createGeneration(failed::linkFiles)));
+      LOGGER.info("Storage resumed in {}", directory.getPath());
+    } catch (DamagedDataException exception) {
+      LOGGER.error("Storage cannot recover: {}", exception.getMessage());
+      synchronized (this) {
+        damage = exception.getMessage();
+        unrecoverable = true;
+        failure = null;
+        redoLog.releaseFirstBatches(redoLog.getBatchCount());
+      }
+      throw exception;
+    }
+  }
+
+  /** Opens {@code generation} and makes the redo log durable in it; deletes it if that fails. */
+  private RocksDatabase openGeneration(Path generation) {
+    RocksDatabase opened = null;
+    try {
+      // The next compaction would fail on the same damage.
+      opened =
+          provider.openDatabase(
+              generation,
+              damage == null ? RocksOptions.Mode.NORMAL : RocksOptions.Mode.NO_COMPACTION);
+      // RocksDB does not sync the parent of a directory that it creates.
+      RocksFiles.runOnDirectory(generation, () -> RocksFiles.syncPath(directory.getPath()));
+      replayBatches(opened);
+      return opened;
+    } catch (RuntimeException exception) {
+      if (opened != null) {
+        opened.close();
+      }
+      directory.deleteGeneration(generation);
+      throw exception;
+    }
+  }
+
+  private void replayBatches(RocksDatabase target) {
+    for (RocksRedoLog.Batch batch : redoLog.findMissingBatches(target)) {
+      provider.retryWrite(
+          () -> {
+            target.checkBackgroundWork();
+            return target.tryWrite(batch.nativeBatch());
+          });
+    }
+    target.flushMemtables();
+  }
+
+  private void stopBackgroundWork() {
+    RocksDatabase current = database;
+    if (current != null) {
+      current.stopBackgroundWork(true);
+    }
+  }
+
+  private synchronized void replaceDatabase(@Nullable RocksDatabase next) {
+    RocksDatabase previous = database;
+    database = next;
+    failure = null;
+    redoLog.releaseFirstBatches(redoLog.getBatchCount());
+    if (previous != null) {
+      obsoleteDatabases.add(previous);
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package io.headwater.storage.rocks;
+
+import io.headwater.storage.DamagedDataException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The file operations on a RocksDB directory that RocksDB does not do itself. */
+final class RocksFiles {
+  /** A file operation whose failure is an {@link UncheckedIOException}. */
+  interface Operation {
+    void runOperation() throws IOException;
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(RocksFiles.class);
+
+  private static final String CURRENT_FILE = "CURRENT";
+
+  /** {@link #CURRENT_FILE} gets this name once the database's contents are obsolete. */
+  private static final String OBSOLETE_FILE = "OBSOLETE";
+
+  private RocksFiles() {}
+
+  static void runOnDirectory(Path directory, Operation operation) {
+    try {
+      operation.runOperation();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(
+          "cannot use directory=%s: %s".formatted(directory, exception), exception);
+    }
+  }
+
+  /** Returns the sorted names in {@code directory}; none if it does not exist. */
+  static List<String> listNames(Path directory) {
+    List<String> names = new ArrayList<>();
+    if (!Files.notExists(directory)) {
+      runOnDirectory(
+          directory,
+          () -> {
+            try (Stream<Path> paths = Files.list(directory)) {
+              paths.map(path -> path.getFileName().toString()).sorted().forEach(names::add);
+            }
+          });
+    }
+    return names;
+  }
+
+  /** Returns the names in {@code directory} that are numbers, in ascending order. */
+  static List<Integer> listNumbers(Path directory) {
+    return listNames(directory).stream()
+        .filter(name -> name.matches("\\d{1,9}"))
+        .map(Integer::valueOf)
+        .sorted()
+        .toList();
+  }
+
+  /** Returns whether {@code name} is a table file, which is immutable once complete. */
+  static boolean isDataFile(String name) {
+    return name.matches("\\d+\\.sst");
+  }
+
+  /** Returns whether {@code name} is one of the files that list the live data files. */
+  static boolean isManifestFile(String name) {
+    return name.matches("CURRENT|MANIFEST-\\d+");
+  }
+
+  /**
+   * Returns whether {@code directory} holds a database that is not obsolete.
+   *
+   * @throws DamagedDataException if only its data files remain
+   */
+  static boolean containsDatabase(Path directory) {
+    List<String> names = listNames(directory);
+    if (names.contains(OBSOLETE_FILE)) {
+      return false;
+    }
+    if (!names.contains(CURRENT_FILE) && names.stream().anyMatch(RocksFiles::isDataFile)) {
+      throw new DamagedDataException(
+          "database in %s has data files but no CURRENT file".formatted(directory));
+    }
+    return names.contains(CURRENT_FILE);
+  }
+
+  /** Makes {@link #containsDatabase} false, durably. An open database remains readable. */
+  static void markObsolete(Path directory) throws IOException {
+    if (Files.exists(directory.resolve(CURRENT_FILE))) {
+      renameDurably(directory.resolve(CURRENT_FILE), directory.resolve(OBSOLETE_FILE));
+    }
+  }
+
+  /**
+   * Creates {@code target} with the durable contents of the database in {@code source}, which must
+   * delete no live file meanwhile.
+   */
+  static void linkDatabase(Path source, Path target) throws IOException {
+    Files.createDirectory(target);
+    syncPath(Files.copy(source.resolve(CURRENT_FILE), target.resolve(CURRENT_FILE)));
+    // Each listing includes every file that the previously copied ones name.
+    for (String name : listNames(source)) {
+      if (isManifestFile(name) && !name.equals(CURRENT_FILE)) {
+        syncPath(Files.copy(source.resolve(name), target.resolve(name)));
+      }
+    }
+
+    for (String name : listNames(source)) {
+      try {
+        if (isDataFile(name)) {
+          Files.createLink(target.resolve(name), source.resolve(name));
+        }
+      } catch (NoSuchFileException exception) {
+        // The deletion of this obsolete file was already scheduled.
+      }
+    }
+    syncPath(target);
+  }
+
+  static void createDirectory(Path directory) throws IOException {
+    Files.createDirectories(directory);
+    syncParent(directory);
+  }
+
+  static void renameDurably(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    syncParent(target);
+  }
+
+  /** Deletes {@code directory}, which has no subdirectories, if it exists. */
+  static void deleteDirectory(Path directory) throws IOException {
+    deleteFiles(directory, listNames(directory));
+    Files.deleteIfExists(directory);
+  }
+
+  /** Deletes the data files first, so that a crash leaves none without the obsolete marker. */
+  static void deleteFiles(Path directory, List<String> sortedNames) throws IOException {
+    for (String name : sortedNames) {
+      if (name.equals(OBSOLETE_FILE)) {
+        syncPath(directory);
+      }
+      Files.deleteIfExists(directory.resolve(name));
+    }
+  }
+
+  static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  /**
+   * By default RocksDB extracts its library to a new temporary file, which only a clean exit
+   * deletes. Here the file has a fixed name and is unlinked once it is mapped.
+   */
+  static synchronized void loadLibrary(Path directory) throws IOException {
+    if (RocksDB.rocksdbVersion() != null) {
+      return;
+    }
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+    } catch (IOException | UnsatisfiedLinkError exception) {
+      // For example, the file system is full or mounted noexec.
+      LOGGER.warn(
+          "Cannot load RocksDB from directory={}, so it uses the temporary directory: {}",
+          directory,
+          exception.toString());
+    }
+    try (DirectoryStream<Path> libraries = Files.newDirectoryStream(directory, "librocksdbjni*")) {
+      for (Path library : libraries) {
+        Files.delete(library);
+      }
+    }
+    RocksDB.loadLibrary();
+  }
+
+  private static void syncParent(Path path) throws IOException {
+    syncPath(Objects.requireNonNull(path.toAbsolutePath().getParent()));
+  }
+}

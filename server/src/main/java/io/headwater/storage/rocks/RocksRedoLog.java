@@ -1,0 +1,96 @@
+package io.headwater.storage.rocks;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.storage.Family;
+import io.headwater.storage.Mutation;
+import io.headwater.storage.RowKeys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import org.rocksdb.WriteBatch;
+
+/**
+ * The batches of one {@link RocksEngine} that are not known to be durable, outside the Java heap. A
+ * database that has failed cannot be resumed, so these restore its memtables in a new one.
+ *
+ * <p>Each batch also writes the row {@link #FORMAT_KEY}: the format version and a random 8-byte
+ * batch identifier, which shows how many of the batches a database has. Not thread-safe.
+ */
+final class RocksRedoLog {
+  /** In the STATE family, above all other rows. */
+  static final byte[] FORMAT_KEY = {(byte) 0xFF, (byte) 0xFF};
+
+  /** An encoded batch. */
+  record Batch(byte[] formatRow, WriteBatch nativeBatch, long byteCount) {}
+
+  /** The size of a memtable's entry without its key and value. */
+  private static final int MUTATION_OVERHEAD_BYTES = 32;
+
+  private final List<Batch> batches = new ArrayList<>();
+  private final AtomicLong nodeByteCount;
+
+  /** {@code nodeByteCount} is the total size of the node's redo logs, which this one maintains. */
+  RocksRedoLog(AtomicLong nodeByteCount) {
+    this.nodeByteCount = nodeByteCount;
+  }
+
+  static Batch encodeBatch(List<Mutation> mutations) {
+    byte[] formatRow =
+        new ByteWriter(1 + Long.BYTES)
+            .writeByte(RowKeys.FORMAT_VERSION)
+            .writeLong(ThreadLocalRandom.current().nextLong())
+            .getBuffer();
+    List<Mutation> allMutations = new ArrayList<>(mutations.size() + 1);
+    allMutations.addAll(mutations);
+    allMutations.add(new Mutation.Put(Family.STATE, FORMAT_KEY, formatRow));
+    byte[] encoded = RocksBatchEncoder.encodeBatch(allMutations);
+    return new Batch(
+        formatRow,
+        new WriteBatch(encoded),
+        encoded.length + (long) MUTATION_OVERHEAD_BYTES * allMutations.size());
+  }
+
+  /**
+   * Throws {@link io.headwater.binary.MalformedDataException} if the version of {@code database} is
+   * unknown.
+   */
+  static void checkFormatVersion(RocksDatabase database, int minVersion) {
+    byte[] formatRow = database.getValue(Family.STATE, FORMAT_KEY);
+    if (formatRow != null) {
+      new ByteReader(formatRow)
+          .readFormatVersion(
+              "the store in " + database.getDirectory(), minVersion, RowKeys.FORMAT_VERSION);
+    }
+  }
+
+  /** Takes ownership of {@code batch}. */
+  void addBatch(Batch batch) {
+    batches.add(batch);
+    nodeByteCount.addAndGet(batch.byteCount);
+  }
+
+  int getBatchCount() {
+    return batches.size();
+  }
+
+  void releaseFirstBatches(int batchCount) {
+    List<Batch> released = batches.subList(0, batchCount);
+    for (Batch batch : released) {
+      batch.nativeBatch.close();
+      nodeByteCount.addAndGet(-batch.byteCount);
+    }
+    released.clear();
+  }
+
+  /** Returns the batches that {@code database} lacks, in order. */
+  List<Batch> findMissingBatches(RocksDatabase database) {
+    byte[] formatRow = database.getValue(Family.STATE, FORMAT_KEY);
+    return batches.reversed().stream()
+        .takeWhile(batch -> !Arrays.equals(batch.formatRow, formatRow))
+        .toList()
+        .reversed();
+  }
+}

@@ -1,0 +1,23 @@
+package io.headwater.cluster.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.headwater.binary.MalformedDataException;
+import io.headwater.cluster.rpc.ControlMessage.Announcement;
+import io.headwater.cluster.rpc.ControlMessage.Claim;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ControlMessageTest {
+  @Test
+  void rejectsAnnouncementWithoutLoadedField() {
+    List<Claim> claims = List.of(new Claim(3, 7, true));
+    byte[] message = new Announcement(true, claims, true).encode();
+
+    assertThat(ControlMessage.decode(message)).isEqualTo(new Announcement(true, claims, true));
+    assertThatThrownBy(() -> ControlMessage.decode(Arrays.copyOf(message, message.length - 1)))
+        .isInstanceOf(MalformedDataException.class);
+  }
+}

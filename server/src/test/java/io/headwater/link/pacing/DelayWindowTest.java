@@ -1,0 +1,38 @@
+package io.headwater.link.pacing;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.Test;
+
+final class DelayWindowTest {
+  private static final long MILLISECOND = 1_000_000;
+  private static final long ROUND_TRIP_NANOS = 100 * MILLISECOND;
+  private static final long DRAIN_PERIOD_NANOS = 4000 * MILLISECOND;
+
+  private final DelayWindow window = new DelayWindow(0);
+  private long nowNanos;
+
+  @Test
+  void recoversFromStallWhoseDrainsOverlap() {
+    exchangeChunk(0);
+    exchangeChunk(4000 * MILLISECOND);
+    assertTrue(window.isCongested());
+
+    for (int drain = 0; drain < 3 && window.isCongested(); drain++) {
+      window.pauseForDrain(window.getQueueDelayNanos(), nowNanos);
+      for (long endNanos = nowNanos + DRAIN_PERIOD_NANOS; nowNanos < endNanos; ) {
+        exchangeChunk(0);
+      }
+    }
+
+    assertFalse(window.isCongested());
+    assertTrue(window.getRoundTripNanos() < 2.0 * ROUND_TRIP_NANOS);
+  }
+
+  private void exchangeChunk(long stallNanos) {
+    window.recordChunk(1000, nowNanos);
+    nowNanos += stallNanos + ROUND_TRIP_NANOS;
+    window.recordAcknowledgement(nowNanos - ROUND_TRIP_NANOS / 2, nowNanos);
+  }
+}

@@ -1,0 +1,68 @@
+package io.headwater.storage.rocks;
+
+import static io.headwater.storage.rocks.TestStores.createKey;
+import static io.headwater.storage.rocks.TestStores.waitForFlush;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.headwater.storage.EngineNodeStore;
+import io.headwater.storage.Family;
+import io.headwater.storage.NodeStore;
+import io.headwater.storage.PartitionSnapshot;
+import io.headwater.storage.PartitionStore;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CompactionTest {
+  private static final int KEY_COUNT = 1000;
+  private static final int PAYLOAD_BYTES = 3000;
+
+  @Test
+  void freesTheSpaceOfAMassDeletionOnceNoSnapshotNeedsIt(@TempDir Path directory) throws Exception {
+    RocksEngineProvider engines = TestStores.openEngines(directory);
+    try (NodeStore nodeStore = new EngineNodeStore(engines)) {
+      PartitionStore store = nodeStore.openPartition(0);
+      TestStores.writeRecords(store, KEY_COUNT, PAYLOAD_BYTES);
+      waitForFlush(store);
+      try (PartitionSnapshot _ = store.openSnapshot()) {
+        for (int index = 1; index < KEY_COUNT; index++) {
+          TestStores.writeRecord(store, createKey(index), KEY_COUNT + index, null);
+        }
+        waitForFlush(store);
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> countLevel0Files(TestStores.getDatabase(engines, 0)) == 0);
+      }
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () ->
+                  engines.getPropertySum("rocksdb.live-sst-files-size")
+                      < KEY_COUNT * PAYLOAD_BYTES / 10);
+      assertThat(store.getRecord(createKey(0)))
+          .isEqualTo(TestStores.createRecord(0, PAYLOAD_BYTES));
+    }
+  }
+
+  @Test
+  void writeRateFollowsAWriterThatUsesOnlyMostOfIt() {
+    long rate = RocksWriteRate.MIN_BYTES_PER_SECOND;
+    for (int step = 0; step < 10; step++) {
+      rate = RocksWriteRate.computeNextRate(rate, 0.8 * rate);
+    }
+    assertThat(rate).isGreaterThan(256L << 20);
+    for (int step = 0; step < 10; step++) {
+      rate = RocksWriteRate.computeNextRate(rate, 0);
+    }
+    assertThat(rate).isEqualTo(RocksWriteRate.MIN_BYTES_PER_SECOND);
+  }
+
+  private static int countLevel0Files(RocksDatabase database) throws Exception {
+    return Integer.parseInt(
+        database
+            .getNativeDatabase()
+            .getProperty(database.getHandle(Family.RECORDS), "rocksdb.num-files-at-level0"));
+  }
+}

@@ -1,0 +1,148 @@
+package io.headwater.storage.rocks;
+
+import static io.headwater.storage.rocks.TestStores.createKey;
+import static io.headwater.storage.rocks.TestStores.createRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.headwater.record.Key;
+import io.headwater.record.LeafRange;
+import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.EngineNodeStore;
+import io.headwater.storage.Family;
+import io.headwater.storage.NodeStore;
+import io.headwater.storage.PartitionStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.ColumnFamilyOptions;
+
+class RocksTransferTest {
+  private static final int KEY_COUNT = 2000;
+  private static final int PAYLOAD_BYTES = 3000;
+
+  @TempDir Path sourceDirectory;
+  @TempDir Path targetDirectory;
+
+  private NodeStore sourceNode;
+  private NodeStore targetNode;
+  private PartitionStore source;
+  private PartitionStore target;
+
+  @BeforeEach
+  void writeSource() {
+    openStores();
+    TestStores.writeRecords(source, KEY_COUNT, PAYLOAD_BYTES);
+    restartStores();
+  }
+
+  @AfterEach
+  void closeStores() {
+    sourceNode.close();
+    targetNode.close();
+  }
+
+  @Test
+  void copyReplacesTheTargetDurablyAndLeavesNoTemporaryFiles() throws IOException {
+    TestStores.writeRecord(
+        source, new Key(new byte[Key.MAX_BYTES]), KEY_COUNT + 1, createRecord(1, 16 << 20));
+    TestStores.writeRecord(target, createKey(-1), 1, createRecord(1, 10));
+    importChunks(beginTransfer());
+    target.finishImport();
+    assertThat(TestStores.listFiles(sourceDirectory, "export")).isEmpty();
+    assertThat(targetDirectory.resolve("0/import")).doesNotExist();
+    verifyTarget();
+    restartStores();
+    verifyTarget();
+    assertThat(target.getState(createKey(-1))).isNull();
+  }
+
+  @Test
+  void resumesAfterARestartOfBothSidesAndFurtherWrites() {
+    List<byte[]> chunks = beginTransfer();
+    importChunks(chunks.subList(0, chunks.size() - 1));
+    assertThatThrownBy(target::finishImport).isInstanceOf(DamagedDataException.class);
+    restartStores();
+    assertThat(target.getHeader()).isNull();
+    assertThat(target.getState(createKey(1))).isNull();
+    TestStores.writeRecord(source, createKey(-1), KEY_COUNT + 1, createRecord(1, 10));
+
+    List<byte[]> remainingChunks = beginTransfer();
+    assertThat(remainingChunks.stream().mapToInt(chunk -> chunk.length).sum())
+        .isLessThan(KEY_COUNT * PAYLOAD_BYTES / 10);
+    importChunks(remainingChunks);
+    target.finishImport();
+    verifyTarget();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAMissingOrAlteredChunk(boolean altered) {
+    List<byte[]> chunks = new ArrayList<>(beginTransfer());
+    if (altered) {
+      chunks.get(2)[5] ^= 1;
+    } else {
+      chunks.remove(2);
+    }
+    assertThatThrownBy(() -> importChunks(chunks)).hasCauseInstanceOf(DamagedDataException.class);
+    assertThatThrownBy(target::finishImport).isInstanceOf(DamagedDataException.class);
+    assertThat(target.getHeader()).isNull();
+    target.clear();
+    assertThat(targetDirectory.resolve("0")).isEmptyDirectory();
+  }
+
+  @Test
+  void senderDetectsItsCorruptFile() throws IOException {
+    TestStores.corruptLargestFile(sourceDirectory);
+    assertThatThrownBy(this::beginTransfer)
+        .isInstanceOf(DamagedDataException.class)
+        .hasMessageContaining("checksum");
+  }
+
+  /** The source has no compactions, which would replace its files at any time. */
+  private void openStores() {
+    sourceNode =
+        new EngineNodeStore(
+            new RocksEngineProvider(
+                TestStores.createConfig(sourceDirectory, false),
+                new RocksOptions.Adjuster() {
+                  @Override
+                  public void adjustFamily(
+                      Family family, ColumnFamilyOptions options, BlockBasedTableConfig table) {
+                    options.setDisableAutoCompactions(true);
+                  }
+                }));
+    targetNode = new EngineNodeStore(TestStores.openEngines(targetDirectory));
+    source = sourceNode.openPartition(0);
+    target = targetNode.openPartition(0);
+  }
+
+  private void restartStores() {
+    closeStores();
+    openStores();
+  }
+
+  private List<byte[]> beginTransfer() {
+    return TestStores.readChunks(source.openExport().join(), target.beginImport());
+  }
+
+  private void importChunks(List<byte[]> chunks) {
+    chunks.forEach(chunk -> target.importChunk(chunk).join());
+  }
+
+  private void verifyTarget() {
+    assertThat(target.summarizeLeaves(LeafRange.ALL))
+        .isEqualTo(source.summarizeLeaves(LeafRange.ALL));
+    for (int index = 0; index < KEY_COUNT; index++) {
+      assertThat(target.getRecord(createKey(index))).isEqualTo(createRecord(index, PAYLOAD_BYTES));
+    }
+  }
+}
