@@ -97,6 +97,35 @@ succeeded without writing them. The next remount left a hole below an acknowledg
 | Read with `O_DIRECT` | Not every file system supports it |
 | **Write the frames again that neither the mark nor a later frame proves synced** | Chosen: at most one batch |
 
+## A lost majority and a second disk fault
+
+Seven of 30,000 simulation seeds failed at `4277b2c`, for three reasons.
+
+| Seeds | What happened | Change |
+|---|---|---|
+| 10267, 10637, 11622, 12820 | S was stale, and X and Y were emptied. Y then rebooted with an older copy. One empty log and one unproven log look like a lost minority, so S won unanimously. | A candidate that sees a lost majority stores that in its log and reports it in its votes, until the group has a leader again. |
+| 542, 16543 | All voters were empty, but had fetched the site's metadata from a peer. They formed all groups again under the same site identifier, so an old disk could have mixed its log with the new one. | Fetched metadata proves that the metadata group existed. Empty replicas then do not form it, and start no partition. |
+| 17006 | All three disks were empty, and the site correctly started as a new one that answers no client. | The simulation had not told its checkers of this loss of all disks. It now does when no node has stored metadata. |
+
+The stored finding has a price: if a majority ran with unmounted disks, their return needs an override after a reboot too, as it
+already did without one. The override loses nothing then, because the election is unanimous.
+
+**What remains cannot be detected.** In both of these runs, S stops while all three logs end at entry n, and Y's disk is copied then.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| 1 | X and Y commit entry n + 1 | Nothing is written |
+| 2 | X and Y are emptied; no replica hears from the empty Y | X is emptied |
+| 3 | Y reboots with the copy | Y reboots |
+
+All disks, marks and later messages are equal. Run 2 has lost one disk and must continue by itself, so run 1 continues too, without
+entry n + 1. The copy may be older than n: Y lagged in run 2, which no other log records. Waiting for an operator in both runs
+would stop a site after each power loss that damages one disk, and would still miss two rebooted copies.
+In run 1, a sink that holds entry n + 1 stops the source at first contact.
+
+The simulation omits only this case. Until a node outside the damaged minority has stored the finding, it gives an emptied node its
+older copy without a reboot.
+
 ## Costs and limits
 
 - An unclean reboot costs availability: with one of three nodes down, rebooting a second stops the group until
@@ -104,7 +133,7 @@ succeeded without writing them. The next remount left a hole below an acknowledg
 - Restoring a virtual machine's memory together with its disk restores the mark, and is not detected.
 - The mark belongs to the log directory's path. Running a node from a second path, and then from an
   older copy at the first path within one boot, is not detected.
-- If a majority is rolled back and rebooted, the best remaining log wins without an override.
+- If a majority is emptied or rolled back, and enough of it reboots with older copies before a peer notices, the best remaining log wins without an override.
   [site-creation.md](site-creation.md) covers that case and emptied majorities.
 - A replica that joins an existing group must start with an empty initial membership. Otherwise empty
   replicas on all the initial voters could elect a second, empty group.

@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>If a majority is known to have lost records, the winner may lack committed entries. It then
  * needs an operator's override. That holds at a sink too, because the survivor may have missed a
- * promotion.
+ * promotion. The candidate stores that finding, because a voter's own evidence disappears if it
+ * reboots with an older copy of its disk.
  */
 final class Candidate implements Role {
   private static final Logger LOGGER = LoggerFactory.getLogger(Candidate.class);
@@ -100,6 +101,10 @@ final class Candidate implements Role {
       return;
     }
     responses.put(voterNodeId, response);
+    if (hasMajorityWith(Integrity::hasLostRecords) && mayLackCommittedEntries()) {
+      replica.log.saveMajorityLost(true);
+      replica.markChanged();
+    }
     if (!response.granted()) {
       if (isAwaitingVotes()) {
         refused = true;
@@ -159,6 +164,7 @@ final class Candidate implements Role {
     boolean newGroup =
         replica.log.getLastIndex() == 0
             && !replica.machine.isAheadOfLog()
+            && !replica.context.existingGroupIds.contains(replica.groupId)
             && !hasMajorityWith(Integrity.DAMAGED::equals);
     boolean restoredGroup =
         responses.values().stream().allMatch(vote -> vote.integrity() == Integrity.REPLACED);
@@ -169,7 +175,8 @@ final class Candidate implements Role {
   }
 
   private boolean hasLostMajority() {
-    return hasMajorityWith(Integrity::hasLostRecords);
+    return hasMajorityWith(Integrity::hasLostRecords)
+        || responses.values().stream().anyMatch(VoteResponse::majorityLost);
   }
 
   private boolean hasMajorityWith(Predicate<Integrity> condition) {

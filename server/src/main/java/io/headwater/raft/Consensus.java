@@ -20,6 +20,12 @@ public interface Consensus {
       StateMachine machine,
       Scheduler machineScheduler);
 
+  /**
+   * Declares that {@code groupId} has committed entries, so that empty replicas do not form it
+   * again without an operator's override. Call it before {@link #startGroup}.
+   */
+  void markGroupExisting(int groupId);
+
   /** Stops the local replica of {@code groupId} and releases its part of the log. */
   void removeGroup(int groupId);
 }

@@ -358,6 +358,8 @@ final class GroupReplica {
     // Empty replicas that count toward a majority could outvote and erase the remaining copy.
     boolean recreated = log.getIntegrity() == Integrity.RECREATED;
     if (recreated && log.getLastIndex() == 0) {
+      // If all other replicas are empty too, they may now form the group again.
+      context.existingGroupIds.remove(groupId);
       return false;
     }
     voter.acceptLoss();

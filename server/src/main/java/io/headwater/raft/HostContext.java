@@ -10,7 +10,9 @@ import io.headwater.wal.WriteAheadLog;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.random.RandomGenerator;
@@ -33,6 +35,10 @@ final class HostContext {
 
   final RaftConfig config;
   final int localNodeId;
+
+  /** See {@link Consensus#markGroupExisting}. */
+  final Set<Integer> existingGroupIds = new HashSet<>();
+
   final RandomGenerator random;
   final Scheduler scheduler;
   final Executor ioExecutor;

@@ -16,13 +16,20 @@ sealed interface Message {
   record VoteRequest(boolean preVote, long electionId, LogPosition lastPosition)
       implements Message {}
 
-  /** A vote; {@code lossAccepted} tells that an operator has overridden the voter's recovery. */
+  /**
+   * A vote.
+   *
+   * @param majorityLost whether the voter has seen a majority with lost records since its last
+   *     leader
+   * @param lossAccepted whether an operator has overridden the voter's recovery
+   */
   record VoteResponse(
       boolean preVote,
       long electionId,
       boolean granted,
       long recoveryId,
       Integrity integrity,
+      boolean majorityLost,
       boolean lossAccepted)
       implements Message {}
 

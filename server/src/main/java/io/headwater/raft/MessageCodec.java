@@ -64,7 +64,7 @@ final class MessageCodec {
         writer.writeByte(VOTE_RESPONSE).writeBoolean(response.preVote());
         writer.writeVarint(response.electionId()).writeBoolean(response.granted());
         writer.writeVarint(response.recoveryId()).writeEnum(response.integrity());
-        writer.writeBoolean(response.lossAccepted());
+        writer.writeBoolean(response.majorityLost()).writeBoolean(response.lossAccepted());
       }
       case Append append -> {
         writePosition(writer.writeByte(APPEND).writeVarint(append.attempt()), append.previous());
@@ -139,6 +139,7 @@ final class MessageCodec {
               reader.readBoolean(),
               reader.readVarint(),
               reader.readEnum(Integrity.values()),
+              reader.readBoolean(),
               reader.readBoolean());
       case APPEND ->
           new Append(

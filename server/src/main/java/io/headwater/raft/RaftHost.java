@@ -88,6 +88,11 @@ public final class RaftHost implements Consensus {
     return handle;
   }
 
+  @Override
+  public void markGroupExisting(int groupId) {
+    context.requests.submit(() -> context.existingGroupIds.add(groupId));
+  }
+
   /** Also deletes the log of a group that was not started since the last restart. */
   @Override
   public void removeGroup(int groupId) {

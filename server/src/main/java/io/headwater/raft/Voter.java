@@ -69,6 +69,7 @@ final class Voter {
     timedOutElectionCount = 0;
     lossAccepted = false;
     electionFailure = null;
+    replica.log.saveMajorityLost(false);
   }
 
   void scheduleElectionRetry() {
@@ -176,6 +177,7 @@ final class Voter {
         granted,
         replica.getRecoveryId(),
         replica.log.getIntegrity(),
+        replica.log.isMajorityLost(),
         lossAccepted);
   }
 

@@ -97,6 +97,19 @@ public final class GroupLog {
     }
   }
 
+  /** Returns the last argument of {@link #saveMajorityLost}. */
+  public boolean isMajorityLost() {
+    return getMetadata().majorityLost;
+  }
+
+  /** Stores whether a majority has reported lost records since the group last had a leader. */
+  public void saveMajorityLost(boolean majorityLost) {
+    if (majorityLost != isMajorityLost()) {
+      getMetadata().majorityLost = majorityLost;
+      writeMetadata();
+    }
+  }
+
   /** Appends {@code entry}, replacing the entries from its index on. */
   public void appendEntry(LogEntry entry) {
     if (entry.index() <= appliedIndex || entry.index() > getLastIndex() + 1) {

@@ -15,10 +15,14 @@ final class GroupMetadata {
   /** Set in the byte of {@link #integrity} if {@link #stopToken} follows. */
   private static final int STOP_TOKEN_FLAG = 0x40;
 
+  /** Set in that byte for {@link #majorityLost}. */
+  private static final int MAJORITY_LOST_FLAG = 0x20;
+
   long term;
   int votedFor = GroupLog.NO_VOTE;
   Integrity integrity = Integrity.UNPROVEN;
   @Nullable StopToken stopToken;
+  boolean majorityLost;
   private long lastIndex;
 
   /** The first index and the term of each run of equal terms. The first run starts at the base. */
@@ -113,7 +117,10 @@ final class GroupMetadata {
   @SuppressWarnings("EnumOrdinal") // Integrity documents that its order is fixed.
   void writeTo(ByteWriter writer) {
     writer.writeVarint(term).writeSignedVarint(votedFor);
-    writer.writeByte(integrity.ordinal() | (stopToken == null ? 0 : STOP_TOKEN_FLAG));
+    writer.writeByte(
+        integrity.ordinal()
+            | (stopToken == null ? 0 : STOP_TOKEN_FLAG)
+            | (majorityLost ? MAJORITY_LOST_FLAG : 0));
     if (stopToken != null) {
       stopToken.writeTo(writer);
     }
@@ -129,7 +136,8 @@ final class GroupMetadata {
     metadata.term = reader.readVarint();
     metadata.votedFor = (int) reader.readSignedVarint();
     int flags = reader.readByte();
-    metadata.integrity = Integrity.values()[flags & ~STOP_TOKEN_FLAG];
+    metadata.integrity = Integrity.values()[flags & ~(STOP_TOKEN_FLAG | MAJORITY_LOST_FLAG)];
+    metadata.majorityLost = (flags & MAJORITY_LOST_FLAG) != 0;
     metadata.stopToken = (flags & STOP_TOKEN_FLAG) == 0 ? null : StopToken.readFrom(reader);
     metadata.lastIndex = reader.readVarint();
     metadata.runStarts.clear();

@@ -2,6 +2,7 @@ package io.headwater.raft;
 
 import static io.headwater.raft.SimulatedSite.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -87,6 +88,50 @@ class DiskRollbackTest {
     site.waitUntilConverged();
 
     assertTrue(site.read(site.getNode(0), 0) > 6);
+  }
+
+  @Test
+  void remembersLostMajorityWhenEmptiedNodeRebootsWithOlderCopy() {
+    site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 1);
+    site.commitEntries(0, 5);
+    site.waitUntilConverged();
+    DataDirectory olderCopy = site.getNode(1).copyData();
+    site.getNode(2).kill();
+    site.commitEntries(0, 20);
+    for (SimulatedNode node : site.nodes.subList(0, 2)) {
+      node.kill();
+      node.wipeData();
+    }
+    site.nodes.forEach(SimulatedNode::start);
+    site.simulator.runFor(LONG_WAIT);
+
+    site.nodes.forEach(SimulatedNode::losePower);
+    site.getNode(1).data = olderCopy;
+    site.nodes.forEach(SimulatedNode::start);
+    site.simulator.runFor(LONG_WAIT);
+
+    assertNull(site.findLeader(0));
+    assertNotNull(site.getNode(2).groups.getFirst().getStatus().findMajorityLoss());
+  }
+
+  @Test
+  void forgetsLostMajorityAfterOverride() {
+    site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 1);
+    site.commitEntries(0, 5);
+    site.waitUntilConverged();
+    site.nodes.forEach(SimulatedNode::kill);
+    site.nodes.subList(0, 2).forEach(SimulatedNode::wipeData);
+    site.nodes.forEach(SimulatedNode::start);
+    site.simulator.runFor(LONG_WAIT);
+    var _ = site.getNode(2).host.overrideRecovery();
+    site.commitEntries(0, 1);
+    site.simulator.runFor(LONG_WAIT);
+
+    site.nodes.forEach(SimulatedNode::losePower);
+    site.nodes.forEach(SimulatedNode::start);
+
+    site.commitEntries(0, 1);
+    assertTrue(site.read(site.getNode(0), 0) > 7);
   }
 
   @Test

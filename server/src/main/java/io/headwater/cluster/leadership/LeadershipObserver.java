@@ -44,6 +44,11 @@ public final class LeadershipObserver implements Consensus {
   }
 
   @Override
+  public void markGroupExisting(int groupId) {
+    delegate.markGroupExisting(groupId);
+  }
+
+  @Override
   public void removeGroup(int groupId) {
     delegate.removeGroup(groupId);
     listener.onLeadershipChanged(groupId, 0);

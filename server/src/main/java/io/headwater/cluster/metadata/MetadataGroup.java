@@ -90,6 +90,11 @@ public final class MetadataGroup {
   private void startGroup() {
     var machine = new MetadataStateMachine(store, new MachineListener());
     SiteMetadata applied = machine.getDocument();
+    if (document.revision() > 0) {
+      // A second group would have this site's identifier, so its log could mix with the first
+      // one's.
+      consensus.markGroupExisting(GROUP_ID);
+    }
     raftGroup =
         consensus.startGroup(
             SiteLayout.METADATA_GROUP_ID,
