@@ -1,6 +1,7 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.simulation.sites.FaultInjector.Fault;
+import io.headwater.wal.StoredLogs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +18,11 @@ final class DiskFaults {
   private final RepairSchedule repairs;
   private final Map<SiteNode, SiteNode.DataDirectory> backups = new HashMap<>();
   private boolean majorityLost;
+
+  /** The nodes that the current {@link #loseMajority} has emptied. */
+  private List<SiteNode> emptiedNodes = List.of();
+
+  private boolean totalLossRecorded;
 
   DiskFaults(Deployment deployment, RepairSchedule repairs) {
     this.deployment = deployment;
@@ -49,7 +55,8 @@ final class DiskFaults {
     Runnable reinstall =
         () -> {
           majorityLost = false;
-
+          emptiedNodes = List.of();
+          totalLossRecorded = false;
           site.activeFaultCount--;
           reinstallSite(site);
         };
@@ -58,13 +65,22 @@ final class DiskFaults {
         () -> {
           deployment.log.countEvent("losses of a majority's disks");
           site.dataLossNanos = deployment.simulator.getNanoTime();
-
-          nodes
-              .subList(survivorCount, nodes.size())
-              .forEach(pickStopMethod().andThen(SiteNode::wipeData));
+          emptiedNodes = nodes.subList(survivorCount, nodes.size());
+          emptiedNodes.forEach(pickStopMethod().andThen(SiteNode::wipeData));
+          recordTotalLoss(site);
           nodes.forEach(SiteNode::startProcess);
           repairs.scheduleRepair(Duration.ofMillis(random.nextLong(2000, 8000)), reinstall);
         });
+  }
+
+  /** If the survivors of {@link #loseMajority} are empty too, the site has lost all its disks. */
+  private void recordTotalLoss(Site site) {
+    if (!totalLossRecorded
+        && site.nodes.stream().anyMatch(emptiedNodes::contains)
+        && site.nodes.stream().noneMatch(SiteNode::hasStoredMetadata)) {
+      totalLossRecorded = true;
+      deployment.history.recordDataLoss(site);
+    }
   }
 
   /** A site that is being reset may be about to discard its data. */
@@ -94,16 +110,8 @@ final class DiskFaults {
 
   /** Damages only nodes of a fixed minority, which is what the product promises to survive. */
   void damageMinority(Site site, Fault fault) {
-    long seed = deployment.simulator.getSeed();
     List<SiteNode> minority =
-        site.nodes.stream()
-            .filter(
-                node ->
-                    node.process != null
-                        && node.nodeId < site.initialNodeCount
-                        && Math.floorMod(node.nodeId - seed, site.initialNodeCount)
-                            < site.initialNodeCount / 2)
-            .toList();
+        site.nodes.stream().filter(node -> node.process != null && isInMinority(node)).toList();
     if (minority.isEmpty()) {
       return;
     }
@@ -116,6 +124,23 @@ final class DiskFaults {
     }
   }
 
+  private boolean isInMinority(SiteNode node) {
+    int nodeCount = node.site.initialNodeCount;
+    return node.nodeId < nodeCount
+        && Math.floorMod(node.nodeId - deployment.simulator.getSeed(), nodeCount) < nodeCount / 2;
+  }
+
+  /**
+   * Returns whether rebooting {@code node} with an older copy could erase the only evidence of a
+   * lost majority. All disks would then equal those of a run that lost nothing
+   * (journal/disk-rollback.md).
+   */
+  private boolean holdsOnlyEvidenceOfLoss(SiteNode node) {
+    return emptiedNodes.contains(node)
+        && node.site.nodes.stream()
+            .noneMatch(peer -> !isInMinority(peer) && StoredLogs.hasMajorityLoss(peer.disk));
+  }
+
   private void damageDisk(Site site, Fault fault, SiteNode node) {
     deployment.log.countEvent("disk faults");
     if (fault == Fault.RECORD_DAMAGE) {
@@ -125,6 +150,15 @@ final class DiskFaults {
       deployment.log.traceEvent(() -> "damage " + key + " on " + node);
       node.engine.damageRecord(key.partition, key.key);
       site.lastFaultEndNanos = deployment.simulator.getNanoTime();
+      return;
+    }
+    if (fault == Fault.ROLLBACK && holdsOnlyEvidenceOfLoss(node)) {
+      // Without a reboot, the high-water mark reveals the copy.
+      if (node.isRunning()) {
+        node.killProcess();
+        node.restoreData(backups.get(node));
+        node.startProcess();
+      }
       return;
     }
     repairs.stopNodes(List.of(node), pickStopMethod());
@@ -141,5 +175,6 @@ final class DiskFaults {
         node.disk.truncateFile(fileName, random.nextInt(size));
       }
     }
+    recordTotalLoss(site);
   }
 }

@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.cluster.StoredMetadata;
 import io.headwater.config.Address;
 import io.headwater.config.Addresses;
 import io.headwater.config.CatchUp;
@@ -173,6 +174,12 @@ final class SiteNode {
     deployment.log.traceEvent(() -> "replace the data of " + name);
     disk = data.disk().copy();
     image = data.image();
+  }
+
+  /** A node starts its replicas only after it has stored its site's metadata. */
+  boolean hasStoredMetadata() {
+    var engines = new MemoryEngineProvider(copyData().image(), 0, Runnable::run);
+    return StoredMetadata.loadFrom(new EngineNodeStore(engines)) != null;
   }
 
   void wipeData() {
