@@ -29,6 +29,10 @@ The sink stages a change in a group with a gap if any of these holds:
 The third and fourth were not in the first design. The third came from working through deletes by hand, and costs a
 base version on streamed puts and deletes during a fullsync.
 
+A first fullsync stages nothing, because it can be neither read nor promoted. A `sink reset` was at first treated alike. But a promotion
+that has passed its check before the reset starts does take effect, and showed half of a transfer in one of 30,000 seeds. Refusing it
+in the partition would leave the deployment without a source, so a reset stages like any repair, and writes such keys twice.
+
 ## How a group becomes visible
 
 These were compared on paper, for a slot of the target site: 122,000 keys, of which 2,800 change in a cut, with no upper limit.

@@ -357,11 +357,10 @@ final class PartitionReplicator implements LeaderListener {
 
   /**
    * Returns whether the site is the source although this partition lacks its data. Only an operator
-   * or a later source ends that state. A reset that a promotion has interrupted does not count.
+   * or a later source ends that state.
    */
   private boolean isSourceWithoutData() {
-    return !state.seeded
-        && state.sink.resetId == 0
+    return !state.isPromotable()
         && context.getDirective().sourceSite().equals(context.getConfig().siteName());
   }
 

@@ -156,6 +156,14 @@ public final class ReplicationState {
     return writer.toByteArray();
   }
 
+  /**
+   * Returns whether the partition becomes a source when its site is promoted. A reset can start
+   * after the promotion has found the data complete, and must not leave the site without a source.
+   */
+  public boolean isPromotable() {
+    return seeded || sink.resetId != 0;
+  }
+
   /** Returns whether nothing shows that the partition lacks data that clients have seen. */
   public boolean hasData() {
     return seeded && !entriesLost && !source.isBehindSink();

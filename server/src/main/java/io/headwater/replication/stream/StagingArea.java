@@ -55,8 +55,8 @@ public final class StagingArea {
    */
   boolean isStagingRequired(Key key, @Nullable KeyMetadata visible, boolean transactional) {
     ReplicationState state = context.state();
-    // Nobody reads a sink before its first fullsync has ended.
-    if (!state.seeded || !state.coverage.hasGap(key.getLeaf())) {
+    // Neither a read nor a promotion exposes an unfinished first fullsync.
+    if (!state.isPromotable() || !state.coverage.hasGap(key.getLeaf())) {
       return false;
     }
     Version complete =

@@ -7,6 +7,7 @@ import io.headwater.partition.Role;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -156,6 +157,39 @@ final class TakeoverRegressionTest {
 
     assertThat(sites.readKey(sites.siteB, sites.getKey(0))).isEqualTo(-1);
     assertThat(sites.readKey(sites.siteC, sites.getKey(0))).isEqualTo(-1);
+  }
+
+  @Test
+  void showsNoPartialTransactionWhenAPromotionInterruptsAReset() {
+    var sites = ScriptedSites.startSites(1);
+    Operator operator = sites.deployment.operator;
+    sites.transferBalance(sites.siteA, sites.getAccount(0), sites.getAccount(1));
+    sites.waitUntilStreaming();
+    var helloReceived = new AtomicBoolean();
+    sites.deployment.packets.filter =
+        (_, _, _, message) -> {
+          if (message instanceof SinkMessage.Hello hello && hello.history().isEmpty()) {
+            helloReceived.set(true);
+          }
+          return false;
+        };
+    sites.isolateSite(sites.siteB);
+    sites.runForSeconds(10);
+    assertThat(operator.awaitResult(operator.resetSink(sites.siteA, sites.siteB))).isPresent();
+    sites.deployment.healLink(sites.siteA, sites.siteB);
+    sites.deployment.simulator.runUntil(helloReceived::get, Duration.ofSeconds(30));
+
+    // The promotion finds the data complete, and the reset starts before the drain times out.
+    sites.deployment.forEachHostPair(sites.siteB, sites.siteA, sites.deployment.network::block);
+    var promotion = operator.promoteSite(sites.siteB, 0);
+    sites.waitUntilPositionInEpoch(sites.siteB, 2);
+    // The stream withholds the first account, which awaits repair, and carries the new one.
+    sites.transferBalance(sites.siteA, sites.getAccount(0), sites.getAccount(2));
+
+    assertThat(operator.awaitResult(promotion)).isPresent();
+    assertThat(sites.readKey(sites.siteB, sites.getAccount(2)))
+        .isIn(-1, sites.readKey(sites.siteB, sites.getAccount(0)));
+    sites.checkConvergence();
   }
 
   @Test
