@@ -93,7 +93,7 @@ public final class MetadataGroup {
     if (document.revision() > 0) {
       // A second group would have this site's identifier, so its log could mix with the first
       // one's.
-      consensus.markGroupExisting(GROUP_ID);
+      consensus.markGroupExisting(SiteLayout.METADATA_GROUP_ID);
     }
     raftGroup =
         consensus.startGroup(
