@@ -1,6 +1,6 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.cluster.StoredMetadata;
+import io.headwater.cluster.metadata.StoredMetadata;
 import io.headwater.config.Address;
 import io.headwater.config.Addresses;
 import io.headwater.config.CatchUp;
