@@ -9,6 +9,7 @@
   <description>Seeded workload generators.</description>
 
   <dependencies>
-
+    <dependency><groupId>redis.clients</groupId><artifactId>jedis</artifactId><version>8.0.2</version><scope>test</scope></dependency>
+    <dependency><groupId>io.etcd</groupId><artifactId>jetcd-core</artifactId><version>0.8.6</version><scope>test</scope></dependency>
   </dependencies>
 </project>
