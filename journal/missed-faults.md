@@ -83,3 +83,10 @@ independent review accepted once the handover's retry was bounded. Only the 26 w
 - 11344: an emptied site-b is filled from a rival epoch, then learns that its own old epoch is higher and resumes it.
 - 10267: one stale survivor and one emptied node that returns with an older copy form a quorum. All seven seeds of that row
   combine a majority's loss with another disk fault; the other six were not traced to a cause, nor were the other rows' seeds.
+
+### A checker error: seeds 21169 and 29233
+
+Both reported a node that was ready before its site had its data. In both, a sink had closed its last gap with equal hashes, and
+accepted a higher epoch in the next log entry. One store batch applied both entries. The checker sees a partition once per batch, and
+waited for a state without a gap in the accepted epoch, which it never saw. It now also accepts the batch in which a sink first claims its data, if
+every record equals the source's history just before or after that batch.

@@ -169,6 +169,10 @@ final class CommitHistory {
     boolean wasHidden = reset || partitionLog.isHidden();
     boolean hidden = wasHidden || role == Role.REJOINING;
     boolean hadData = partitionLog.hasData;
+    // One batch can close the last gap and then open another, or enter a higher epoch.
+    boolean claimsData = !hadData && role == Role.SINK && replication.seeded();
+    boolean equalledSource =
+        claimsData && NoAnswerWithoutData.equalsSource(partitionLog, partition);
     adoptedWrites.clear();
     List<KeyHistory> changedKeys = new ArrayList<>();
     for (KeyChange change : changes.subList(recordedCount, changes.size())) {
@@ -187,6 +191,8 @@ final class CommitHistory {
             && header.state().position().sequence() - partitionLog.position.sequence()
                 == changedKeys.size();
     recordHeader(partitionLog, header, replication);
+    partitionLog.hasData |=
+        equalledSource || (claimsData && NoAnswerWithoutData.equalsSource(partitionLog, partition));
     if (wasHidden && !partitionLog.isHidden()) {
       log.countEvent(hadData ? "rejoins" : "first fullsyncs");
       monotonicReads.checkRejoinedPartition(partitionLog, !hadData);

@@ -57,7 +57,7 @@ final class PartitionLog {
     appliedIndex = 0;
     role = Role.SINK;
     position = Version.ZERO;
-    replication = new StoredReplicationState(Epochs.NONE, true, false, 0, "");
+    replication = new StoredReplicationState(Epochs.NONE, true, false, 0, "", false);
     hasData = false;
   }
 
