@@ -9,6 +9,7 @@ import io.headwater.bench.recording.BenchmarkPlan.Mode;
 import io.headwater.bench.recording.BenchmarkPlan.Recovery;
 import io.headwater.config.NodeConfig;
 import io.headwater.config.Units;
+import io.headwater.local.DeploymentOptions;
 import io.headwater.workload.ValueFormat;
 import io.headwater.workload.WorkloadConfig;
 import io.headwater.workload.WorkloadConfig.Writers;
@@ -349,7 +350,10 @@ final class PlanOptions {
       }
       resolved.putIfAbsent(
           MEMORY_KEY,
-          formatBytes((double) Math.clamp(share, 256L << 20, profile.maxNodeMemoryBytes)));
+          formatBytes(
+              (double)
+                  Math.clamp(
+                      share, DeploymentOptions.MIN_NODE_MEMORY_BYTES, profile.maxNodeMemoryBytes)));
     }
     double mbps = requireNonNullElse(linkMbps, computeLinkMbps(writeRate));
     if (!(mbps >= 0.01 && mbps <= 100_000)) {

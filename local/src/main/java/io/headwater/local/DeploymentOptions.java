@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * saved value, or the default of {@code local up} in a new deployment.
  */
 public final class DeploymentOptions {
+  /** What a node with up to 64 replicas needs under load; the lowest default of node.memory. */
+  public static final long MIN_NODE_MEMORY_BYTES = 576L << 20;
+
   static final int DEFAULT_SITE_COUNT = 3;
   static final int DEFAULT_NODE_COUNT = 3;
   static final int DEFAULT_BASE_PORT = 7000;

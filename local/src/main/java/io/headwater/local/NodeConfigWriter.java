@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 final class NodeConfigWriter {
   static final String MEMORY_KEY = "node.memory";
 
-  private static final long MIN_NODE_MEMORY_BYTES = 256L << 20;
+  private static final long IDLE_NODE_BYTES = 256L << 20;
   private static final long MAX_NODE_MEMORY_BYTES = 2L << 30;
   private static final int PARTITIONS_PER_NODE = 8;
   private static final int MAX_PARTITION_COUNT = 256;
@@ -109,17 +109,19 @@ final class NodeConfigWriter {
 
   /** The nodes get half of the machine; the rest is for the page cache and for load generators. */
   private long computeNodeMemoryBytes() {
-    if (MIN_NODE_MEMORY_BYTES * nodes.size() > machineMemoryBytes) {
+    if (IDLE_NODE_BYTES * nodes.size() > machineMemoryBytes) {
       throw new IllegalArgumentException(
           "%d nodes of %s exceed this machine's memory of %s; use fewer nodes or set %s"
               .formatted(
                   nodes.size(),
-                  Units.formatSize(MIN_NODE_MEMORY_BYTES),
+                  Units.formatSize(IDLE_NODE_BYTES),
                   Units.formatSize(machineMemoryBytes),
                   MEMORY_KEY));
     }
     return Math.clamp(
-        machineMemoryBytes / 2 / nodes.size(), MIN_NODE_MEMORY_BYTES, MAX_NODE_MEMORY_BYTES);
+        machineMemoryBytes / 2 / nodes.size(),
+        DeploymentOptions.MIN_NODE_MEMORY_BYTES,
+        MAX_NODE_MEMORY_BYTES);
   }
 
   private static NodeConfig.ClusterNode describeMember(LocalNode member) {

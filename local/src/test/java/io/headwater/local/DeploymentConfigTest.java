@@ -44,6 +44,13 @@ class DeploymentConfigTest {
   }
 
   @Test
+  void givesEachNodeItsRequiredMemoryOnASmallMachine() {
+    NodeConfig config = createConfig(new DeploymentOptions(), 6, 2);
+
+    assertThat(config.node().memoryBytes()).isEqualTo(576L << 20);
+  }
+
+  @Test
   void limitsPartitionsAndRefusesMoreNodesThanFitInMemory() {
     var options = new DeploymentOptions().setNodeCount(40);
 
