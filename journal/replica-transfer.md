@@ -20,6 +20,19 @@ A receiver without a free permit now ignores the offer. A refusal would make the
 **Trade-off.** A row that was damaged in memory before its block checksum was computed is now copied, where the old
 exporter refused it. Reads and the scrub still detect it. Hashing every record would restore most of the old cost.
 
+## The replaced copy
+
+The receiver deleted its database when it accepted an offer, before the sender had verified a byte. With latent damage on several
+replicas, that could delete the last intact version of a block.
+
+| Option | Result |
+|---|---|
+| The sender verifies all files before its offer | Reads everything twice, and again after each interruption |
+| The old database stays current until the end | The log has moved on, so Raft cannot use it, and a restart cannot resume |
+| **Hard links keep the old files until the import is complete** | Chosen. It needs the space of one replica, as a full compaction does. |
+
+Nothing merges two damaged copies; the files are only kept.
+
 ## Results
 
 Three nodes with 1 GiB each held one partition of 700,000 random values of 3,000 bytes. One node was emptied under about

@@ -37,6 +37,11 @@ final class EnginePartitionSnapshot extends AbstractPartitionView implements Par
         snapshot.view, rowKeys.getLeafStart(range.start()), rowKeys.getLeafStart(range.end()));
   }
 
+  /** Opens the rows of {@code family} from {@code startKey} to the end of the partition. */
+  EngineView.Cursor openRowCursor(Family family, byte[] startKey) {
+    return snapshot.view.openCursor(family, startKey, rowKeys.getPartitionEnd());
+  }
+
   /** Starts after {@code lastKey}, or at the partition's first key if that is null. */
   StateCursor openStateCursorAfter(@Nullable Key lastKey) {
     byte[] startKey =

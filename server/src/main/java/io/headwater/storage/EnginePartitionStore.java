@@ -74,7 +74,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     scheduler.addPartition(checkpointer);
   }
 
-  /** Loads the stored state. Discards it if it is damaged. */
+  /** Loads the stored state. If it is damaged, the partition is empty and awaits an import. */
   void loadState() {
     try {
       byte[] value = engine.getValue(Family.STATE, stateKey);
@@ -84,9 +84,11 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
       decodeState(RowChecksums.verifyChecksum(stateKey, value));
     } catch (DamagedDataException exception) {
       LOGGER.error(
-          "Discarding the damaged state of partition={}: {}",
+          "partition={} has a damaged state and will be refilled from other nodes: {}",
           rowKeys.getPartition(),
           exception.getMessage());
+      var _ = beginImport();
+      return;
     }
     if (getHeader() == null) {
       clear();

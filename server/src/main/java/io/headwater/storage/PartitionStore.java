@@ -66,8 +66,8 @@ public interface PartitionStore extends PartitionView {
   void clear();
 
   /**
-   * Like {@link #clear}, but keeps what an interrupted import received. Returns the token for
-   * {@link Exporter#resumeFrom}.
+   * Like {@link #clear}, but keeps what an interrupted import received, and sets the former files
+   * aside until {@link #finishImport}. Returns the token for {@link Exporter#resumeFrom}.
    */
   byte[] beginImport();
 

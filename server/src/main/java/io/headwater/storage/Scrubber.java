@@ -8,14 +8,18 @@ import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
 import io.headwater.runtime.BackgroundExecutor;
 import io.headwater.storage.EnginePartitionStore.TreeSnapshot;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over a partition that verifies each record against its hash, records against metadata,
  * and recomputed leaves against the hash tree, while writes continue. Each step checks a few leaves
- * in a snapshot of its own, in as many short tasks as it needs.
+ * in a snapshot of its own, in as many short tasks as it needs. The pass then verifies the
+ * checksums of all other rows.
  */
 public final class Scrubber {
   /**
@@ -44,8 +48,10 @@ public final class Scrubber {
   private final EnginePartitionStore store;
   private final BackgroundExecutor executor;
   private final Listener listener;
+  private final Queue<Family> remainingFamilies =
+      new ArrayDeque<>(EnumSet.complementOf(EnumSet.of(Family.METADATA, Family.RECORDS)));
+  private byte[] nextRowKey;
   private int nextLeaf;
-
   private long verifiedKeyCount;
   private @Nullable Step step;
   private volatile boolean cancelled;
@@ -54,6 +60,7 @@ public final class Scrubber {
       EnginePartitionStore store, int firstLeaf, BackgroundExecutor executor, Listener listener) {
     this.store = store;
     this.nextLeaf = firstLeaf;
+    this.nextRowKey = store.rowKeys.getPartitionStart();
     this.executor = executor;
     this.listener = listener;
   }
@@ -85,13 +92,13 @@ public final class Scrubber {
       closeStep();
       return 0;
     }
-    if (nextLeaf == Key.LEAF_COUNT) {
+    if (remainingFamilies.isEmpty()) {
       listener.onFinished();
       return 0;
     }
     long readBytes;
     try {
-      readBytes = continueStep();
+      readBytes = nextLeaf < Key.LEAF_COUNT ? continueStep() : verifyNextRows();
     } catch (DamagedDataException exception) {
       closeStep();
       listener.onDamageFound(String.valueOf(exception.getMessage()));
@@ -120,6 +127,26 @@ public final class Scrubber {
       current.addEntry(entry);
     }
     return current.readBytes - startBytes;
+  }
+
+  private long verifyNextRows() {
+    long readBytes = 0;
+    try (EnginePartitionSnapshot snapshot = store.openSnapshot();
+        EngineView.Cursor cursor =
+            snapshot.openRowCursor(remainingFamilies.element(), nextRowKey)) {
+      while (readBytes < TASK_BYTES) {
+        Row row = RowCursor.readRow(cursor);
+        if (row == null) {
+          remainingFamilies.remove();
+          nextRowKey = store.rowKeys.getPartitionStart();
+          break;
+        }
+        RowChecksums.verifyChecksum(row.key(), row.value());
+        nextRowKey = RowKeys.getSuccessor(row.key());
+        readBytes += row.key().length + row.value().length + StateCursor.METADATA_BYTES;
+      }
+    }
+    return readBytes;
   }
 
   private void closeStep() {

@@ -6,6 +6,7 @@ import static io.headwater.storage.rocks.TestStores.writeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.record.Key;
+import io.headwater.record.Version;
 import io.headwater.simulation.MemoryEngine;
 import io.headwater.simulation.MemoryEngineProvider;
 import io.headwater.storage.rocks.TestStores;
@@ -18,6 +19,8 @@ import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ScrubberTest {
   private static final int KEY_COUNT = 2000;
@@ -118,6 +121,35 @@ class ScrubberTest {
     deleteRow(Family.RECORDS);
     deleteRow(Family.METADATA);
     verifyDamageIsFound("hash tree leaf=" + DAMAGED_KEY.getLeaf());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void findsDamagedLastRowOfTable(Table table) {
+    StoreBatch batch = store.beginBatch();
+    for (byte index = 0; index <= 100; index++) {
+      batch.putRow(table, new byte[] {index}, new byte[20_000]);
+    }
+    batch.commit(TestStores.HEADER);
+    byte[] rowKey =
+        new RowKeys(0).encodeSectionKey(RowKeys.Section.getSection(table), new byte[] {100});
+    engine.damageRow(AbstractPartitionView.getFamily(table), rowKey);
+    verifyDamageIsFound("does not match its checksum");
+  }
+
+  @Test
+  void findsDamagedTombstoneIndex() {
+    writeRecord(store, DAMAGED_KEY, KEY_COUNT + 1, null);
+    engine.damageRow(
+        Family.INDEXES,
+        new RowKeys(0).encodeTombstoneKey(new Version(1, KEY_COUNT + 1), DAMAGED_KEY));
+    verifyDamageIsFound("does not match its checksum");
+  }
+
+  @Test
+  void findsDamagedStateRow() {
+    engine.damageRow(Family.STATE, new RowKeys(0).getSectionStart(RowKeys.Section.STATE));
+    verifyDamageIsFound("does not match its checksum");
   }
 
   private void deleteRow(Family family) {

@@ -19,7 +19,7 @@ final class RocksDirectory {
   /** Holds the files of an unfinished import. */
   static final String IMPORT_NAME = "import";
 
-  /** Holds a database that could not be opened, until the replica is replaced. */
+  /** Holds a database that is damaged or outdated, until an import has replaced it. */
   static final String DAMAGED_NAME = "damaged";
 
   private static final String COPY_NAME = "copy";
@@ -117,6 +117,33 @@ final class RocksDirectory {
     RocksFiles.listNames(path).stream()
         .filter(name -> name.equals(COPY_NAME) || name.startsWith(EXPORT_PREFIX))
         .forEach(this::deleteSubdirectory);
+  }
+
+  /**
+   * Links the files of {@code generation}, which must not change any more, into {@link
+   * #DAMAGED_NAME}. It reads none of them, and does nothing if the generation is obsolete.
+   */
+  void retainGeneration(Path generation) {
+    if (RocksFiles.isObsolete(generation)) {
+      return;
+    }
+    Path target = path.resolve(DAMAGED_NAME);
+    RocksFiles.runOnDirectory(
+        path,
+        () -> {
+          RocksFiles.deleteDirectory(target);
+          RocksFiles.createDirectory(target);
+          RocksFiles.linkFiles(
+              generation,
+              target,
+              name -> RocksFiles.isDataFile(name) || RocksFiles.isManifestFile(name));
+        });
+  }
+
+  /** Deletes what an import has received, and the database that it replaces. */
+  void deleteImportFiles() {
+    deleteSubdirectory(IMPORT_NAME);
+    deleteSubdirectory(DAMAGED_NAME);
   }
 
   void deleteSubdirectory(String name) {

@@ -79,7 +79,7 @@ final class RocksEngine implements Engine {
     directory.deleteTemporaryFiles();
     Path generation = directory.recoverCurrentGeneration();
     if (generation != null) {
-      directory.deleteSubdirectory(RocksDirectory.IMPORT_NAME);
+      directory.deleteImportFiles();
       try {
         database = provider.openDatabase(generation, RocksOptions.Mode.NORMAL);
       } catch (UncheckedIOException exception) {
@@ -189,8 +189,7 @@ final class RocksEngine implements Engine {
 
   @Override
   public void clear() {
-    provider.retryWrite(
-        () -> tryClear(List.of(RocksDirectory.DAMAGED_NAME, RocksDirectory.IMPORT_NAME)));
+    provider.retryWrite(() -> tryClear(/* retainCopy= */ false));
   }
 
   @Override
@@ -216,7 +215,7 @@ final class RocksEngine implements Engine {
 
   @Override
   public byte[] beginImport() {
-    provider.retryWrite(() -> tryClear(List.of(RocksDirectory.DAMAGED_NAME)));
+    provider.retryWrite(() -> tryClear(/* retainCopy= */ true));
     importer = new RocksImporter(directory.getPath().resolve(RocksDirectory.IMPORT_NAME));
     return importer.createResumeToken();
   }
@@ -235,7 +234,7 @@ final class RocksEngine implements Engine {
           openGeneration(
               directory.createGeneration(Objects.requireNonNull(importer)::linkDatabase)));
       importer = null;
-      directory.deleteSubdirectory(RocksDirectory.IMPORT_NAME);
+      directory.deleteImportFiles();
     }
   }
 
@@ -330,13 +329,19 @@ final class RocksEngine implements Engine {
     return true;
   }
 
-  private boolean tryClear(List<String> subdirectoryNames) {
+  /** With {@code retainCopy}, the files remain until an import has proved another copy intact. */
+  private boolean tryClear(boolean retainCopy) {
     synchronized (lifecycleLock) {
       importer = null;
       try {
         stopBackgroundWork();
+        RocksDatabase current = database;
+        if (!retainCopy) {
+          directory.deleteImportFiles();
+        } else if (current != null) {
+          directory.retainGeneration(current.getDirectory());
+        }
         directory.markGenerationsObsolete();
-        subdirectoryNames.forEach(directory::deleteSubdirectory);
       } catch (UncheckedIOException exception) {
         recordFailure(exception);
         return false;

@@ -12,6 +12,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
@@ -84,7 +85,7 @@ final class RocksFiles {
    */
   static boolean containsDatabase(Path directory) {
     List<String> names = listNames(directory);
-    if (names.contains(OBSOLETE_FILE)) {
+    if (isObsolete(directory)) {
       return false;
     }
     if (!names.contains(CURRENT_FILE) && names.stream().anyMatch(RocksFiles::isDataFile)) {
@@ -92,6 +93,10 @@ final class RocksFiles {
           "database in %s has data files but no CURRENT file".formatted(directory));
     }
     return names.contains(CURRENT_FILE);
+  }
+
+  static boolean isObsolete(Path directory) {
+    return Files.exists(directory.resolve(OBSOLETE_FILE));
   }
 
   /** Makes {@link #containsDatabase} false, durably. An open database remains readable. */
@@ -114,10 +119,14 @@ final class RocksFiles {
         syncPath(Files.copy(source.resolve(name), target.resolve(name)));
       }
     }
+    linkFiles(source, target, RocksFiles::isDataFile);
+  }
 
+  /** Creates durable hard links in {@code target} to the selected files of {@code source}. */
+  static void linkFiles(Path source, Path target, Predicate<String> nameFilter) throws IOException {
     for (String name : listNames(source)) {
       try {
-        if (isDataFile(name)) {
+        if (nameFilter.test(name)) {
           Files.createLink(target.resolve(name), source.resolve(name));
         }
       } catch (NoSuchFileException exception) {

@@ -13,6 +13,7 @@ import io.headwater.storage.Family;
 import io.headwater.storage.NodeStore;
 import io.headwater.storage.PartitionStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +60,7 @@ class RocksTransferTest {
     target.finishImport();
     assertThat(TestStores.listFiles(sourceDirectory, "export")).isEmpty();
     assertThat(targetDirectory.resolve("0/import")).doesNotExist();
+    assertThat(targetDirectory.resolve("0/damaged")).doesNotExist();
     verifyTarget();
     restartStores();
     verifyTarget();
@@ -105,6 +107,23 @@ class RocksTransferTest {
     assertThatThrownBy(this::beginTransfer)
         .isInstanceOf(DamagedDataException.class)
         .hasMessageContaining("checksum");
+  }
+
+  @Test
+  void keepsTheReplacedCopyWhenTheSenderIsDamagedToo() throws IOException {
+    TestStores.writeRecords(target, KEY_COUNT, PAYLOAD_BYTES);
+    restartStores();
+    TestStores.corruptLargestFile(sourceDirectory);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(this::beginTransfer).isInstanceOf(DamagedDataException.class);
+      restartStores();
+    }
+
+    closeStores();
+    Files.move(targetDirectory.resolve("0/damaged"), targetDirectory.resolve("0/1"));
+    openStores();
+
+    verifyTarget();
   }
 
   /** The source has no compactions, which would replace its files at any time. */
