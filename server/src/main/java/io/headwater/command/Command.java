@@ -68,6 +68,11 @@ public record Command(
     }
   }
 
+  /** Returns whether the command can run as an {@link Invocation}. */
+  public boolean isDataCommand() {
+    return handler instanceof DataHandler;
+  }
+
   public boolean acceptsArgumentCount(int argumentCount) {
     return arity >= 0 ? argumentCount == arity : argumentCount >= -arity;
   }

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses and formats numbers as Valkey does. */
-final class Numbers {
+public final class Numbers {
   static final String NOT_AN_INTEGER = "ERR value is not an integer or out of range";
   static final String NOT_A_FLOAT = "ERR value is not a valid float";
 
@@ -91,7 +91,10 @@ final class Numbers {
   }
 
   /** Returns the shortest text that parses to {@code value}, in Valkey's choice of notation. */
-  static String formatDouble(double value) {
+  public static String formatDouble(double value) {
+    if (Double.isNaN(value)) {
+      return "nan";
+    }
     if (Double.isInfinite(value)) {
       return value > 0 ? "inf" : "-inf";
     }

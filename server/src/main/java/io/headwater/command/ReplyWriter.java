@@ -91,7 +91,16 @@ public final class ReplyWriter {
   /** Replaces everything written so far with the error {@code message}. */
   public void setError(@Nullable String message) {
     clear();
-    writeLine('-', String.valueOf(message).replace('\r', ' ').replace('\n', ' '));
+    writeError(String.valueOf(message));
+  }
+
+  /** Writes an error, which may be an element of an aggregate. */
+  public void writeError(String message) {
+    writeLine('-', replaceLineBreaks(message));
+  }
+
+  public static String replaceLineBreaks(String text) {
+    return text.replace('\r', ' ').replace('\n', ' ');
   }
 
   public void writeInteger(long value) {
@@ -103,7 +112,15 @@ public final class ReplyWriter {
     writeInteger(value ? 1 : 0);
   }
 
-  void writeDouble(double value) {
+  public void writeBoolean(boolean value) {
+    if (resp3) {
+      writeLine('#', value ? "t" : "f");
+    } else {
+      writeFlag(value);
+    }
+  }
+
+  public void writeDouble(double value) {
     if (resp3) {
       writeLine(',', Numbers.formatDouble(value));
     } else {
@@ -180,7 +197,8 @@ public final class ReplyWriter {
     writeInteger(value);
   }
 
-  private void requireCapacity(int length) {
+  /** Fails unless {@code length} more bytes fit the limit on a reply. */
+  public void requireCapacity(int length) {
     if (length > MAX_REPLY_BYTES - getLength()) {
       throw CommandException.createSizeError("reply", (long) getLength() + length, MAX_REPLY_BYTES);
     }

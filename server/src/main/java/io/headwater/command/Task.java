@@ -17,6 +17,11 @@ public interface Task {
     return true;
   }
 
+  /** See {@link io.headwater.keyspace.Operation#containsScript}. */
+  default boolean containsScript() {
+    return false;
+  }
+
   /** Returns whether the task compares change tokens, which ignore changes by its own operation. */
   default boolean comparesChangeTokens() {
     return false;

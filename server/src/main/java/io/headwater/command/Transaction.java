@@ -2,6 +2,7 @@ package io.headwater.command;
 
 import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -11,10 +12,14 @@ import java.util.List;
  * stop the others. A transaction whose writes or reply exceed their limit fails as a whole.
  */
 public final class Transaction implements Task {
+  /** No script starts after its predecessors in the transaction have taken this long. */
+  private static final Duration MAX_SCRIPT_TIME = Duration.ofSeconds(5);
+
   private final List<Task> steps = new ArrayList<>();
   private final List<WatchedKey> watchedKeys;
   private final List<Key> keys = new ArrayList<>();
   private boolean write;
+  private boolean containsScript;
 
   /** A step whose reply was computed when it was queued. */
   private record ConstantStep(ReplyWriter result) implements Task {
@@ -43,6 +48,7 @@ public final class Transaction implements Task {
     steps.add(step);
     keys.addAll(step.getKeys());
     write |= step.isWrite();
+    containsScript |= step.containsScript();
   }
 
   /** Adds a step that only replies with {@code result}. */
@@ -61,6 +67,11 @@ public final class Transaction implements Task {
   }
 
   @Override
+  public boolean containsScript() {
+    return containsScript;
+  }
+
+  @Override
   public boolean comparesChangeTokens() {
     return !watchedKeys.isEmpty();
   }
@@ -75,7 +86,14 @@ public final class Transaction implements Task {
     }
     reply.writeArrayHeader(steps.size());
     ReplyWriter stepReply = new ReplyWriter(reply.isResp3());
+    long startNanos = containsScript ? System.nanoTime() : 0;
     for (Task step : steps) {
+      if (step.containsScript() && System.nanoTime() - startNanos > MAX_SCRIPT_TIME.toNanos()) {
+        throw new CommandException(
+            "ERR transaction with scripts exceeds the time limit of "
+                + MAX_SCRIPT_TIME.toMillis()
+                + " ms");
+      }
       step.evaluateTask(keyspace, stepReply).commitChanges();
       reply.writeReply(stepReply);
     }

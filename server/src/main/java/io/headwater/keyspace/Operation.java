@@ -1,6 +1,7 @@
 package io.headwater.keyspace;
 
 import io.headwater.record.Key;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -8,7 +9,10 @@ import java.util.List;
  * thread.
  */
 public interface Operation {
-  /** Returns the keys that {@link #execute} accesses, other than by scanning. */
+  /** After scripts have run for this long, their thread attends to its other work. */
+  Duration SCRIPT_TIME_SLICE = Duration.ofMillis(10);
+
+  /** Returns the keys that {@link #execute} accesses, other than in a scan or a script. */
   List<Key> getKeys();
 
   /** Computes the result and keeps it. May run several times; only the last run counts. */
@@ -19,6 +23,11 @@ public interface Operation {
 
   /** Called instead of {@link #onSuccess}, on any thread; must not block. */
   void onFailure(Failure failure);
+
+  /** Returns whether the operation may run for long, and access any key in its keys' slot. */
+  default boolean containsScript() {
+    return false;
+  }
 
   /** Returns whether every site must show the operation's changes together. */
   default boolean isAtomic() {

@@ -2,13 +2,14 @@ package io.headwater.node;
 
 import com.github.luben.zstd.util.Native;
 import io.headwater.config.ConfigException;
+import io.headwater.script.LuaLibrary;
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 
-/** Loads the libraries that zstd and Netty extract from their jars, and delete once loaded. */
+/** Loads the libraries of zstd, Lua and Netty from their jars, through temporary files. */
 final class NativeLibraries {
   private NativeLibraries() {}
 
@@ -18,15 +19,17 @@ final class NativeLibraries {
    */
   static void loadLibraries(Path dataDirectory) {
     Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
-    if (!allowsExecution(temporaryDirectory)) {
+    boolean executable = allowsExecution(temporaryDirectory);
+    if (!executable) {
       System.getProperties().putIfAbsent("ZstdTempFolder", dataDirectory.toString());
       System.getProperties().putIfAbsent("io.netty.native.workdir", dataDirectory.toString());
     }
     try {
       Native.load();
+      LuaLibrary.loadLibrary(executable ? temporaryDirectory : dataDirectory);
     } catch (LinkageError e) {
       throw new ConfigException(
-          "cannot load zstd; java.io.tmpdir = %s or node.data_directory = %s must be writable and mounted without noexec: %s"
+          "cannot load zstd or Lua; java.io.tmpdir = %s or node.data_directory = %s must be writable and mounted without noexec: %s"
               .formatted(temporaryDirectory, dataDirectory, e.toString().replace('\n', ' ')));
     }
     var _ = Epoll.isAvailable();

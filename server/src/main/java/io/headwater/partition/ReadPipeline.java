@@ -93,7 +93,10 @@ final class ReadPipeline {
     List<Operation> executed = new ArrayList<>(operations.size());
     for (Operation operation : operations) {
       List<Key> keys = operation.getKeys();
-      if (keys.isEmpty() || !replica.isServing() || isPublishing(leader, keys)) {
+      if (keys.isEmpty()
+          || operation.containsScript()
+          || !replica.isServing()
+          || isPublishing(leader, keys)) {
         awaitingApply.add(operation);
         continue;
       }
@@ -205,7 +208,9 @@ final class ReadPipeline {
     PartitionStore store = replica.getStore();
     List<Key> keys = operation.getKeys();
     try (PartitionSnapshot snapshot =
-        keys.size() > 1 || replica.getAppliedState().isPublishing(keys)
+        keys.size() > 1
+                || operation.containsScript()
+                || replica.getAppliedState().isPublishing(keys)
             ? store.openSnapshot()
             : null) {
       PartitionView view = store;

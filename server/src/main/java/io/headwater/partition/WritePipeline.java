@@ -4,6 +4,7 @@ import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
 import io.headwater.record.Key;
+import io.headwater.runtime.Clock;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.KeyReads;
 import java.time.Duration;
@@ -130,7 +131,8 @@ final class WritePipeline {
       Prefetcher.addReads(upcoming.next(), reads);
     }
     leader.prefetchKeys(reads);
-    long timeMillis = leader.getReplica().getContext().clock().getWallTimeMillis();
+    Clock clock = leader.getReplica().getContext().clock();
+    long timeMillis = clock.getWallTimeMillis();
     List<Operation> accepted = new ArrayList<>();
     proposedOperations.add(accepted);
     while (!waitingOperations.isEmpty()
@@ -147,6 +149,10 @@ final class WritePipeline {
       } else {
         // The result is dropped, and the operation runs again.
         waitingForMemory = true;
+        break;
+      }
+      if (operation.containsScript()
+          && clock.getWallTimeMillis() - timeMillis > Operation.SCRIPT_TIME_SLICE.toMillis()) {
         break;
       }
     }

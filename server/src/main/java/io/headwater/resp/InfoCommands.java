@@ -130,7 +130,7 @@ final class InfoCommands {
     parameters.forEach(reply::writeEntry);
   }
 
-  private static void writeTime(ReplyWriter reply) {
+  static void writeTime(ReplyWriter reply) {
     Instant now = Instant.now();
     reply.writeArrayHeader(2);
     reply.writeBulk(Long.toString(now.getEpochSecond()));

@@ -61,7 +61,9 @@ final class IntrospectionCommands {
     KeyPositions keys = command.keys();
     List<String> flags = new ArrayList<>();
     List<String> categories = new ArrayList<>(List.of("@" + command.category()));
-    if (command.access() != Access.NONE) {
+    // Valkey does not flag EVAL as a write.
+    boolean script = command.handler() instanceof ServerCommands.TaskHandler;
+    if (command.access() == Access.READ || (command.access() == Access.WRITE && !script)) {
       flags.add(command.access() == Access.WRITE ? "write" : "readonly");
       categories.add(command.access() == Access.WRITE ? "@write" : "@read");
     }

@@ -45,6 +45,7 @@ final class RequestBatch implements Operation {
   @Nullable RequestBatch successor;
 
   private final List<Key> keys;
+  private final boolean containsScript;
   private volatile @Nullable RequestBatch predecessor;
 
   /** Whether a run executed all tasks and no failure is known. A successor runs only then. */
@@ -65,11 +66,21 @@ final class RequestBatch implements Operation {
         tasks.size() == 1 && tasks.getFirst().task.getKeys().size() <= 1
             ? tasks.getFirst().task.getKeys()
             : tasks.stream().flatMap(routed -> routed.task.getKeys().stream()).distinct().toList();
+    boolean scriptFound = false;
+    for (int index = 0; index < tasks.size(); index++) {
+      scriptFound |= tasks.get(index).task.containsScript();
+    }
+    containsScript = scriptFound;
   }
 
   @Override
   public List<Key> getKeys() {
     return keys;
+  }
+
+  @Override
+  public boolean containsScript() {
+    return containsScript;
   }
 
   @Override
@@ -95,7 +106,11 @@ final class RequestBatch implements Operation {
   }
 
   private void executeTasks(Keyspace keyspace) {
-    long maxBytes = keys.size() == 1 ? MAX_SINGLE_KEY_WRITE_BYTES : MAX_WRITE_BYTES;
+    long startNanos = containsScript ? System.nanoTime() : 0;
+    long maxBytes =
+        keys.size() == 1 && !containsScript && !containsScript
+            ? MAX_SINGLE_KEY_WRITE_BYTES
+            : MAX_WRITE_BYTES;
     long writtenBytes = 0;
     while (executedCount < tasks.size()) {
       RoutedTask routed = tasks.get(executedCount);
@@ -116,6 +131,9 @@ final class RequestBatch implements Operation {
       }
       changes.commitChanges();
       executedCount++;
+      if (containsScript && System.nanoTime() - startNanos > SCRIPT_TIME_SLICE.toNanos()) {
+        return;
+      }
     }
   }
 

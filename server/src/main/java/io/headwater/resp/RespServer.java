@@ -159,6 +159,8 @@ public final class RespServer implements AutoCloseable {
     scanScopeTask.cancel(false);
     listener.close().awaitUninterruptibly();
     drainer.closeConnections();
+    state.keylessScriptRunner.close();
+    state.scriptEngine.close();
   }
 
   /** Builds the pipeline of a new connection. */

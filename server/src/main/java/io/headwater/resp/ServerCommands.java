@@ -6,6 +6,7 @@ import io.headwater.command.Command.Access;
 import io.headwater.command.Command.KeyPositions;
 import io.headwater.command.CommandTable;
 import io.headwater.command.ReplyWriter;
+import io.headwater.command.Task;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -27,6 +28,12 @@ final class ServerCommands {
     void startCommand(Session session, Arguments arguments, Request request);
   }
 
+  /** A command that runs as a task, like a data command, but needs the server's state. */
+  @FunctionalInterface
+  interface TaskHandler extends Command.Handler {
+    Task createTask(ServerState server, Arguments arguments);
+  }
+
   private final String category;
   private final List<Command> commands;
 
@@ -43,6 +50,7 @@ final class ServerCommands {
     ClusterCommands.addCommands(new ServerCommands("slow", commands));
     TransactionState.addCommands(new ServerCommands("transaction", commands));
     NodeScan.addCommands(new ServerCommands("keyspace", commands));
+    ScriptCommands.addCommands(new ServerCommands("scripting", commands));
     return new CommandTable(commands);
   }
 
@@ -52,6 +60,11 @@ final class ServerCommands {
 
   void addSessionCommand(String name, int arity, SessionHandler handler) {
     commands.add(new Command(name, arity, Access.NONE, KeyPositions.NONE, category, handler));
+  }
+
+  void addTaskCommand(
+      String name, int arity, Access access, KeyPositions keys, TaskHandler handler) {
+    commands.add(new Command(name, arity, access, keys, category, handler));
   }
 
   void addAsyncCommand(

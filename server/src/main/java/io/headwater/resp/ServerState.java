@@ -1,9 +1,15 @@
 package io.headwater.resp;
 
+import io.headwater.command.Arguments;
+import io.headwater.command.Command;
 import io.headwater.command.CommandTable;
+import io.headwater.command.Invocation;
 import io.headwater.command.PartitionScan;
+import io.headwater.command.Task;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Topology;
+import io.headwater.script.ScriptCache;
+import io.headwater.script.ScriptEngine;
 import io.headwater.security.NodeSecurity;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +27,9 @@ final class ServerState {
   final @Nullable NodeSecurity security;
   final ClientMetrics metrics;
   final CommandTable commands = ServerCommands.createTable();
+  final ScriptCache scriptCache = new ScriptCache();
+  final ScriptEngine scriptEngine = new ScriptEngine();
+  final KeylessScriptRunner keylessScriptRunner = new KeylessScriptRunner();
   final AtomicLong lastSessionId = new AtomicLong();
   final Set<Session> sessions = ConcurrentHashMap.newKeySet();
   final long startNanos = System.nanoTime();
@@ -39,5 +48,12 @@ final class ServerState {
     this.limits = limits;
     this.security = security;
     this.metrics = metrics;
+  }
+
+  /** Returns the task of a data command or a script. */
+  Task createTask(Command command, Arguments arguments) {
+    return command.handler() instanceof ServerCommands.TaskHandler handler
+        ? handler.createTask(this, arguments)
+        : new Invocation(command, arguments);
   }
 }

@@ -64,7 +64,9 @@ final class Session {
   /** Runs {@code task} on the partition of its keys, or at once if it has none. */
   void submitTask(Request request, Task task) {
     int slot = Invocation.computeCommonSlot(task.getKeys(), Invocation.NO_SLOT);
-    if (slot == Invocation.NO_SLOT) {
+    if (slot == Invocation.NO_SLOT && task.containsScript()) {
+      server.keylessScriptRunner.submitTask(connection, request, task);
+    } else if (slot == Invocation.NO_SLOT) {
       task.evaluateWithoutKeys(request.reply);
       connection.finishRequest(request);
     } else {
@@ -80,7 +82,7 @@ final class Session {
         connection.finishRequest(request);
       }
       case AsyncHandler handler -> handler.startCommand(this, arguments, request);
-      default -> submitTask(request, new Invocation(command, arguments));
+      default -> submitTask(request, server.createTask(command, arguments));
     }
   }
 }

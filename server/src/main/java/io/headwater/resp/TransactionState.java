@@ -132,10 +132,10 @@ final class TransactionState {
           transaction.addConstantStep(result);
         }
       } else {
-        Invocation invocation = new Invocation(command, arguments);
-        requireLocalRoute(invocation);
+        Task task = session.server.createTask(command, arguments);
+        requireLocalRoute(task);
         if (chargeEntry(request.argumentBytes)) {
-          transaction.addStep(invocation);
+          transaction.addStep(task);
         }
       }
     } catch (CommandException error) {
@@ -163,14 +163,14 @@ final class TransactionState {
     return result;
   }
 
-  /** Fails as {@code invocation} would outside a transaction; without a leader, EXEC waits. */
-  private void requireLocalRoute(Invocation invocation) {
-    int slot = Invocation.computeCommonSlot(invocation.getKeys(), Invocation.NO_SLOT);
+  /** Fails as {@code task} would outside a transaction; without a leader, EXEC waits. */
+  private void requireLocalRoute(Task task) {
+    int slot = Invocation.computeCommonSlot(task.getKeys(), Invocation.NO_SLOT);
     if (slot == Invocation.NO_SLOT) {
       return;
     }
     Topology topology = session.server.topology.get();
-    boolean write = invocation.isWrite();
+    boolean write = task.isWrite();
     switch (Routing.chooseRoute(topology, slot, write, session.readOnly && !write)) {
       case READ_ONLY -> throw new CommandException(Routing.READ_ONLY_ERROR);
       case REDIRECT -> throw new CommandException(Routing.formatRedirect(topology, slot));

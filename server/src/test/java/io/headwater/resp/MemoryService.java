@@ -43,10 +43,11 @@ final class MemoryService implements KeyValueService {
     final Map<Key, Version> versions = new HashMap<>();
     Set<Key> declaredKeys = Set.of();
     boolean writable;
+    boolean containsScript;
 
     @Override
     public byte[] getRecord(Key key) {
-      assertThat(declaredKeys.isEmpty() || declaredKeys.contains(key)).isTrue();
+      assertThat(declaredKeys.isEmpty() || containsScript || declaredKeys.contains(key)).isTrue();
       byte[] record = records.get(key);
       return record == null || Records.getExpiryMillis(record) <= getTimeMillis() ? null : record;
     }
@@ -69,7 +70,7 @@ final class MemoryService implements KeyValueService {
 
     @Override
     public void deleteRecord(Key key) {
-      assertThat(writable && declaredKeys.contains(key)).isTrue();
+      assertThat(writable && (containsScript || declaredKeys.contains(key))).isTrue();
       if (records.remove(key) != null || !versions.containsKey(key)) {
         versions.put(key, new Version(1, ++sequence));
       }
@@ -152,6 +153,7 @@ final class MemoryService implements KeyValueService {
         keyspaces.computeIfAbsent(submission.partition, _ -> new MemoryKeyspace());
     keyspace.declaredKeys = new HashSet<>(submission.operation.getKeys());
     keyspace.writable = submission.write;
+    keyspace.containsScript = submission.operation.containsScript();
     return keyspace;
   }
 }

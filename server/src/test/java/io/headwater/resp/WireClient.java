@@ -70,6 +70,14 @@ final class WireClient implements AutoCloseable {
     return readReply();
   }
 
+  /**
+   * Sends one command whose {@code arguments} may contain spaces, and returns the reply as text.
+   */
+  String callWithArguments(String... arguments) throws IOException {
+    sendBytes(encodeRequest(List.of(arguments)));
+    return readReply().toString();
+  }
+
   /** Pipelines {@code commands} and returns the replies as text. */
   List<String> callCommands(String... commands) throws IOException {
     sendCommands(commands);

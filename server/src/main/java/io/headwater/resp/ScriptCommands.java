@@ -1,0 +1,127 @@
+package io.headwater.resp;
+
+import io.headwater.command.Arguments;
+import io.headwater.command.Command.Access;
+import io.headwater.command.Command.KeyPositions;
+import io.headwater.command.CommandException;
+import io.headwater.command.ReplyWriter;
+import io.headwater.command.Task;
+import io.headwater.keyspace.Keyspace;
+import io.headwater.record.Key;
+import io.headwater.script.Script;
+import io.headwater.script.ScriptCall;
+import io.headwater.script.ScriptEngine;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/** {@code EVAL}, {@code EVALSHA}, their read-only forms and {@code SCRIPT}. */
+final class ScriptCommands {
+  private static final int KEY_COUNT_INDEX = 2;
+  private static final KeyPositions KEY_POSITIONS = new KeyPositions(0, 0, 0, KEY_COUNT_INDEX);
+
+  /** Compiles the script of a {@code SCRIPT LOAD}. */
+  private record LoadTask(ScriptEngine engine, Script script) implements Task {
+    @Override
+    public List<Key> getKeys() {
+      return List.of();
+    }
+
+    @Override
+    public boolean isWrite() {
+      return false;
+    }
+
+    @Override
+    public boolean containsScript() {
+      return true;
+    }
+
+    @Override
+    public void runTask(Keyspace keyspace, ReplyWriter reply) {
+      engine.compileScript(script);
+      reply.writeBulk(script.getDigest());
+    }
+  }
+
+  private ScriptCommands() {}
+
+  static void addCommands(ServerCommands table) {
+    addEvalCommands(table, "eval", (server, arguments) -> addScript(server, arguments, 1));
+    addEvalCommands(table, "evalsha", ScriptCommands::getCachedScript);
+    table.addTaskCommand(
+        "script|load",
+        3,
+        Access.NONE,
+        KeyPositions.NONE,
+        (server, arguments) -> new LoadTask(server.scriptEngine, addScript(server, arguments, 2)));
+    table.addQuery("script|exists", -3, ScriptCommands::checkScripts);
+    table.addSessionCommand("script|flush", -2, ScriptCommands::flushScripts);
+    table.addQuery(
+        "script|kill",
+        2,
+        (_, _, _) -> {
+          throw new CommandException("NOTBUSY Scripts are aborted at their time limit.");
+        });
+  }
+
+  private static void addEvalCommands(
+      ServerCommands table, String name, BiFunction<ServerState, Arguments, Script> resolver) {
+    for (Access access : List.of(Access.WRITE, Access.READ)) {
+      table.addTaskCommand(
+          access == Access.WRITE ? name : name + "_ro",
+          -3,
+          access,
+          KEY_POSITIONS,
+          (server, arguments) -> {
+            List<byte[]> values = arguments.getRemaining(KEY_COUNT_INDEX + 1);
+            int keyCount = parseKeyCount(arguments, values.size());
+            Script script = resolver.apply(server, arguments);
+            return new ScriptTask(
+                server,
+                new ScriptCall(
+                    script, values.subList(0, keyCount), values.subList(keyCount, values.size())),
+                KEY_POSITIONS.extractKeys(arguments),
+                access == Access.WRITE && !script.isReadOnly());
+          });
+    }
+  }
+
+  private static int parseKeyCount(Arguments arguments, int maxKeyCount) {
+    long keyCount = arguments.parseLong(KEY_COUNT_INDEX);
+    if (keyCount < 0 || keyCount > maxKeyCount) {
+      throw new CommandException(
+          "ERR Number of keys can't be "
+              + (keyCount < 0 ? "negative" : "greater than number of args"));
+    }
+    return (int) keyCount;
+  }
+
+  private static Script addScript(ServerState server, Arguments arguments, int sourceIndex) {
+    return server.scriptCache.addScript(new Script(arguments.getBytes(sourceIndex)));
+  }
+
+  private static Script getCachedScript(ServerState server, Arguments arguments) {
+    Script script = server.scriptCache.findScript(arguments.getKeyword(1));
+    if (script == null) {
+      throw new CommandException("NOSCRIPT No matching script.");
+    }
+    return script;
+  }
+
+  private static void checkScripts(Session session, Arguments arguments, ReplyWriter reply) {
+    reply.writeArrayHeader(arguments.getCount() - 2L);
+    for (int index = 2; index < arguments.getCount(); index++) {
+      reply.writeFlag(session.server.scriptCache.findScript(arguments.getKeyword(index)) != null);
+    }
+  }
+
+  private static void flushScripts(Session session, Arguments arguments, ReplyWriter reply) {
+    int optionCount = arguments.getCount() - 2;
+    if (optionCount > 1
+        || (optionCount == 1 && !List.of("sync", "async").contains(arguments.getKeyword(2)))) {
+      throw new CommandException("ERR SCRIPT FLUSH only support SYNC|ASYNC option");
+    }
+    session.server.scriptCache.removeAllScripts();
+    reply.writeOk();
+  }
+}

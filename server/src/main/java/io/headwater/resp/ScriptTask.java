@@ -1,0 +1,114 @@
+package io.headwater.resp;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.headwater.command.Arguments;
+import io.headwater.command.Command;
+import io.headwater.command.CommandException;
+import io.headwater.command.Invocation;
+import io.headwater.command.ReplyWriter;
+import io.headwater.command.StagedKeyspace;
+import io.headwater.command.Task;
+import io.headwater.keyspace.Keyspace;
+import io.headwater.record.Key;
+import io.headwater.script.ScriptCall;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One call of a script. Its commands may access any key in the slot of {@code keys}. */
+final class ScriptTask implements Task {
+
+  private final ServerState server;
+  private final ScriptCall call;
+  private final List<Key> keys;
+  private final int slot;
+  private final boolean write;
+
+  ScriptTask(ServerState server, ScriptCall call, List<Key> keys, boolean write) {
+    this.server = server;
+    this.call = call;
+    this.keys = keys;
+    this.write = write;
+    slot = Invocation.computeCommonSlot(keys, Invocation.NO_SLOT);
+  }
+
+  /** Returns an equivalent request that contains the script's source, for another node. */
+  Arguments getArguments() {
+    List<byte[]> values = new ArrayList<>();
+    values.add((write ? "eval" : "eval_ro").getBytes(ISO_8859_1));
+    values.add(call.script().getSource());
+    values.add(Integer.toString(keys.size()).getBytes(ISO_8859_1));
+    values.addAll(call.keys());
+    values.addAll(call.arguments());
+    return new Arguments(values.toArray(byte[][]::new));
+  }
+
+  @Override
+  public List<Key> getKeys() {
+    return keys;
+  }
+
+  @Override
+  public boolean isWrite() {
+    return write;
+  }
+
+  @Override
+  public boolean containsScript() {
+    return true;
+  }
+
+  @Override
+  public void runTask(Keyspace keyspace, ReplyWriter reply) {
+    server.scriptEngine.runScript(
+        call, (arguments, result) -> runCommand(keyspace, arguments, result), reply);
+  }
+
+  private void runCommand(Keyspace keyspace, Arguments arguments, ReplyWriter reply) {
+    StagedKeyspace changes = null;
+    try {
+      changes = evaluateCommand(keyspace, arguments, reply);
+    } catch (CommandException error) {
+      reply.setError(error.getMessage());
+    }
+    if (changes != null) {
+      // This fails halfway at the limit on a script's writes, so the script must not catch it.
+      changes.commitChanges();
+    }
+  }
+
+  private @Nullable StagedKeyspace evaluateCommand(
+      Keyspace keyspace, Arguments arguments, ReplyWriter reply) {
+    Command command = server.commands.resolveCommand(arguments);
+    if (!command.isDataCommand()) {
+      runServerCommand(command.name(), arguments, reply);
+      return null;
+    }
+    Invocation invocation = new Invocation(command, arguments);
+    if (invocation.isWrite() && !write) {
+      throw new CommandException("ERR Write commands are not allowed from read-only scripts.");
+    }
+    int commandSlot = Invocation.computeCommonSlot(invocation.getKeys(), Invocation.NO_SLOT);
+    if (commandSlot == Invocation.NO_SLOT) {
+      invocation.evaluateWithoutKeys(reply);
+      return null;
+    }
+    if (commandSlot != slot) {
+      throw new CommandException(
+          "ERR Script attempted to access a key in slot %d, but %s"
+              .formatted(
+                  commandSlot, keys.isEmpty() ? "has no KEYS" : "its KEYS are in slot " + slot));
+    }
+    return invocation.evaluateTask(keyspace, reply);
+  }
+
+  private static void runServerCommand(String name, Arguments arguments, ReplyWriter reply) {
+    switch (name) {
+      case "time" -> InfoCommands.writeTime(reply);
+      case "echo" -> reply.writeBulk(arguments.getBytes(1));
+      default ->
+          throw new CommandException("ERR Command '" + name + "' is not allowed from script");
+    }
+  }
+}
