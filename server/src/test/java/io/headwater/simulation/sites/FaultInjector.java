@@ -1,13 +1,16 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.record.Epochs;
+import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.simulation.SimulatedBottleneck;
 import io.headwater.simulation.SimulatedDisk;
 import io.headwater.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 
@@ -93,6 +96,62 @@ final class FaultInjector {
       faults.addAll(List.of(Fault.PROMOTION, Fault.PROMOTION, Fault.SITE_ISOLATION));
     }
     return faults;
+  }
+
+  /** Returns a random subset of the faults that affect a takeover. */
+  static List<Fault> drawTakeoverFaults(RandomGenerator random) {
+    List<Fault> faults =
+        new ArrayList<>(
+            List.of(
+                Fault.LINK_CUT,
+                Fault.SITE_ISOLATION,
+                Fault.SINK_RESET,
+                Fault.SWITCHOVER,
+                Fault.PROMOTION,
+                Fault.SIMULTANEOUS_PROMOTIONS,
+                Fault.UNORDERED_PROMOTIONS,
+                Fault.FORCED_PROMOTION));
+    faults.removeIf(_ -> random.nextInt(3) > 0);
+    faults.add(Fault.LOST_WRITES_APPLY);
+    return faults;
+  }
+
+  /** Stalls other sessions than before, and then promotes a sink or injects a fault. */
+  void injectTakeoverFault() {
+    stallSessions();
+    deployment.runFor(Duration.ofMillis(random.nextInt(1500)));
+    if (random.nextBoolean()) {
+      injectFault();
+    } else {
+      Site sink =
+          RunParameters.pickElement(
+              random, deployment.getOtherSites(deployment.history.findNewestSource()));
+      var _ = deployment.operator.forcePromotion(sink, pickAboveEpoch());
+    }
+    if (random.nextBoolean()) {
+      stallSessions();
+    }
+  }
+
+  /** Stalls each session of each partition at a random message type, or lets it continue. */
+  private void stallSessions() {
+    List<Class<?>> messageTypes =
+        List.of(
+            Void.class,
+            Void.class,
+            Void.class,
+            SourceMessage.class,
+            SourceMessage.Stream.class,
+            SourceMessage.Check.class,
+            SourceMessage.Check.class);
+    Map<List<Object>, Class<?>> droppedTypes = new HashMap<>();
+    deployment.packets.filter =
+        (fromSite, toSite, partition, message) ->
+            droppedTypes
+                .computeIfAbsent(
+                    List.of(fromSite, toSite.name, partition),
+                    _ -> RunParameters.pickElement(random, messageTypes))
+                .isInstance(message);
   }
 
   void injectFault() {
@@ -209,6 +268,7 @@ final class FaultInjector {
   void repairFaults() {
     repairs.runAllRepairs();
     deployment.network.healAll();
+    deployment.packets.filter = (_, _, _, _) -> false;
   }
 
   /** Stops {@code nodes} when {@code trigger} has written to its log and not yet synced it. */

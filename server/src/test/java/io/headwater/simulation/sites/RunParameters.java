@@ -59,6 +59,19 @@ record RunParameters(
     return elements.get(random.nextInt(elements.size()));
   }
 
+  /** Returns these parameters with one node per site, and 16 partitions with one bank each. */
+  RunParameters withSmallPartitions() {
+    return new RunParameters(
+        List.of(1, 1, 1),
+        16,
+        KeyLayout.BANK_SIZE + 1,
+        100,
+        queueMaxBytes,
+        tombstoneMaxBytes,
+        fullsyncInterval,
+        tinyLog);
+  }
+
   RunParameters withBounds(long newQueueMaxBytes, long newTombstoneMaxBytes) {
     return new RunParameters(
         nodeCounts,

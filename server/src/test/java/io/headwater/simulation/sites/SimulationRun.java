@@ -8,7 +8,11 @@ import java.util.random.RandomGenerator;
 
 /** The run of one seed: random faults under load, then a phase without faults. */
 final class SimulationRun {
+  /** Seeds from this one on have single-node sites, and only link faults and takeover commands. */
+  static final long FIRST_TAKEOVER_SEED = 100_000_000;
+
   final Deployment deployment;
+  private final boolean takeoversOnly;
   private final List<FaultInjector.Fault> faults;
 
   SimulationRun(long seed, boolean traced) {
@@ -18,9 +22,15 @@ final class SimulationRun {
   /** {@code adjustment} changes the parameters that {@code seed} selects. */
   SimulationRun(long seed, boolean traced, UnaryOperator<RunParameters> adjustment) {
     var random = new SplittableRandom(~seed);
+    takeoversOnly = seed >= FIRST_TAKEOVER_SEED;
+    RunParameters parameters = RunParameters.drawParameters(random);
     deployment =
-        new Deployment(seed, adjustment.apply(RunParameters.drawParameters(random)), traced);
-    faults = FaultInjector.drawFaults(random);
+        new Deployment(
+            seed,
+            adjustment.apply(takeoversOnly ? parameters.withSmallPartitions() : parameters),
+            traced);
+    faults =
+        takeoversOnly ? FaultInjector.drawTakeoverFaults(random) : FaultInjector.drawFaults(random);
   }
 
   /** Throws a {@link Violation} if a checker finds one. */
@@ -28,12 +38,13 @@ final class SimulationRun {
     RandomGenerator random = deployment.random;
     deployment.log.traceEvent(() -> deployment.parameters + " " + faults);
     deployment.startNodes();
-    deployment.clients.startLoad(RunParameters.pickElement(random, List.of(5, 15, 40)));
+    deployment.clients.startLoad(
+        RunParameters.pickElement(random, List.of(5, 15, 40)) * (takeoversOnly ? 3 : 1));
     if (deployment.parameters.keyCount() > 100) {
       writeAllKeys();
     }
     // Most runs start their faults after the first fullsync; the others disturb it.
-    if (random.nextInt(5) == 0) {
+    if (!takeoversOnly && random.nextInt(5) == 0) {
       deployment.runFor(Duration.ofMillis(random.nextInt(3000)));
     } else {
       boolean _ =
@@ -44,10 +55,15 @@ final class SimulationRun {
     var injector = new FaultInjector(deployment, faults);
     int meanGapMillis = RunParameters.pickElement(random, List.of(250, 600, 1200));
     long endNanos =
-        deployment.simulator.getNanoTime() + Duration.ofSeconds(random.nextInt(4, 14)).toNanos();
+        deployment.simulator.getNanoTime()
+            + Duration.ofSeconds(random.nextInt(4, 14) * (takeoversOnly ? 3L : 1L)).toNanos();
     requestStatusRepeatedly(endNanos + Duration.ofSeconds(3).toNanos());
     while (deployment.simulator.getNanoTime() < endNanos) {
-      injector.injectFault();
+      if (takeoversOnly) {
+        injector.injectTakeoverFault();
+      } else {
+        injector.injectFault();
+      }
       deployment.runFor(
           Duration.ofMillis((long) (Math.min(3, random.nextExponential()) * meanGapMillis)));
     }
