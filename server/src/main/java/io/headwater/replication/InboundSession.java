@@ -16,6 +16,7 @@ import io.headwater.replication.session.SessionScope;
 import io.headwater.replication.session.StreamLiveness;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.RequestRefusedException;
+import io.headwater.replication.stream.DivergentTombstones;
 import io.headwater.replication.stream.StagingArea;
 import io.headwater.replication.stream.StatementApplier;
 import io.headwater.replication.stream.StreamReceiver;
@@ -64,6 +65,7 @@ final class InboundSession {
   private final InboundBatches batches;
   private final InboundHandshake handshake;
   private final StagingArea staging;
+  private final DivergentTombstones divergentTombstones;
   private final StreamLiveness liveness;
   private final StreamReceiver streamReceiver;
   private final FullsyncReceiver fullsyncReceiver;
@@ -105,6 +107,8 @@ final class InboundSession {
     this.batches = new InboundBatches(scope);
     this.handshake = new InboundHandshake(context, role, channel, scope, batches, reset);
     this.staging = new StagingArea(context, batches);
+    this.divergentTombstones =
+        new DivergentTombstones(context, scope, batches, staging, this::scheduleInbox);
     var applier = new StatementApplier(context, staging);
     this.liveness = new StreamLiveness(context, channel.getLink());
     this.streamReceiver = new StreamReceiver(context, role, batches, applier);
@@ -243,7 +247,9 @@ final class InboundSession {
       return tryLoadKeys(next);
     }
     return !next.readsAppliedState()
-        || (batches.getUnappliedCount() == 0 && context.leader().getEntryBytes() == 0);
+        || (!divergentTombstones.isPending()
+            && batches.getUnappliedCount() == 0
+            && context.leader().getEntryBytes() == 0);
   }
 
   /** Returns whether the keys of {@code next} are loaded; otherwise resumes once they are. */
@@ -301,7 +307,10 @@ final class InboundSession {
     switch (message) {
       case SourceMessage.Open open -> handshake.evaluateOpen(open);
       case SourceMessage.Pull pull -> handshake.answerPull(pull);
-      case SourceMessage.Start start -> handshake.evaluateStart(start);
+      case SourceMessage.Start start -> {
+        handshake.evaluateStart(start);
+        divergentTombstones.stagePlaceholders();
+      }
       case SourceMessage.Stream stream ->
           failed = !streamReceiver.evaluateStream(stream, statements);
       case SourceMessage.Reserve reserve -> announcedBytes = reserve.recordBytes();

@@ -2,7 +2,6 @@ package io.headwater.replication;
 
 import io.headwater.replication.ReplicationControl.WritePage;
 import io.headwater.replication.lostwrites.ApplyResult;
-import io.headwater.replication.lostwrites.LostWriteExporter;
 import io.headwater.replication.lostwrites.LostWriteMigration;
 import io.headwater.replication.lostwrites.LostWriteRestore;
 import io.headwater.replication.lostwrites.UnresolvedWriteTable;
@@ -19,7 +18,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -28,7 +26,7 @@ import java.util.function.Supplier;
 
 /**
  * Serves {@code lost-writes} for one partition and Raft term. A request waits until the table is
- * migrated and, at a site that has rejoined, complete.
+ * migrated.
  */
 final class LostWriteRequests {
   private static final int MAX_PAGE_WRITE_COUNT = 1000;
@@ -49,7 +47,7 @@ final class LostWriteRequests {
     this.incidents = context.state().incidents;
   }
 
-  /** Continues the migration or the export, and runs the waiting requests once neither has work. */
+  /** Continues the migration, and runs the waiting requests once it has ended. */
   void prepareTable() {
     if (preparing) {
       return;
@@ -58,10 +56,6 @@ final class LostWriteRequests {
     if (!incidents.migrated) {
       preparing = true;
       context.commitState(this::resumePreparation);
-    } else if (LostWriteExporter.isExportingDeletes(context.state())) {
-      preparing = true;
-      new LostWriteExporter(Objects.requireNonNull(incidents.export))
-          .exportDeletes(context, this::resumePreparation);
     }
     while (!preparing && !waitingRequests.isEmpty()) {
       waitingRequests.remove().run();

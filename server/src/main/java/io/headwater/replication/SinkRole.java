@@ -3,7 +3,6 @@ package io.headwater.replication;
 import io.headwater.link.Packet;
 import io.headwater.partition.TombstonePurger;
 import io.headwater.record.Version;
-import io.headwater.replication.lostwrites.LostWriteExporter;
 import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.SinkMessage;
@@ -73,7 +72,6 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
   public void runTick() {
     ReplicationState state = context.state();
     if (state.epoch == state.history.getLastEpoch()
-        && !LostWriteExporter.isExportingDeletes(state)
         && context.leader().getState().publishingLeaves() == null) {
       // A tombstone above the complete position is the only evidence that a reader may have seen
       // its delete.

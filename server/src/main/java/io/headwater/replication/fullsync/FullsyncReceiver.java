@@ -12,6 +12,7 @@ import io.headwater.partition.StagedView;
 import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
+import io.headwater.replication.lostwrites.LostWriteExporter;
 import io.headwater.replication.protocol.Reply;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
@@ -110,6 +111,7 @@ public final class FullsyncReceiver {
       state.seeded = true;
       state.restorePending = false;
       state.takeover.forgetOwnEpochs();
+      LostWriteExporter.finishExport(context);
       context.leader().setState(partition.withRole(Role.SINK, partition.position()));
     }
   }

@@ -11,28 +11,14 @@ import io.headwater.replication.state.Incidents;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.UnresolvedWrite;
-import io.headwater.storage.PartitionView;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Saves the unreplicated writes of a former source, each in the entry that overwrites it. Fullsync
- * does not overwrite the tombstone of a key that the source lacks too, so the deletes of lost
- * transactions are saved afterwards.
- */
+/** Saves the unreplicated writes of a former source, each in the entry that overwrites it. */
 public final class LostWriteExporter {
-  private static final int MAX_PAGE_BYTES = 1 << 20;
-  private static final int ROW_OVERHEAD_BYTES = 64;
-
-  private final ExportProgress progress;
-
-  public LostWriteExporter(ExportProgress progress) {
-    this.progress = progress;
-  }
+  private LostWriteExporter() {}
 
   /** Call this before a sink moves to {@code sourceHistory} and drops its queue, in that entry. */
   public static void beginExport(LeaderContext context, History sourceHistory) {
@@ -40,7 +26,7 @@ public final class LostWriteExporter {
     Incidents incidents = state.incidents;
     if (state.history.getRootEpoch() != sourceHistory.getRootEpoch()) {
       incidents.closeCurrentIncident();
-    } else if (incidents.export != null && !state.takeover.ownEpochs.isEmpty()) {
+    } else if (incidents.export != null) {
       History own = incidents.export.ownHistory;
       Version fork = own.findCommonPrefix(sourceHistory);
       if (own.findCommonPrefix(state.history).isAfter(fork)) {
@@ -51,7 +37,7 @@ public final class LostWriteExporter {
       List<Long> epochs =
           Stream.concat(state.takeover.unexportedEpochs.stream(), state.takeover.ownEpochs.stream())
               .toList();
-      var progress = new ExportProgress(state.history, epochs, Version.ZERO);
+      var progress = new ExportProgress(state.history, epochs);
       incidents.export = progress;
       incidents.currentEpoch = epochs.getLast();
       Version fork = state.history.findCommonPrefix(sourceHistory);
@@ -59,6 +45,13 @@ public final class LostWriteExporter {
         progress.groupIds = LostTransactions.computeGroups(context, fork);
       }
       restrictGrouping(context, fork, progress.groupIds != null);
+    }
+    if (incidents.export != null) {
+      Incident incident =
+          incidents.getOrCreateIncident(UnresolvedWrite.Kind.LOST, incidents.currentEpoch);
+      incident.lowerFork(incidents.export.ownHistory.findCommonPrefix(sourceHistory));
+      incident.dependsOnForeignChanges |=
+          state.holdsForeignChanges(sourceHistory, context.leader().getState().position());
     }
   }
 
@@ -88,16 +81,16 @@ public final class LostWriteExporter {
     }
     ReplicationState state = context.state();
     ExportProgress progress = state.incidents.export;
-    LostWriteExporter exporter = progress == null ? null : new LostWriteExporter(progress);
-    if (exporter != null
-        && (state.takeover.isLostWrite(metadata, state.history)
-            || exporter.isPendingDelete(metadata, state.history))) {
+    if (progress != null && state.takeover.isLostWrite(metadata, state.history)) {
+      Version origin = replacement.metadata().origin();
+      // A source that was promoted with a gap can return an earlier write of this site, and adopt
+      // the key's last one afterwards.
       boolean replicated =
-          metadata.origin().equals(replacement.metadata().origin())
+          (origin.epoch() == metadata.origin().epoch() && !metadata.origin().isAfter(origin))
               || metadata.version().equals(streamedBaseVersion);
       if (!replicated) {
         KeyState held = Objects.requireNonNull(context.leader().getKeyState(key));
-        exporter.exportWrite(context, key, held, replacement.metadata());
+        exportWrite(context, progress, key, held, replacement.metadata());
       }
     } else if (state.seeded
         && isRevival(metadata, replacement)
@@ -118,71 +111,12 @@ public final class LostWriteExporter {
     }
   }
 
-  /** Returns whether {@link #exportDeletes} has work. No tombstone may be purged meanwhile. */
-  public static boolean isExportingDeletes(ReplicationState state) {
-    return state.incidents.export != null && state.takeover.ownEpochs.isEmpty();
-  }
-
-  /**
-   * After the rejoin, saves one page of the remaining deletes of lost transactions, and ends the
-   * export after the last. Runs {@code onCommitted} once that is applied.
-   */
-  public void exportDeletes(LeaderContext context, Runnable onCommitted) {
-    ReplicationState state = context.state();
-    History sourceHistory = state.history;
-    context
-        .leader()
-        .readInBackground(
-            0,
-            view -> findPendingDeletes(view, sourceHistory),
-            deletes -> {
-              if (progress.equals(state.incidents.export)) {
-                exportPage(context, deletes);
-              }
-              context.commitState(onCommitted);
-            });
-  }
-
-  private Map<Key, KeyMetadata> findPendingDeletes(PartitionView view, History sourceHistory) {
-    Map<Key, KeyMetadata> deletes = new LinkedHashMap<>();
-    long[] byteCount = {0};
-    view.scanTombstones(
-        (key, metadata) -> {
-          if (isPendingDelete(metadata, sourceHistory)) {
-            deletes.put(key, metadata);
-            byteCount[0] += key.getBytes().length + ROW_OVERHEAD_BYTES;
-          }
-          return byteCount[0] < MAX_PAGE_BYTES
-              && metadata.version().epoch() <= progress.ownEpochs.getLast();
-        });
-    return deletes;
-  }
-
-  private void exportPage(LeaderContext context, Map<Key, KeyMetadata> deletes) {
-    context.leader().prefetchKeys(List.copyOf(deletes.keySet()));
-    deletes.forEach(
-        (key, metadata) -> {
-          KeyState held = context.leader().getKeyState(key);
-          // A change that has replaced the tombstone since the read has exported it.
-          if (held != null && held.metadata().equals(metadata)) {
-            exportWrite(context, key, held, null);
-          }
-          progress.exportedThrough = metadata.version();
-        });
-    if (deletes.isEmpty()) {
+  /** Call this in the entry that closes a sink's last gap. */
+  public static void finishExport(LeaderContext context) {
+    if (context.state().incidents.export != null) {
       context.state().incidents.export = null;
       LostTransactions.deleteGroups(context);
     }
-  }
-
-  private boolean isPendingDelete(KeyMetadata metadata, History sourceHistory) {
-    Version version = metadata.version();
-    return metadata.isTombstone()
-        && metadata.origin().equals(version)
-        && progress.ownEpochs.contains(version.epoch())
-        && version.isAfter(progress.exportedThrough)
-        && !sourceHistory.containsVersion(version)
-        && isMarked(metadata, sourceHistory);
   }
 
   /** Returns whether the key may be part of a transaction that {@code sourceHistory} lacks. */
@@ -191,8 +125,12 @@ public final class LostWriteExporter {
         && !sourceHistory.containsVersion(metadata.lastTransaction());
   }
 
-  private void exportWrite(
-      LeaderContext context, Key key, KeyState lost, @Nullable KeyMetadata replacement) {
+  private static void exportWrite(
+      LeaderContext context,
+      ExportProgress progress,
+      Key key,
+      KeyState lost,
+      KeyMetadata replacement) {
     if (progress.groupIds == null) {
       progress.groupIds = LostTransactions.loadGroups(context);
     }
@@ -214,12 +152,12 @@ public final class LostWriteExporter {
             lost.record(),
             marked,
             groupId,
-            replacement != null && isConcurrentChange(replacement.origin()),
-            replacement == null || replacement.isTombstone() ? null : replacement.version()));
+            isConcurrentChange(progress, replacement.origin()),
+            replacement.isTombstone() ? null : replacement.version()));
   }
 
   /** Returns whether this site made its lost writes without the change from {@code origin}. */
-  private boolean isConcurrentChange(Version origin) {
+  private static boolean isConcurrentChange(ExportProgress progress, Version origin) {
     return origin.epoch() > progress.ownEpochs.getLast()
         || (!origin.equals(Version.ZERO)
             && !progress.ownEpochs.contains(origin.epoch())

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * At the source, repeats each group of one sink's lost writes as one write, or not at all.
@@ -77,7 +78,7 @@ public final class LostWriteReceiver {
       int end = restore.groupEnds().nextSetBit(start) + 1;
       boolean superseded = !restore.supersededWrites().get(start, end).isEmpty();
       appliedGroups.set(
-          groupIndex, applyGroup(statements.subList(start, end), superseded, restore.overwrite()));
+          groupIndex, applyGroup(statements.subList(start, end), superseded, restore));
       start = end;
     }
     context
@@ -86,7 +87,8 @@ public final class LostWriteReceiver {
   }
 
   /** Returns whether {@code group} has taken effect, now or earlier. */
-  private boolean applyGroup(List<Statement> group, boolean superseded, boolean overwrite) {
+  private boolean applyGroup(
+      List<Statement> group, boolean superseded, SinkMessage.Restore restore) {
     byte[] rowKey =
         new ByteWriter()
             .writeString(sinkName)
@@ -99,7 +101,9 @@ public final class LostWriteReceiver {
     }
     // One equal key proves nothing: both epochs may have spent the same balance.
     if (!group.stream().allMatch(this::hasEqualRecord)) {
-      if (!overwrite && (superseded || !group.stream().allMatch(this::isUnchanged))) {
+      if (!restore.overwrite()
+          && (superseded
+              || !group.stream().allMatch(write -> isUnchanged(write, restore.fork())))) {
         return false;
       }
       for (Statement write : group) {
@@ -123,31 +127,46 @@ public final class LostWriteReceiver {
    * Returns whether the key still has the record at the base version of {@code lostWrite} or, if
    * that is null, has no record and provably no newer delete. A record that preceded the lost write
    * and was adopted after the rejoin is no change.
+   *
+   * @param fork see {@link SinkMessage.Restore}
    */
-  private boolean isUnchanged(Statement lostWrite) {
-    if (MissedRemovals.mayContainKey(context, Statements.getKey(lostWrite))) {
+  private boolean isUnchanged(Statement lostWrite, @Nullable Version fork) {
+    // A later takeover may have lost a transaction of which the write includes a part.
+    if ((fork != null && !context.state().history.containsVersion(fork))
+        || MissedRemovals.mayContainKey(context, Statements.getKey(lostWrite))) {
       return false;
     }
     KeyState current = context.leader().getKeyState(Statements.getKey(lostWrite));
     Version version = lostWrite.version();
     Version origin = current == null ? Version.ZERO : current.metadata().origin();
+    if (origin.isAfter(version)) {
+      return false;
+    }
     if (current != null && current.record() != null) {
       return current.metadata().version().equals(lostWrite.baseVersion())
-          || (origin.epoch() == version.epoch() && !origin.isAfter(version));
+          || origin.epoch() == version.epoch();
     }
     return lostWrite.baseVersion() == null
         && !context.state().takeover.isOwnEpoch(origin.epoch())
-        && !origin.isAfter(version)
+        && precedesLostWrite(origin, version, fork)
+        && precedesLostWrite(context.getTombstoneHorizon(), version, fork)
         && hasAllTombstonesAfter(version);
+  }
+
+  /**
+   * Returns whether the lost write at {@code version} was made with the change from {@code origin}.
+   */
+  private boolean precedesLostWrite(Version origin, Version version, @Nullable Version fork) {
+    return (fork == null || origin.equals(Version.ZERO) || origin.epoch() == version.epoch())
+        ? !origin.isAfter(version)
+        : !origin.isAfter(fork) && context.state().history.containsVersion(origin);
   }
 
   /** Only the source of an epoch is certain to have had a tombstone for each of its deletes. */
   private boolean hasAllTombstonesAfter(Version version) {
     ReplicationState state = context.state();
-    Version horizon = context.getTombstoneHorizon();
     return !sink.tombstonesReleased
-        && !horizon.isAfter(version)
-        && !state.takeover.isOwnEpoch(horizon.epoch())
+        && !state.takeover.isOwnEpoch(context.getTombstoneHorizon().epoch())
         && state.history.branches().stream()
             .allMatch(
                 branch ->

@@ -9,6 +9,7 @@ import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
 import io.headwater.replication.session.SessionScope;
+import io.headwater.replication.state.Incident;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.state.UnresolvedWrite;
@@ -120,13 +121,17 @@ public final class LostWriteRestore {
       readPage();
       return;
     }
+    Incident incident =
+        context.state().incidents.getOrCreateIncident(groups.kind(), groups.epoch());
     BitSet groupEnds = new BitSet();
     BitSet supersededWrites = new BitSet();
     List<Statement> statements = new ArrayList<>();
     for (List<Row> group : sentGroups) {
       for (Row row : group) {
         UnresolvedWriteTable.Content write = row.content();
-        supersededWrites.set(statements.size(), write.superseded());
+        supersededWrites.set(
+            statements.size(),
+            write.superseded() || (write.marked() && incident.dependsOnForeignChanges));
         statements.add(
             Statements.createWhole(
                 write.key(),
@@ -139,7 +144,7 @@ public final class LostWriteRestore {
       groupEnds.set(statements.size() - 1);
     }
     channel.sendPacket(
-        new SinkMessage.Restore(overwrite, groupEnds, supersededWrites),
+        new SinkMessage.Restore(overwrite, groupEnds, supersededWrites, incident.fork),
         statements,
         SiteLink.Traffic.STREAM);
   }

@@ -88,7 +88,11 @@ public sealed interface Message permits SourceMessage, SinkMessage {
       case VERSION_REPLY -> SinkMessage.VersionReply.readFrom(reader);
 
       case RESTORE ->
-          new SinkMessage.Restore(reader.readBoolean(), reader.readBitSet(), reader.readBitSet());
+          new SinkMessage.Restore(
+              reader.readBoolean(),
+              reader.readBitSet(),
+              reader.readBitSet(),
+              reader.readNullable(Version::readFrom));
     };
   }
 }

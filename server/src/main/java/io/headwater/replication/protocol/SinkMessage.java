@@ -101,21 +101,33 @@ public sealed interface SinkMessage extends Message {
    * @param nextHash where the next {@code Pull} starts; 0 after the last key
    * @param keyHashes if the sink has purged tombstones that the source lacks, all its keys of this
    *     part
-   * @param lostWrites the indexes of the statements that must not be adopted
+   * @param lostWrites the indexes of the statements that are the sink's lost writes
+   * @param ownEpochs the epochs in which the sink made those writes
+   * @param lastForeignPosition it made them without any change of another site with a later origin
    */
-  record Offer(long nextHash, @Nullable List<Long> keyHashes, BitSet lostWrites)
+  record Offer(
+      long nextHash,
+      @Nullable List<Long> keyHashes,
+      BitSet lostWrites,
+      List<Long> ownEpochs,
+      Version lastForeignPosition)
       implements SinkMessage {
     static Offer readFrom(ByteReader reader) {
       return new Offer(
           reader.readLong(),
           reader.readNullable(input -> input.readList(ByteReader::readLong)),
-          reader.readBitSet());
+          reader.readBitSet(),
+          reader.readList(ByteReader::readLong),
+          Version.readFrom(reader));
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
       writeHashes(keyHashes, writer.writeEnum(Type.OFFER).writeLong(nextHash));
-      writer.writeBitSet(lostWrites);
+      writer
+          .writeBitSet(lostWrites)
+          .writeList(ownEpochs, (epoch, output) -> output.writeLong(epoch));
+      lastForeignPosition.writeTo(writer);
     }
   }
 
@@ -248,13 +260,18 @@ public sealed interface SinkMessage extends Message {
    * @param groupEnds the index of the last statement of each group, which is applied whole or not
    *     at all
    * @param supersededWrites the indexes of the writes that conflict whatever the source has now
+   * @param fork the position of the state to which the writes were made; null if it is unknown
    */
-  record Restore(boolean overwrite, BitSet groupEnds, BitSet supersededWrites)
+  record Restore(
+      boolean overwrite, BitSet groupEnds, BitSet supersededWrites, @Nullable Version fork)
       implements SinkMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeEnum(Type.RESTORE).writeBoolean(overwrite);
-      writer.writeBitSet(groupEnds).writeBitSet(supersededWrites);
+      writer
+          .writeBitSet(groupEnds)
+          .writeBitSet(supersededWrites)
+          .writeNullable(fork, Version::writeTo);
     }
   }
 

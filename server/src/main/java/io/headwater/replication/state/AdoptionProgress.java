@@ -3,22 +3,13 @@ package io.headwater.replication.state;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.Slots;
-import io.headwater.record.Version;
-import io.headwater.replication.protocol.History;
 
 /** The state that another leader needs to continue the adoption of one sink's changes. */
 public final class AdoptionProgress {
   public static final int NO_SLOT = Slots.SLOT_COUNT;
 
   public final String sinkName;
-
-  /** The sink's history, and the position through which it may lack tombstones. */
-  public final History history;
-
-  public final Version tombstoneHorizon;
-
-  /** Whether the sink has purged tombstones that the source lacks. */
-  public final boolean deletesUnknown;
+  public final OfferBasis basis;
 
   /** The slot that is being written, and the identifier of its conflict or 0. */
   public int slot = NO_SLOT;
@@ -28,21 +19,13 @@ public final class AdoptionProgress {
   /** Whether readers notice the adoption of that slot. */
   public boolean visible;
 
-  public AdoptionProgress(
-      String sinkName, History history, Version tombstoneHorizon, boolean deletesUnknown) {
+  public AdoptionProgress(String sinkName, OfferBasis basis) {
     this.sinkName = sinkName;
-    this.history = history;
-    this.tombstoneHorizon = tombstoneHorizon;
-    this.deletesUnknown = deletesUnknown;
+    this.basis = basis;
   }
 
   static AdoptionProgress readFrom(ByteReader reader) {
-    var progress =
-        new AdoptionProgress(
-            reader.readString(),
-            History.readFrom(reader),
-            Version.readFrom(reader),
-            reader.readBoolean());
+    var progress = new AdoptionProgress(reader.readString(), OfferBasis.readFrom(reader));
     progress.slot = reader.readVarintAsInt();
     progress.conflictId = reader.readVarint();
     progress.visible = reader.readBoolean();
@@ -50,9 +33,7 @@ public final class AdoptionProgress {
   }
 
   void writeTo(ByteWriter writer) {
-    history.writeTo(writer.writeString(sinkName));
-    tombstoneHorizon.writeTo(writer);
-    writer.writeBoolean(deletesUnknown);
+    basis.writeTo(writer.writeString(sinkName));
     writer.writeVarint(slot).writeVarint(conflictId).writeBoolean(visible);
   }
 }

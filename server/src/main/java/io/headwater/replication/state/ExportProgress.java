@@ -2,7 +2,6 @@ package io.headwater.replication.state;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
-import io.headwater.record.Version;
 import io.headwater.replication.protocol.History;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.List;
@@ -15,26 +14,20 @@ public final class ExportProgress {
 
   public final List<Long> ownEpochs;
 
-  /** The deletes of transactions through this version are saved. */
-  public Version exportedThrough;
-
   /** The group of each lost transaction by its sequence. Loaded once per Raft term. */
   public @Nullable Long2LongMap groupIds;
 
-  public ExportProgress(History ownHistory, List<Long> ownEpochs, Version exportedThrough) {
+  public ExportProgress(History ownHistory, List<Long> ownEpochs) {
     this.ownHistory = ownHistory;
     this.ownEpochs = ownEpochs;
-    this.exportedThrough = exportedThrough;
   }
 
   static ExportProgress readFrom(ByteReader reader) {
-    return new ExportProgress(
-        History.readFrom(reader), reader.readList(ByteReader::readLong), Version.readFrom(reader));
+    return new ExportProgress(History.readFrom(reader), reader.readList(ByteReader::readLong));
   }
 
   void writeTo(ByteWriter writer) {
     ownHistory.writeTo(writer);
-    exportedThrough.writeTo(
-        writer.writeList(ownEpochs, (epoch, output) -> output.writeLong(epoch)));
+    writer.writeList(ownEpochs, (epoch, output) -> output.writeLong(epoch));
   }
 }

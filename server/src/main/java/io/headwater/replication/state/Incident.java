@@ -2,6 +2,8 @@ package io.headwater.replication.state;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.record.Version;
+import org.jspecify.annotations.Nullable;
 
 /** The durable summary of a partition's {@link UnresolvedWrite}s of one kind and epoch. */
 public final class Incident {
@@ -23,6 +25,18 @@ public final class Incident {
   /** Whether an apply has covered all groups, so that only rejected ones remain. */
   public boolean checked;
 
+  /**
+   * The position of the state to which the lost writes were made. Null for conflicts, and for lost
+   * writes that no rejoin of this release has exported.
+   */
+  public @Nullable Version fork;
+
+  /**
+   * Whether that state included changes of other sites after {@link #fork}. A marked key can then
+   * include part of a transaction whose other keys are not lost writes.
+   */
+  public boolean dependsOnForeignChanges;
+
   Incident(UnresolvedWrite.Kind kind, long epoch) {
     this.kind = kind;
     this.epoch = epoch;
@@ -33,12 +47,20 @@ public final class Incident {
     incident.grouping = reader.readEnum(Grouping.values());
     incident.writeCount = reader.readVarint();
     incident.checked = reader.readBoolean();
+    incident.fork = reader.readNullable(Version::readFrom);
+    incident.dependsOnForeignChanges = reader.readBoolean();
     return incident;
   }
 
   void writeTo(ByteWriter writer) {
     writer.writeEnum(kind).writeLong(epoch).writeEnum(grouping);
     writer.writeVarint(writeCount).writeBoolean(checked);
+    writer.writeNullable(fork, Version::writeTo).writeBoolean(dependsOnForeignChanges);
+  }
+
+  /** Makes {@link #fork} at most {@code position}. */
+  public void lowerFork(Version position) {
+    fork = fork == null ? position : Version.min(fork, position);
   }
 
   /** Makes {@link #grouping} at least as coarse as {@code minimum}. */

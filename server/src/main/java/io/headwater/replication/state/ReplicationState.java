@@ -168,4 +168,13 @@ public final class ReplicationState {
   public boolean hasData() {
     return seeded && !entriesLost && !source.isBehindSink();
   }
+
+  /**
+   * Returns whether the data at {@code position} may include a change that this site took from
+   * another one and that {@code sourceHistory} lacks.
+   */
+  public boolean holdsForeignChanges(History sourceHistory, Version position) {
+    return (takeover.isOwnEpoch(position.epoch()) ? takeover.lastForeignPosition : position)
+        .isAfter(history.findCommonPrefix(sourceHistory));
+  }
 }

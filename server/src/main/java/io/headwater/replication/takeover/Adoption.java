@@ -10,7 +10,9 @@ import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
 import io.headwater.replication.session.SendWindow;
 import io.headwater.replication.session.SessionOwner;
+import io.headwater.replication.state.AdoptionProgress;
 import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.OfferBasis;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.takeover.AdoptionRule.Decision;
 import io.headwater.replication.takeover.AdoptionRule.Outcome;
@@ -63,13 +65,15 @@ public final class Adoption {
     }
     List<Key> keys = Statements.getKeys(statements);
     statements.forEach(Statements::getWholeRecord);
-    var rule =
-        new AdoptionRule(hello.history(), hello.tombstoneHorizon(), offer.keyHashes() != null);
+    var rule = new AdoptionRule(new OfferBasis(hello, offer));
     if (publisher == null) {
       table.clearRows();
       publisher =
           new OfferPublisher(
-              context, rule.createProgress(sink.getName()), false, this::commitEntry);
+              context,
+              new AdoptionProgress(sink.getName(), rule.basis()),
+              false,
+              this::commitEntry);
     }
     context.leader().prefetchKeys(keys);
     for (int index = 0; index < statements.size(); index++) {
@@ -143,7 +147,7 @@ public final class Adoption {
               return true;
             });
     for (Key key : unlistedKeys) {
-      Version position = hello.coverage().getCompletePosition(key.getLeaf(), hello.position());
+      Version position = rule.basis().getCompletePosition(key);
       receiveChange(rule, new OfferedChange(key, position, Version.ZERO, null, false), true);
     }
     return nextHash[0];

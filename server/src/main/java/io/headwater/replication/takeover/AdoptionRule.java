@@ -1,22 +1,20 @@
 package io.headwater.replication.takeover;
 
+import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
-import io.headwater.replication.protocol.History;
-import io.headwater.replication.state.AdoptionProgress;
 import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.OfferBasis;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares one sink's offered changes with the source's evaluated state. For each key, the change
- * with the higher origin wins, so a write of the new epoch always does.
- *
- * @param history the sink's history
- * @param tombstoneHorizon the sink may lack the tombstones through this position
- * @param deletesUnknown whether the sink has purged tombstones that the source lacks
+ * with the higher origin wins, so a write of the new epoch always does. A change has a higher
+ * origin than all that it was based on, so the result has only whole transactions unless two are
+ * concurrent.
  */
-record AdoptionRule(History history, Version tombstoneHorizon, boolean deletesUnknown) {
+record AdoptionRule(OfferBasis basis) {
   enum Outcome {
     /** The source has the change, or a later one that was based on it. */
     KNOWN,
@@ -46,24 +44,16 @@ record AdoptionRule(History history, Version tombstoneHorizon, boolean deletesUn
     }
   }
 
-  AdoptionRule(AdoptionProgress progress) {
-    this(progress.history, progress.tombstoneHorizon, progress.deletesUnknown);
-  }
-
-  AdoptionProgress createProgress(String sinkName) {
-    return new AdoptionProgress(sinkName, history, tombstoneHorizon, deletesUnknown);
-  }
-
   Decision decideChange(LeaderContext context, OfferedChange change) {
     KeyState state = context.leader().getKeyState(change.key());
     KeyMetadata local = state == null ? null : state.metadata();
     Version origin = change.origin();
     // A lost write can have a higher epoch than a change that the source's sinks have followed.
-    if (change.lost() && local != null && !history.containsVersion(getFirstVersion(local))) {
+    if (change.lost() && local != null && basis.isUnknownToLostWrites(local.origin())) {
       return Decision.SUPERSEDED;
     }
     if (origin.equals(Version.ZERO)) {
-      return decideAbsence(context, local, change.version());
+      return decideAbsence(context, change.key(), local, change.version());
     }
     boolean delete = change.record() == null;
     boolean localLive = local != null && !local.isTombstone();
@@ -73,7 +63,7 @@ record AdoptionRule(History history, Version tombstoneHorizon, boolean deletesUn
           localLive
               && delete
               && !origin.equals(change.version())
-              && tombstoneHorizon.isAfter(local.origin());
+              && basis.tombstoneHorizon().isAfter(local.origin());
       return undecidable ? Decision.UNDECIDABLE : keepLocalChange(local, origin);
     }
     if (!delete
@@ -87,29 +77,29 @@ record AdoptionRule(History history, Version tombstoneHorizon, boolean deletesUn
         origin,
         local == null
             ? hasPurgedUnknownDelete(context)
-            : replacesTransaction(context, local, origin));
+            : replacesTransaction(context, change.key(), local, origin));
   }
 
   /** Returns whether both sites may have deleted a key that neither remembers. */
   boolean mayHideConflict(LeaderContext context) {
-    return deletesUnknown && hasPurgedUnknownDelete(context);
+    return basis.deletesUnknown() && hasPurgedUnknownDelete(context);
   }
 
-  /** The sink knows that the key was absent at {@code position}, but not when it was deleted. */
+  /** The sink knows that {@code key} was absent at {@code version}, but not when it was deleted. */
   private Decision decideAbsence(
-      LeaderContext context, @Nullable KeyMetadata local, Version position) {
+      LeaderContext context, Key key, @Nullable KeyMetadata local, Version version) {
     if (local == null) {
       return hasPurgedUnknownDelete(context) ? Decision.SUPERSEDED : Decision.KNOWN;
     }
-    if (!local.isTombstone() && history.isSupersededByAbsence(local.origin(), position)) {
+    if (!local.isTombstone() && basis.history().isSupersededByAbsence(local.origin(), version)) {
       return new Decision(Outcome.ADOPTED, local.origin(), false);
     }
-    if (!local.isTombstone() && tombstoneHorizon.isAfter(local.origin())) {
+    if (!local.isTombstone() && basis.tombstoneHorizon().isAfter(local.origin())) {
       return Decision.UNDECIDABLE;
     }
-    return history.containsVersion(getFirstVersion(local))
+    return basis.includesChange(key, getFirstVersion(local))
         ? Decision.KNOWN
-        : keepLocalChange(local, position);
+        : keepLocalChange(local, Version.max(version, basis.tombstoneHorizon()));
   }
 
   private static Decision keepLocalChange(KeyMetadata local, Version offeredVersion) {
@@ -122,21 +112,24 @@ record AdoptionRule(History history, Version tombstoneHorizon, boolean deletesUn
    * Returns whether {@code local} may be part of a transaction that the change from {@code origin}
    * ignored.
    */
-  private boolean replacesTransaction(LeaderContext context, KeyMetadata local, Version origin) {
-    Version firstVersion = getFirstVersion(local);
-    return firstVersion.epoch() != origin.epoch()
-        && !history.containsVersion(firstVersion)
-        && (local.lastTransaction().isAfter(history.findCommonPrefix(context.state().history))
-            || hasPurgedUnknownDelete(context));
+  private boolean replacesTransaction(
+      LeaderContext context, Key key, KeyMetadata local, Version origin) {
+    Version commonPosition =
+        Version.min(
+            basis.history().findCommonPrefix(context.state().history),
+            basis.getCompletePosition(key));
+    return getFirstVersion(local).epoch() != origin.epoch()
+        && !basis.includesChange(key, getFirstVersion(local))
+        && (local.lastTransaction().isAfter(commonPosition) || hasPurgedUnknownDelete(context));
   }
 
   /** Returns whether the source may lack the tombstone of a delete outside the sink's history. */
   private boolean hasPurgedUnknownDelete(LeaderContext context) {
     Version horizon = context.getTombstoneHorizon();
-    Version commonPrefix = history.findCommonPrefix(context.state().history);
+    Version commonPrefix = basis.history().findCommonPrefix(context.state().history);
     // The horizon is a maximum, so one in a later epoch also covers the end of an abandoned epoch.
     return horizon.isAfter(commonPrefix)
-        && (horizon.epoch() != commonPrefix.epoch() || !history.containsVersion(horizon));
+        && (horizon.epoch() != commonPrefix.epoch() || !basis.history().containsVersion(horizon));
   }
 
   private static Version getFirstVersion(KeyMetadata metadata) {

@@ -54,7 +54,7 @@ public final class ExclusiveAdoption {
   private void finishAdoption(AdoptionProgress progress, Runnable onFinished) {
     ReplicationState state = context.state();
     state.takeover.exclusiveAdoption = null;
-    state.inheritedHorizon = Version.max(state.inheritedHorizon, progress.tombstoneHorizon);
+    state.inheritedHorizon = Version.max(state.inheritedHorizon, progress.basis.tombstoneHorizon());
     setRole(Role.SOURCE);
     context.commitState(
         () -> {

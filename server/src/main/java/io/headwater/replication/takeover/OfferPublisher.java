@@ -57,7 +57,7 @@ final class OfferPublisher {
       Consumer<Runnable> committer) {
     this.context = context;
     this.progress = progress;
-    this.rule = new AdoptionRule(progress);
+    this.rule = new AdoptionRule(progress.basis);
     this.table = new OfferTable(context, progress.sinkName);
     this.exclusive = exclusive;
     this.committer = committer;
@@ -179,7 +179,8 @@ final class OfferPublisher {
         context
             .state()
             .incidents
-            .getOrCreateIncident(UnresolvedWrite.Kind.CONFLICT, rule.history().getLastEpoch()),
+            .getOrCreateIncident(
+                UnresolvedWrite.Kind.CONFLICT, progress.basis.history().getLastEpoch()),
         new UnresolvedWriteTable.Content(
             change.key(),
             change.getFirstVersion(),

@@ -34,6 +34,7 @@ public final class OfferReader {
   private final History sourceHistory;
   private final Version commonPrefix;
   private final boolean listsKeys;
+  private final boolean offersLostWrites;
   private final Version tombstoneHorizon;
   private final BitSet candidateLeaves = new BitSet();
 
@@ -60,6 +61,8 @@ public final class OfferReader {
         state.takeover.limitToForeignDeletes(state.inheritedHorizon, applied.position());
     boolean deletesUnknown = purgedUnknownDelete || inherited.isAfter(commonPrefix);
     this.listsKeys = mayOffer && state.seeded && deletesUnknown;
+    this.offersLostWrites =
+        listsKeys || state.holdsForeignChanges(sourceHistory, applied.position());
     // A key list shows every purged delete as an absence, a former source's own deletes too.
     this.tombstoneHorizon =
         listsKeys
@@ -97,7 +100,12 @@ public final class OfferReader {
       }
     }
     return new Reply(
-        new SinkMessage.Offer(scan.nextHash, listsKeys ? scan.keyHashes : null, scan.lostWrites),
+        new SinkMessage.Offer(
+            scan.nextHash,
+            listsKeys ? scan.keyHashes : null,
+            scan.lostWrites,
+            state.takeover.ownEpochs,
+            state.takeover.lastForeignPosition),
         scan.statements);
   }
 
@@ -117,8 +125,7 @@ public final class OfferReader {
     return metadata.version().isAfter(getThreshold(key.getLeaf()))
         && !known
         && (!state.takeover.isLostWrite(metadata, sourceHistory)
-            || (isMarked(key, metadata)
-                && (listsKeys || state.takeover.lastForeignPosition.isAfter(commonPrefix))));
+            || (isMarked(key, metadata) && offersLostWrites));
   }
 
   /** Returns whether {@code key} may be part of a transaction that the source lacks. */

@@ -1,0 +1,82 @@
+package io.headwater.replication.state;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.record.Key;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.Coverage;
+import io.headwater.replication.protocol.History;
+import io.headwater.replication.protocol.SinkMessage;
+import java.util.List;
+
+/**
+ * Bounds on which changes the data of an offering sink includes.
+ *
+ * @param history the sink's history. A leaf with a gap can still hold data of an earlier one.
+ * @param coverage for each leaf, the position in {@code history} through which it is complete
+ * @param tombstoneHorizon the sink may lack the tombstones through this position
+ * @param deletesUnknown whether the sink has purged tombstones that the source lacks
+ * @param ownEpochs see {@link SinkMessage.Offer}
+ * @param lastForeignPosition see {@link SinkMessage.Offer}
+ */
+public record OfferBasis(
+    History history,
+    Coverage coverage,
+    Version position,
+    Version tombstoneHorizon,
+    boolean deletesUnknown,
+    List<Long> ownEpochs,
+    Version lastForeignPosition) {
+  public OfferBasis(SinkMessage.Hello hello, SinkMessage.Offer offer) {
+    this(
+        hello.history(),
+        hello.coverage().createCopy(),
+        hello.position(),
+        hello.tombstoneHorizon(),
+        offer.keyHashes() != null,
+        offer.ownEpochs(),
+        offer.lastForeignPosition());
+  }
+
+  static OfferBasis readFrom(ByteReader reader) {
+    return new OfferBasis(
+        History.readFrom(reader),
+        Coverage.readFrom(reader),
+        Version.readFrom(reader),
+        Version.readFrom(reader),
+        reader.readBoolean(),
+        reader.readList(ByteReader::readLong),
+        Version.readFrom(reader));
+  }
+
+  void writeTo(ByteWriter writer) {
+    history.writeTo(writer);
+    coverage.writeTo(writer);
+    position.writeTo(writer);
+    tombstoneHorizon.writeTo(writer);
+    writer
+        .writeBoolean(deletesUnknown)
+        .writeList(ownEpochs, (epoch, output) -> output.writeLong(epoch));
+    lastForeignPosition.writeTo(writer);
+  }
+
+  /** Returns the position through which the sink has every change of {@code key}. */
+  public Version getCompletePosition(Key key) {
+    return coverage.getCompletePosition(key.getLeaf(), position);
+  }
+
+  /**
+   * Returns whether the sink's state of {@code key} certainly includes the change at {@code
+   * version}.
+   */
+  public boolean includesChange(Key key, Version version) {
+    return history.containsVersion(version) && !version.isAfter(getCompletePosition(key));
+  }
+
+  /**
+   * Returns whether the sink certainly made its lost writes without the change from {@code origin}.
+   */
+  public boolean isUnknownToLostWrites(Version origin) {
+    return origin.isAfter(lastForeignPosition) && !ownEpochs.contains(origin.epoch());
+  }
+}

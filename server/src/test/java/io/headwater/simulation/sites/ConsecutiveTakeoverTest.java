@@ -1,0 +1,207 @@
+package io.headwater.simulation.sites;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.simulation.sites.ClientOperation.Kind;
+import org.junit.jupiter.api.Test;
+
+/** Transactions stay whole when the source of epoch 3 lacks changes of epochs 1 and 2. */
+final class ConsecutiveTakeoverTest {
+  private static final int ABSENT = -1;
+
+  private ScriptedSites sites;
+
+  @Test
+  void offersNoDeleteOfARolledBackTransaction() {
+    sites = ScriptedSites.startSites(1);
+    sites.isolateSite(sites.siteC);
+    int transfer = transferBalance();
+    promoteIsolatedSite(sites.siteC, 1);
+    mergeAccounts(sites.siteA, 2, 0);
+    rejoinSite(sites.siteA, sites.siteC);
+
+    promoteIsolatedSite(sites.siteB, 2);
+    rejoinSite(sites.siteA, sites.siteB);
+
+    assertThat(sites.readKey(sites.siteB, sites.getAccount(0))).isEqualTo(transfer);
+    assertThat(sites.listLostWrites(sites.siteA)).contains(ABSENT);
+    sites.checkConvergence();
+  }
+
+  @Test
+  void adoptsTheLostTransactionOnWhichAChangeOfAnUnfinishedRejoinIsBased() {
+    sites = ScriptedSites.startSites(1);
+    sites.isolateSite(sites.siteC);
+    int transfer = transferBalance();
+    sites.runForSeconds(1);
+    sites.isolateAllSites();
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    promoteIsolatedSite(sites.siteB, 1);
+    int update = sites.writeKey(sites.siteB, sites.getAccount(0));
+    dropMessages(SourceMessage.Check.class);
+    sites.connectOnly(sites.siteA, sites.siteB);
+    waitUntilStored(sites.siteA, sites.getAccount(0), update);
+
+    promoteIsolatedSite(sites.siteC, 2);
+    rejoinSite(sites.siteA, sites.siteC);
+
+    assertThat(sites.readKey(sites.siteC, sites.getAccount(0))).isEqualTo(update);
+    assertThat(sites.readKey(sites.siteC, sites.getAccount(1))).isEqualTo(transfer);
+    sites.checkConvergence();
+  }
+
+  @Test
+  void adoptsALostWriteThatWasBasedOnAnAdoptedChange() {
+    sites = ScriptedSites.startSitesWithoutTombstones();
+    transferBalance();
+    sites.runForSeconds(1);
+    sites.isolateSite(sites.siteB);
+    int update = sites.writeKey(sites.siteA, sites.getAccount(0));
+    promoteIsolatedSite(sites.siteB, 1);
+    sites.connectOnly(sites.siteB, sites.siteC);
+    waitUntilStored(sites.siteB, sites.getAccount(0), update);
+    sites.isolateAllSites();
+    int merge = mergeAccounts(sites.siteB, 0, 1);
+
+    promoteIsolatedSite(sites.siteA, 2);
+    rejoinSite(sites.siteB, sites.siteA);
+
+    assertThat(sites.readKey(sites.siteA, sites.getAccount(0))).isEqualTo(merge);
+    assertThat(sites.readKey(sites.siteA, sites.getAccount(1))).isEqualTo(ABSENT);
+    sites.checkConvergence();
+  }
+
+  @Test
+  void keepsALostWriteThatIsBasedOnAnUnadoptedTransaction() {
+    sites = ScriptedSites.startSites(1);
+    sites.isolateSite(sites.siteC);
+    transferBalance();
+    promoteIsolatedSite(sites.siteB, 1);
+    sites.writeKey(sites.siteB, sites.getAccount(0));
+    promoteIsolatedSite(sites.siteC, 2);
+    sites.writeKey(sites.siteC, sites.getAccount(1));
+    rejoinSite(sites.siteB, sites.siteC);
+
+    assertThat(applyLostWrites(sites.siteB).conflictCount()).isEqualTo(1);
+
+    assertThat(sites.readKey(sites.siteC, sites.getAccount(0))).isEqualTo(ABSENT);
+  }
+
+  @Test
+  void keepsALostWriteWhoseBaseALaterTakeoverHasLost() {
+    sites = ScriptedSites.startSites(1);
+    int firstTransfer = transferBalance();
+    sites.runForSeconds(1);
+    sites.isolateSite(sites.siteC);
+    transferBalance();
+    promoteIsolatedSite(sites.siteB, 1);
+    sites.writeKey(sites.siteA, sites.getAccount(0));
+    rejoinSite(sites.siteA, sites.siteB);
+    promoteIsolatedSite(sites.siteC, 2);
+    var _ = sites.deployment.operator.resetSink(sites.siteC, sites.siteA);
+    sites.runForSeconds(15);
+    rejoinSite(sites.siteA, sites.siteC);
+
+    assertThat(applyLostWrites(sites.siteA).conflictCount()).isEqualTo(1);
+
+    assertThat(sites.readKey(sites.siteC, sites.getAccount(0))).isEqualTo(firstTransfer);
+  }
+
+  @Test
+  void keepsALostDeleteIfTheSourceMayHavePurgedAConcurrentOne() {
+    sites =
+        ScriptedSites.startSites(
+            RunParameters.createDefault(1, 1, KeyLayout.PERIOD)
+                .withBounds(RunParameters.LARGE_BOUND, 256));
+    transferBalance();
+    sites.runForSeconds(1);
+    sites.isolateSite(sites.siteB);
+    mergeAccounts(sites.siteA, 2, 0);
+    for (int index = 0; index < KeyLayout.PERIOD - KeyLayout.BANK_SIZE; index++) {
+      sites.writeKey(sites.siteA, sites.getKey(index));
+      sites.deleteKey(sites.siteA, sites.getKey(index));
+    }
+    promoteIsolatedSite(sites.siteB, 1);
+    mergeAccounts(sites.siteB, 3, 0);
+    promoteIsolatedSite(sites.siteC, 2);
+    rejoinSite(sites.siteB, sites.siteC);
+
+    assertThat(applyLostWrites(sites.siteB).conflictCount()).isEqualTo(2);
+
+    assertThat(sites.readKey(sites.siteC, sites.getAccount(3))).isEqualTo(ABSENT);
+  }
+
+  @Test
+  void exportsNoReturnedWriteThatALaterOneOfItsEpochReplaces() {
+    sites =
+        ScriptedSites.startSites(
+            RunParameters.createDefault(1, 1, 12).withBounds(1024, RunParameters.LARGE_BOUND));
+    KeyHistory key = sites.getKey(0);
+    sites.isolateSite(sites.siteB);
+    int olderWrite = sites.writeKey(sites.siteA, key);
+    // These overflow the queue, so site B receives olderWrite by a repair that leaves a gap.
+    for (int index = 0; index < 50; index++) {
+      sites.writeKey(sites.siteA, sites.getKey(1));
+    }
+    sites.deployment.packets.filter =
+        (_, toSite, _, message) ->
+            !toSite.equals(sites.siteC) && message instanceof SourceMessage.Check;
+    sites.deployment.reconnectSite(sites.siteB);
+    waitUntilStored(sites.siteB, key, olderWrite);
+    sites.isolateSite(sites.siteB);
+    int newerWrite = sites.writeKey(sites.siteA, key);
+    promoteIsolatedSite(sites.siteB, 1);
+    sites.connectOnly(sites.siteA, sites.siteB);
+    waitUntilStored(sites.siteA, key, olderWrite);
+    sites.deployment.healLink(sites.siteB, sites.siteC);
+    waitUntilStored(sites.siteA, key, newerWrite);
+    rejoinSite(sites.siteA, sites.siteB);
+
+    assertThat(sites.listLostWrites(sites.siteA)).doesNotContain(olderWrite);
+    assertThat(applyLostWrites(sites.siteA).conflictCount()).isZero();
+    assertThat(sites.readKey(sites.siteB, key)).isEqualTo(newerWrite);
+  }
+
+  /** Writes a transaction of the accounts 0 and 1 at site A. */
+  private int transferBalance() {
+    return sites.transferBalance(sites.siteA, sites.getAccount(0), sites.getAccount(1));
+  }
+
+  private int mergeAccounts(Site site, int targetIndex, int deletedIndex) {
+    return sites.runOperation(
+            site, Kind.MERGE, sites.getAccount(targetIndex), sites.getAccount(deletedIndex))
+        .writeId;
+  }
+
+  /** Lets the connected sinks catch up, cuts all links and promotes {@code site}. */
+  private void promoteIsolatedSite(Site site, int aboveEpoch) {
+    sites.runForSeconds(1);
+    sites.isolateAllSites();
+    sites.forcePromotion(site, aboveEpoch);
+  }
+
+  private void rejoinSite(Site sink, Site source) {
+    dropMessages(Void.class);
+    sites.connectOnly(sink, source);
+    sites.waitUntil(
+        () ->
+            sites.getLog(sink).isStreaming()
+                && sites.getLog(sink).position.equals(sites.getLog(source).position));
+    sites.runForSeconds(1);
+  }
+
+  private void dropMessages(Class<?> messageType) {
+    sites.deployment.packets.filter = (_, _, _, message) -> messageType.isInstance(message);
+  }
+
+  private void waitUntilStored(Site site, KeyHistory key, int writeId) {
+    sites.waitUntil(() -> Values.getWriteId(key.getRecord(site)) == writeId);
+  }
+
+  private ApplyResult applyLostWrites(Site site) {
+    Operator operator = sites.deployment.operator;
+    return operator.awaitResult(operator.applyLostWrites(site, false)).orElseThrow();
+  }
+}
