@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -24,6 +25,9 @@ import java.util.stream.IntStream;
 final class Operator {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(60);
+
+  /** A source that has a promotion's request waits 3 s for the sink to stream before it drains. */
+  private static final Duration DRAIN_START_TIMEOUT = Duration.ofSeconds(5);
 
   private final Deployment deployment;
 
@@ -42,7 +46,10 @@ final class Operator {
     return lastTakeoverNanos;
   }
 
-  /** Returns whether every command has completed or lost its process. */
+  /**
+   * Returns whether every command has completed, or has lost its process and can start nothing
+   * more.
+   */
   boolean isIdle() {
     commands.removeIf(BooleanSupplier::getAsBoolean);
     return commands.isEmpty();
@@ -51,6 +58,14 @@ final class Operator {
   /** The result never completes if the node crashes. */
   <T> CompletableFuture<T> submitCommand(
       Site site, Function<SiteOperations, CompletableFuture<T>> command) {
+    return submitCommand(site, command, Duration.ZERO);
+  }
+
+  /** After a crash of its node, {@code command} can still act for {@code remoteEffectTimeout}. */
+  private <T> CompletableFuture<T> submitCommand(
+      Site site,
+      Function<SiteOperations, CompletableFuture<T>> command,
+      Duration remoteEffectTimeout) {
     SiteNode node = site.pickActiveNode(deployment.random);
     if (node == null) {
       return CompletableFuture.failedFuture(
@@ -58,7 +73,15 @@ final class Operator {
     }
     CompletableFuture<T> result = command.apply(node.core.getOperations());
     SimulatedProcess process = node.process;
-    commands.add(() -> result.isDone() || process.isCrashed());
+    var deadlineNanos = new AtomicLong(Long.MAX_VALUE);
+    commands.add(
+        () -> {
+          long nowNanos = deployment.simulator.getNanoTime();
+          if (process.isCrashed()) {
+            deadlineNanos.compareAndSet(Long.MAX_VALUE, nowNanos + remoteEffectTimeout.toNanos());
+          }
+          return result.isDone() || nowNanos >= deadlineNanos.get();
+        });
     return result.whenComplete(
         (_, wrapped) -> {
           if (wrapped != null) {
@@ -122,7 +145,7 @@ final class Operator {
   private CompletableFuture<PromotionReport> submitPromotion(
       Site site, Function<SiteOperations, CompletableFuture<PromotionReport>> command) {
     return checkResult(
-        trackTakeover(submitCommand(site, command)),
+        trackTakeover(submitCommand(site, command, DRAIN_START_TIMEOUT)),
         report -> {
           deployment.log.countEvent("promotions");
           deployment.log.traceEvent(() -> site + " reports " + report);
