@@ -43,6 +43,34 @@ site from a new one, and must accept both, or no failover would work. With four 
 the higher wins, and the other's sinks get values that they have never shown. Rejected: stopping a source
 that a sink refuses. If the winner is lost for good, a returning sink would cause an outage.
 
+## Epochs that another site announces for this one
+
+A site used to become the source of any higher epoch that named it, and a switchover's epoch counted as followed
+from its commit. Three of 30,000 simulation seeds showed that both are wrong:
+
+- The target had meanwhile followed a rival. The late handover, which only the former source had accepted, demoted that rival.
+- A source lost its disks, was refilled from an older epoch, and heard its own epoch from a sink. It resumed that epoch
+  and assigned its versions a second time (two seeds).
+
+| Option | Result |
+|---|---|
+| The target confirms before the source commits | Rejected by reasoning: the target can follow a rival between its confirmation and the announcement. |
+| A refilled site resumes with a raised epoch | Rejected: it is a promotion that nobody ordered, of the site with the oldest data. |
+| The handover is an unfollowed claim whose base is the drained epoch | Chosen. It covers both cases, since a refilled site never again holds the drained epoch's stream. |
+
+| Rule (`UnacceptedHandoverTest`, `RefilledSourceTest`) | Without it |
+|---|---|
+| The target accepts a handover only in the drained epoch. | The two faults above. |
+| A rival with the same base raises its epoch instead of accepting the handover. | The target may already follow that rival, and no source remains. |
+| The former source records the epoch as followed before it answers the target's `Open`. | A rival takes a streaming sink from the target. |
+| A source that hears of a higher epoch of its own site raises its epoch above it. | Its sinks wait for an epoch that it must not enter. |
+| A former source that is promoted again keeps the old base, and names its handover. | With the handover as its base it demotes a followed rival. Without naming it, sinks that heard of the handover refuse it. |
+
+The cost is one more metadata commit at each site during a switchover.
+
+A fourth seed reported a source that accepted no write for 90 s. The product was right: a `promote` had lost its node, the source
+handed over 1.5 s later, and the checker kept writing to the former source. The simulated operator now waits for such a request.
+
 ## Loss windows
 
 0.1.0 omitted simultaneous promotions, because covering them starts the window a day ago if the other sink has

@@ -34,7 +34,6 @@ import io.headwater.replication.takeover.LossWindows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -374,23 +373,15 @@ final class PartitionReplicator implements LeaderListener {
 
   private void receiveAnnouncement(SinkMessage.Announce announce) {
     EpochClaim claim = announce.claim();
-    boolean namesThisSite = claim.sourceSite().equals(context.getConfig().siteName());
-    if (announce.rootEpoch() == state.history.getRootEpoch()
-        && !state.history.isEmpty()
-        && claim.epoch() > state.epoch
-        && (state.seeded || !namesThisSite)
-        && gate.admitClaim(claim)) {
-      if (namesThisSite
-          && !state.restorePending
-          && Epochs.getNumber(claim.epoch()) == Epochs.getNumber(state.epoch)) {
-        // The site's metadata must first drop the promotion report that has this number.
-        context.site().epochListener().onEpochObserved(claim.epoch(), claim.sourceSite());
-      } else if (!namesThisSite || !state.restorePending) {
-        changeEpoch(claim.epoch(), claim.sourceSite(), () -> {});
-      } else if (context.leader().getState().role() == Role.SOURCE) {
-        // This site wrote in that epoch after the backup was taken, so its versions are in use.
-        changeEpoch(Epochs.raiseAbove(state.epoch, claim.epoch()), claim.sourceSite(), () -> {});
-      }
+    if (announce.rootEpoch() != state.history.getRootEpoch()
+        || state.history.isEmpty()
+        || claim.epoch() <= state.epoch) {
+      return;
+    }
+    if (claim.sourceSite().equals(context.getConfig().siteName())) {
+      gate.submitClaimForLocalSite(claim);
+    } else if (gate.admitClaim(claim)) {
+      changeEpoch(claim.epoch(), claim.sourceSite(), () -> {});
     }
   }
 
@@ -412,11 +403,7 @@ final class PartitionReplicator implements LeaderListener {
       sendReply(
           remoteSite,
           packet,
-          new SinkMessage.Announce(
-              open.history().getRootEpoch(),
-              Objects.requireNonNullElse(
-                  directive.ownClaim(),
-                  EpochClaim.createFollowed(directive.epoch(), directive.sourceSite()))));
+          new SinkMessage.Announce(open.history().getRootEpoch(), directive.getClaim()));
     } else if (foreign && !reset) {
       sendReply(
           remoteSite,
@@ -454,7 +441,7 @@ final class PartitionReplicator implements LeaderListener {
       changeEpoch(epoch, remoteSite, retry);
     } else if (epoch > state.epoch && refusal != null) {
       sendReply(remoteSite, packet, refusal);
-    } else if (epoch > Math.min(state.epoch, context.getDirective().epoch())) {
+    } else if (epoch > state.epoch || !gate.isRecorded(epoch)) {
       gate.deferOpen(open.claim(), retry);
     } else if (role instanceof SinkRole sink && remoteSite.equals(state.sourceSite)) {
       gate.discardDeferredOpen();

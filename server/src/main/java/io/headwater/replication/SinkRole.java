@@ -97,13 +97,16 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
    */
   private void announceEpoch() {
     ReplicationState state = context.state();
+    EpochClaim claim = context.findClaim();
+    if (claim == null) {
+      return;
+    }
     boolean tellsAllSites =
         context.getReplica().getPartition() == 0 && (session == null || !session.isReceiving());
     for (SiteDirective.RemoteSite site : context.getDirective().remoteSites()) {
       if (site.name().equals(state.sourceSite) ? session == null : tellsAllSites) {
         lastAnnounceNanos = context.getNanoTime();
-        context.announceClaim(
-            site.name(), EpochClaim.createFollowed(state.epoch, state.sourceSite));
+        context.announceClaim(site.name(), claim);
       }
     }
   }

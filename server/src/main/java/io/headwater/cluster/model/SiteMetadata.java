@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision 0 for the document computed from the configuration; one higher with each change
  * @param siteId random; tells this site from one that was created again under the same name
- * @param ownClaim the claim to this site's last epoch, also after a demotion; null if that epoch
- *     was the first one or began by a switchover
+ * @param ownClaim the claim of this site's last promotion or handover, also after a demotion; null
+ *     if its last epoch as the source was the first one or was handed over to it
  * @param sites the other sites, removed ones included
  * @param remoteSites the operator's settings for each of {@code sites}
  * @param drain the switchover that currently makes the source refuse writes

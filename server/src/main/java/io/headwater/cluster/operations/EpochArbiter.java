@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
  * rejects it if its own epoch has a later base, or if it has an established stream with a third
  * site. A source that rejects an epoch raises its own above it, which demotes the other source.
  *
+ * <p>Only a handover of the site's current epoch makes it the source. Any other unknown epoch that
+ * names this site may have begun on disks that it has lost, so its versions may be in use.
+ *
  * <p>It also records that a sink follows this site's epoch. Both are changes of the same document,
  * so a site is never demoted on the outdated assumption that no sink follows it.
  */
@@ -51,7 +54,7 @@ public final class EpochArbiter {
     }
     deciding = true;
     CompletableFuture<Collection<TakeoverStatus>> partitions =
-        claim.isFollowed()
+        claim.isFollowed() || claim.forced()
             ? CompletableFuture.completedFuture(List.of())
             : collector.sampleTakeoverStatuses();
     var _ =
@@ -78,19 +81,30 @@ public final class EpochArbiter {
       boolean newlyFollowed =
           claim.epoch() == current.epoch()
               && claim.isFollowed()
-              && !current.getClaim().isFollowed();
+              && !claim.equals(current.getClaim());
       return newlyFollowed ? current.withOwnClaim(claim) : current;
     }
-    boolean rejected =
-        current.getClaim().hasLaterBase(claim)
-            || (!claim.forced() && hasStreamWithThirdSite(statuses, claim.sourceSite()));
-    if (!rejected) {
+    if (isAcceptable(current.getClaim(), claim, statuses)) {
       return current.raiseEpoch(claim.epoch(), claim.sourceSite());
     }
     return current.sourceSite().equals(context.getSiteName())
         ? current.raiseEpoch(
             Epochs.raiseAbove(current.epoch(), claim.epoch()), current.sourceSite())
         : current;
+  }
+
+  private boolean isAcceptable(
+      EpochClaim current, EpochClaim claim, Collection<TakeoverStatus> statuses) {
+    boolean namesThisSite = claim.sourceSite().equals(context.getSiteName());
+    if (claim.isHandover()) {
+      // The target rejects it after accepting a rival, which that rival may not know yet. If the
+      // rival accepted it, no source would remain.
+      return current.epoch() == claim.baseEpoch()
+          || (!namesThisSite && claim.hasLaterBase(current));
+    }
+    return !namesThisSite
+        && !current.hasLaterBase(claim)
+        && (claim.forced() || !hasStreamWithThirdSite(statuses, claim.sourceSite()));
   }
 
   private static boolean hasStreamWithThirdSite(

@@ -66,18 +66,12 @@ final class PromotionCoordinator {
   }
 
   CompletableFuture<PromotionReport> promoteSite() {
-    return metadata
-        .readDocument()
-        .thenCompose(
-            document ->
-                collector
-                    .getTakeoverStatuses()
-                    .thenCompose(results -> startPromotion(document, results.requireAll())));
+    return SiteState.readState(metadata, collector).thenCompose(this::startPromotion);
   }
 
-  private CompletableFuture<PromotionReport> startPromotion(
-      SiteMetadata document, List<TakeoverStatus> statuses) {
-    SiteMetadata known = document;
+  private CompletableFuture<PromotionReport> startPromotion(SiteState state) {
+    List<TakeoverStatus> statuses = state.statuses();
+    SiteMetadata known = state.document();
     for (TakeoverStatus status : statuses) {
       known = known.raiseEpoch(status.replication().epoch(), status.replication().sourceSite());
     }
@@ -120,20 +114,24 @@ final class PromotionCoordinator {
     // Writes of an epoch that no sink followed may be older than those that sinks have shown
     // since. Until they are exported, the site's data derives only from that epoch's base.
     EpochClaim previous = known.ownClaim();
-    long baseEpoch =
-        previous != null
-                && !previous.isFollowed()
-                && (isLocalSource(known)
-                    || statuses.stream().anyMatch(TakeoverStatus::holdsOwnWrites))
-            ? previous.baseEpoch()
-            : known.epoch();
+    long baseEpoch = known.epoch();
+    long handoverEpoch = Epochs.NONE;
+    if (previous != null
+        && !previous.isFollowed()
+        && (previous.epoch() == known.epoch()
+            || (!previous.isHandover()
+                && statuses.stream().anyMatch(TakeoverStatus::holdsOwnWrites)))) {
+      baseEpoch = previous.baseEpoch();
+      handoverEpoch = previous.handoverEpoch();
+    }
     return new EpochClaim(
         Epochs.createAbove(known.epoch(), options.aboveEpoch(), context.random()),
         context.getSiteName(),
         options.force()
             ? Math.max(baseEpoch, Epochs.getHighestEpoch(options.aboveEpoch()))
             : baseEpoch,
-        options.force());
+        options.force(),
+        handoverEpoch);
   }
 
   /** Returns whether this site's {@code current} claim achieves all that {@code next} would. */
@@ -153,7 +151,8 @@ final class PromotionCoordinator {
             claim.epoch(),
             claim.sourceSite(),
             claim.baseEpoch(),
-            reply.result() == DrainResult.SOURCE_LOST_DATA));
+            reply.result() == DrainResult.SOURCE_LOST_DATA,
+            claim.handoverEpoch()));
   }
 
   /** Commits {@code change} unless the site has left {@code knownEpoch} meanwhile. */

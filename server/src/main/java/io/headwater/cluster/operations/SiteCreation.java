@@ -63,24 +63,14 @@ public final class SiteCreation {
   public CompletableFuture<Report> createSite(boolean force) {
     return context.runOperation(
         () ->
-            metadata
-                .readDocument()
-                .thenCompose(
-                    document ->
-                        collector
-                            .getTakeoverStatuses()
-                            .thenCompose(
-                                results ->
-                                    createSite(
-                                        document,
-                                        results.requireAll().stream()
-                                            .map(TakeoverStatus::replication)
-                                            .toList(),
-                                        force))));
+            SiteState.readState(metadata, collector)
+                .thenCompose(state -> createSite(state, force)));
   }
 
-  private CompletableFuture<Report> createSite(
-      SiteMetadata document, List<ReplicationStatus> statuses, boolean force) {
+  private CompletableFuture<Report> createSite(SiteState state, boolean force) {
+    SiteMetadata document = state.document();
+    List<ReplicationStatus> statuses =
+        state.statuses().stream().map(TakeoverStatus::replication).toList();
     List<Integer> partitions =
         document.placement().getPartitions().stream()
             .filter(partition -> isCreatable(statuses.get(partition)))

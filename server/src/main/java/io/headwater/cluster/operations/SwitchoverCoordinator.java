@@ -16,6 +16,7 @@ import io.headwater.cluster.rpc.CallResults;
 import io.headwater.cluster.status.StatusAggregator;
 import io.headwater.cluster.status.StatusCollector;
 import io.headwater.record.Epochs;
+import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.ReplicationStatus.State;
 import io.headwater.replication.state.TakeoverStatus;
@@ -35,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  *       election and accept a write after the next step.
  *   <li>Wait until every confirmed leader has no write in progress and none pending for the target,
  *       and the target has confirmed a packet that was sent after step 2.
- *   <li>Commit the new epoch, provided that the same drain is still in force.
+ *   <li>Commit the new epoch, provided that the same drain is still in force. It counts as followed
+ *       only once the target has accepted it.
  * </ol>
  */
 public final class SwitchoverCoordinator {
@@ -89,14 +91,30 @@ public final class SwitchoverCoordinator {
     return metadata
         .readDocument()
         .thenCompose(
-            document ->
-                document.epoch() == epoch && document.sourceSite().equals(context.getSiteName())
-                    ? drainForPromotion(epoch, target)
-                        .exceptionallyCompose(failure -> awaitOtherDrain(target, failure))
-                    : CompletableFuture.completedFuture(
-                        document.epoch() > epoch && document.sourceSite().equals(target)
-                            ? new Reply(DrainResult.DRAINED, document.epoch(), null)
-                            : Reply.createUndrained(DrainResult.NOT_SOURCE)));
+            document -> {
+              if (document.sourceSite().equals(context.getSiteName())
+                  && document.epoch() >= epoch
+                  && Epochs.hasSameIdentifier(document.epoch(), epoch)) {
+                requireEpoch(epoch, document.epoch(), document.sourceSite());
+                return drainForPromotion(epoch, target)
+                    .exceptionallyCompose(failure -> awaitOtherDrain(target, failure));
+              }
+              EpochClaim handover = EpochClaim.createHandover(document.epoch(), target, epoch);
+              return CompletableFuture.completedFuture(
+                  document.getClaim().equals(handover)
+                      ? new Reply(DrainResult.DRAINED, document.epoch(), null)
+                      : Reply.createUndrained(DrainResult.NOT_SOURCE));
+            });
+  }
+
+  /** Throws if the site has left {@code drainedEpoch} for {@code epoch} of {@code sourceSite}. */
+  private static void requireEpoch(long drainedEpoch, long epoch, String sourceSite) {
+    if (epoch > drainedEpoch) {
+      throw new OperationException(
+          REFUSED,
+          "the switchover was cancelled because the epoch changed from %s to %s, whose source is %s"
+              .formatted(Epochs.formatEpoch(drainedEpoch), Epochs.formatEpoch(epoch), sourceSite));
+    }
   }
 
   /** After a leader change in partition 0, two nodes serve the same request, and one fails. */
@@ -175,6 +193,7 @@ public final class SwitchoverCoordinator {
         new Drain(
             context.random().nextLong(), target, context.getLocalNodeId(), timeout.toMillis());
     long newEpoch = Epochs.createSuccessor(epoch, context.random());
+    EpochClaim handover = EpochClaim.createHandover(newEpoch, target, epoch);
     long deadlineNanos = context.computeDeadline(timeout);
     return metadata
         .updateDocument(current -> startDrain(current, epoch, drain))
@@ -186,7 +205,7 @@ public final class SwitchoverCoordinator {
                     deadlineNanos,
                     "had no confirmation of all their writes from %s after %d ms; the switchover was cancelled"
                         .formatted(drain.target(), drain.timeoutMillis())))
-        .thenCompose(_ -> metadata.updateDocument(current -> commitEpoch(current, newEpoch, drain)))
+        .thenCompose(_ -> metadata.updateDocument(current -> commitEpoch(current, handover, drain)))
         .exceptionallyCompose(
             failure ->
                 metadata
@@ -200,23 +219,28 @@ public final class SwitchoverCoordinator {
   }
 
   private static SiteMetadata startDrain(SiteMetadata current, long epoch, Drain drain) {
-    if (current.epoch() != epoch
-        || (current.drain() != null && !current.hasDrain(drain.drainId()))) {
+    requireEpoch(epoch, current.epoch(), current.sourceSite());
+    if (current.drain() != null && !current.hasDrain(drain.drainId())) {
       throw new OperationException(REFUSED, "another switchover or a promotion is in progress");
     }
     return current.withDrain(drain);
   }
 
-  private static SiteMetadata commitEpoch(SiteMetadata current, long newEpoch, Drain drain) {
-    if (current.epoch() != newEpoch && !current.hasDrain(drain.drainId())) {
+  private static SiteMetadata commitEpoch(SiteMetadata current, EpochClaim handover, Drain drain) {
+    if (current.epoch() == handover.epoch()) {
+      return current;
+    }
+    requireEpoch(handover.baseEpoch(), current.epoch(), current.sourceSite());
+    if (!current.hasDrain(drain.drainId())) {
       throw new OperationException(
           UNAVAILABLE, "the drain ended before the epoch changed; the switchover was cancelled");
     }
-    return current.raiseEpoch(newEpoch, drain.target());
+    return current.claimEpoch(handover);
   }
 
   private static boolean isDrained(TakeoverStatus partition, long epoch, String target) {
     ReplicationStatus status = partition.replication();
+    requireEpoch(epoch, status.epoch(), status.sourceSite());
     ReplicationStatus.Sink sink = StatusAggregator.findSink(status, target);
     return status.epoch() == epoch
         && !status.acceptingWrites()

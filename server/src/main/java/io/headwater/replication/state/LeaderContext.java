@@ -46,17 +46,12 @@ public record LeaderContext(Leader leader, ReplicationState state, ReplicationCo
   }
 
   /**
-   * Returns the claim to the partition's epoch, or null at a source whose directive has another
-   * epoch and so does not tell whether a sink follows it.
+   * Returns the claim to the partition's epoch, or null if the directive has another epoch and so
+   * does not tell whether it is followed.
    */
   public @Nullable EpochClaim findClaim() {
     SiteDirective directive = getDirective();
-    if (isSourceSite() && directive.epoch() != state.epoch) {
-      return null;
-    }
-    return isSourceSite() && directive.ownClaim() != null
-        ? directive.ownClaim()
-        : EpochClaim.createFollowed(state.epoch, state.sourceSite);
+    return directive.epoch() == state.epoch ? directive.getClaim() : null;
   }
 
   public void announceClaim(String remoteSite, EpochClaim claim) {

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param revision rises with each decision, so a lower one is stale
  * @param epoch the highest epoch that the site knows, or {@code Epochs.NONE}
  * @param sourceSite the source of {@code epoch}; this site promotes its partitions if it is named
- * @param ownClaim null unless this site started {@code epoch} without the previous source
+ * @param ownClaim null unless this site started {@code epoch} without the previous source, or has
+ *     handed over in it
  * @param draining whether the source refuses writes to prepare a switchover
  * @param remoteSites all other sites of the deployment
  */
@@ -29,6 +30,11 @@ public record SiteDirective(
    * @param resetId a higher value permits one overwrite of that site's data, whatever its history
    */
   public record RemoteSite(String name, boolean paused, long resetId) {}
+
+  /** Returns the claim to {@link #epoch}. */
+  public EpochClaim getClaim() {
+    return ownClaim != null ? ownClaim : EpochClaim.createFollowed(epoch, sourceSite);
+  }
 
   /** Returns the site called {@code name}, or null if the deployment has none. */
   public @Nullable RemoteSite findRemoteSite(String name) {

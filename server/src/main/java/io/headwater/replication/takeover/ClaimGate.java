@@ -1,10 +1,13 @@
 package io.headwater.replication.takeover;
 
+import io.headwater.partition.Role;
 import io.headwater.record.Epochs;
 import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.session.SessionOwner;
 import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.SiteDirective;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,7 @@ public final class ClaimGate {
 
   public ClaimGate(LeaderContext context) {
     this.context = context;
+    this.lastSubmitNanos = context.getNanoTime() - SUBMIT_INTERVAL.toNanos();
   }
 
   /**
@@ -41,6 +45,31 @@ public final class ClaimGate {
     }
     submitClaim(claim);
     return false;
+  }
+
+  /**
+   * Handles a higher epoch that names this site as its source. The partition enters it only by a
+   * directive, and only if it holds the data that was handed over.
+   */
+  public void submitClaimForLocalSite(EpochClaim claim) {
+    ReplicationState state = context.state();
+    boolean holdsDrainedData =
+        claim.isHandover()
+            && state.seeded
+            && !state.restorePending
+            && state.history.getLastEpoch() == claim.baseEpoch();
+    if (holdsDrainedData || context.leader().getState().role() == Role.SOURCE) {
+      submitClaim(claim);
+    } else if (claim.isHandover()) {
+      forwardClaim(claim);
+    }
+  }
+
+  /** Returns whether the site's metadata has {@code epoch} as followed, or has a higher epoch. */
+  public boolean isRecorded(long epoch) {
+    SiteDirective directive = context.getDirective();
+    return directive.epoch() > epoch
+        || (directive.epoch() == epoch && !directive.getClaim().isHandover());
   }
 
   /** Returns the reply of a sink that will never accept {@code claim}, or null. */
@@ -61,7 +90,7 @@ public final class ClaimGate {
         Epochs.NONE);
   }
 
-  /** Runs {@code retry} once the directive has the epoch of {@code claim} or a higher one. */
+  /** Runs {@code retry} once the epoch of {@code claim} {@linkplain #isRecorded is recorded}. */
   public void deferOpen(EpochClaim claim, Runnable retry) {
     deferred = new DeferredOpen(claim, context.getNanoTime(), retry);
   }
@@ -75,12 +104,12 @@ public final class ClaimGate {
     if (open == null) {
       return;
     }
-    if (context.getDirective().epoch() >= open.claim.epoch()) {
+    if (isRecorded(open.claim.epoch())) {
       deferred = null;
       open.retry.run();
     } else if (context.hasElapsed(DEFERRAL_TIMEOUT, open.receiveNanos)) {
       deferred = null;
-    } else if (open.claim.epoch() > context.state().epoch
+    } else if ((open.claim.epoch() > context.state().epoch || open.claim.isFollowed())
         && context.hasElapsed(SUBMIT_INTERVAL, lastSubmitNanos)) {
       submitClaim(open.claim);
     }
@@ -89,6 +118,10 @@ public final class ClaimGate {
   private void submitClaim(EpochClaim claim) {
     lastSubmitNanos = context.getNanoTime();
     context.site().claimListener().accept(claim);
+    forwardClaim(claim);
+  }
+
+  private void forwardClaim(EpochClaim claim) {
     String source = context.state().sourceSite;
     // The claim's site may have no link to this sink's source, which alone can raise the epoch.
     if (context.getDirective().findRemoteSite(source) != null

@@ -104,6 +104,28 @@ final class SourceDrainTest {
   }
 
   @Test
+  void drainFailsAtOnceIfTheSourceRaisesItsEpoch() {
+    sites.isolateSite(sites.siteC);
+    sites.promoteSite(sites.siteC, 0);
+    sites.deployment.packets.filter = (fromSite, _, _, _) -> fromSite.equals(sites.siteC.name);
+    sites.deployment.network.healAll();
+    sites.runForSeconds(4);
+    // Partition 0 keeps its established stream, so site A rejects the epoch of site C.
+    PacketFaults.Filter secondPartitionAcknowledgements =
+        (_, _, partition, message) -> partition == 1 && message instanceof SinkMessage.Ack;
+    var switchover =
+        operator.submitCommand(
+            sites.siteA,
+            operations -> operations.switchSource(sites.siteB.name, Duration.ofSeconds(20)));
+    sites.deployment.packets.filter = secondPartitionAcknowledgements;
+    sites.waitUntilEpochEntered(sites.siteA, 3);
+
+    assertThat(awaitCommand(switchover, 1).exceptionNow())
+        .hasMessageContainingAll("the epoch changed", "whose source is site-a");
+    sites.checkConvergence();
+  }
+
+  @Test
   void sinkThatIsFarBehindAReachableSourceNeedsForce() {
     sites.deployment.packets.filter =
         (fromSite, toSite, _, message) ->

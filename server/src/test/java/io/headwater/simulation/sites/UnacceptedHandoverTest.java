@@ -1,0 +1,96 @@
+package io.headwater.simulation.sites;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.cluster.model.SiteStatus;
+import io.headwater.replication.protocol.SinkMessage;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Site A has committed a handover to site C, and all links failed before another site heard of it.
+ * The seed decides which of two epochs with one number is higher.
+ */
+@ParameterizedClass
+@MethodSource("listSeeds")
+final class UnacceptedHandoverTest {
+  private final ScriptedSites sites;
+
+  UnacceptedHandoverTest(long seed) {
+    sites = new ScriptedSites(seed, RunParameters.createDefault(1, 2, 12)).startNodes();
+    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SinkMessage.Announce;
+    var _ = sites.deployment.operator.switchSource(sites.siteA, sites.siteC);
+    sites.waitUntilEpochEntered(sites.siteA, 2);
+    sites.isolateAllSites();
+    sites.runForSeconds(1);
+    sites.deployment.packets.filter = (_, _, _, _) -> false;
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, 6);
+  }
+
+  @Test
+  void keepsTheRivalThatTheTargetFollows() {
+    followRival();
+    assertSourceAfterHealing(sites.siteB);
+  }
+
+  @Test
+  void keepsTheRivalIfTheHandoverReachesOnlyTheTarget() {
+    followRival();
+    sites.connectOnly(sites.siteA, sites.siteC);
+    sites.runForSeconds(5);
+    assertSourceAfterHealing(sites.siteB);
+  }
+
+  @Test
+  void keepsTheRivalThatDoesNotKnowYetThatTheTargetFollowsIt() {
+    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SinkMessage.Hello;
+    sites.promoteSite(sites.siteB, 0);
+    sites.connectOnly(sites.siteB, sites.siteC);
+    sites.waitUntilEpochEntered(sites.siteC, 2);
+    sites.connectOnly(sites.siteA, sites.siteB);
+    sites.runForSeconds(5);
+    assertSourceAfterHealing(sites.siteB);
+  }
+
+  @Test
+  void keepsTheRivalIfTheFormerSourceIsPromotedAgain() {
+    followRival();
+    sites.isolateAllSites();
+    sites.promoteSite(sites.siteA, 0);
+    sites.runForSeconds(5);
+    sites.connectOnly(sites.siteA, sites.siteB);
+    sites.runForSeconds(5);
+    assertSourceAfterHealing(sites.siteB);
+  }
+
+  @Test
+  void promotionOfTheFormerSourceSucceedsItsHandover() {
+    sites.connectOnly(sites.siteA, sites.siteB);
+    sites.waitUntilEpochEntered(sites.siteB, 2);
+    sites.promoteSite(sites.siteA, 0);
+    sites.waitUntilPositionInEpoch(sites.siteB, 3);
+    assertSourceAfterHealing(sites.siteA);
+  }
+
+  @Test
+  void completesWithoutARival() {
+    assertSourceAfterHealing(sites.siteC);
+  }
+
+  /** Promotes site B, which site C then follows. */
+  private void followRival() {
+    sites.promoteSite(sites.siteB, 0);
+    sites.connectOnly(sites.siteB, sites.siteC);
+    sites.waitUntilPositionInEpoch(sites.siteC, 2);
+  }
+
+  private void assertSourceAfterHealing(Site expectedSource) {
+    sites.checkConvergence();
+    assertThat(sites.getStatus(expectedSource).role()).isEqualTo(SiteStatus.Role.SOURCE);
+  }
+}
