@@ -20,6 +20,30 @@ A receiver without a free permit now ignores the offer. A refusal would make the
 **Trade-off.** A row that was damaged in memory before its block checksum was computed is now copied, where the old
 exporter refused it. Reads and the scrub still detect it. Hashing every record would restore most of the old cost.
 
+## Differences after a long outage
+
+Beyond the [retained log](log-retention.md), a replica was copied whole, although about 1% of the target's keys change in an hour.
+A target replica has 7.8 million keys, so 1,900 per hash tree leaf, and every leaf differs. Only the last option was built; the
+other figures are computed.
+
+| Option | Bytes | Drawback |
+|---|---|---|
+| Send the leaves that differ | Everything | |
+| Fullsync's listings and sketches | The changes | Several round trips, and it writes through the receiver's own log as a leader |
+| Send the keys above each leaf's highest version | The changes | Misses deletes whose tombstones were purged, which is most of them |
+| **The same, with a fingerprint of every other key** | The changes and 62 MB, instead of 9 GB | Both sides scan their metadata once |
+
+The receiver removes each key that has no fingerprint, so the result is exact whatever the versions suggest; they only decide what is sent.
+A fingerprint covers all metadata, which the hash tree does not. The queue and the other tables are sent whole, and the root hashes are compared at the end.
+A finished leaf raises its version, so an interrupted update resumes, also under another leader.
+
+The files are copied instead in these cases:
+
+- A sample finds over a quarter of the bytes changed, or a changed value or queue row exceeds 2 MiB.
+- The receiver lacks a key below its leaf's version, as when it stopped during a fullsync. In a simulation that always chose
+  differences, that ended 8 of 109 updates.
+- The receiver restarts during the update. Its store then has no header, and opens empty.
+
 ## The replaced copy
 
 The receiver deleted its database when it accepted an offer, before the sender had verified a byte. With latent damage on several

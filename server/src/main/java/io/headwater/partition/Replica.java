@@ -49,6 +49,7 @@ public final class Replica {
   private final CompletableFuture<RaftGroup> group = new CompletableFuture<>();
   private volatile StoreHeader header;
   private volatile boolean valid = true;
+  private boolean damaged;
   private boolean deleted;
   private volatile @Nullable Leadership leadership;
 
@@ -232,7 +233,8 @@ public final class Replica {
     String damage = store.getDamage();
     if (damage != null) {
       RaftGroup.Status status = getRaftGroup().getStatus();
-      boolean following = status.current() && status.currentNodeIds().isEmpty();
+      boolean following =
+          status.leaderNodeId() != RaftGroup.NO_LEADER && status.currentNodeIds().isEmpty();
       if (following || status.currentNodeIds().size() > 1) {
         handleDamage(new DamagedDataException(damage));
       }
@@ -240,6 +242,7 @@ public final class Replica {
   }
 
   void handleDamage(DamagedDataException damage) {
+    damaged = true;
     if (valid) {
       LOGGER.error(
           "partition={} is damaged and will be copied from another replica: {}",
@@ -393,7 +396,7 @@ public final class Replica {
     public byte[] beginInstall() {
       invalidateState();
       installNumber++;
-      byte[] resumeToken = store.beginImport();
+      byte[] resumeToken = damaged ? store.beginImport() : store.beginUpdate();
       publishHeader(StoreHeader.EMPTY);
       return resumeToken;
     }
@@ -423,10 +426,11 @@ public final class Replica {
         return;
       }
       valid = true;
+      damaged = false;
       StoreHeader installed = StoreHeader.loadHeader(store);
       removedKeys.resetRemovals(installed.state().purgedThrough());
       publishHeader(installed);
-      callback.run();
+      store.flush(callback);
     }
 
     /** Asks for another snapshot after a delay, unless {@code failedNumber} is outdated by then. */

@@ -55,9 +55,9 @@ public interface StateMachine {
   CompletableFuture<SnapshotReader> openSnapshot();
 
   /**
-   * Discards the state. Until {@link #finishInstall}, the state is invalid, and a restart finds it
-   * empty or unchanged. Returns a token that describes the reusable parts of an interrupted
-   * installation.
+   * Gives up the state. Until {@link #finishInstall}, the state is invalid, and a restart finds it
+   * empty or unchanged. Returns a token that describes the reusable parts of the state or of an
+   * interrupted installation.
    */
   byte[] beginInstall();
 

@@ -37,9 +37,9 @@ final class EnginePartitionSnapshot extends AbstractPartitionView implements Par
         snapshot.view, rowKeys.getLeafStart(range.start()), rowKeys.getLeafStart(range.end()));
   }
 
-  /** Opens the rows of {@code family} from {@code startKey} to the end of the partition. */
-  EngineView.Cursor openRowCursor(Family family, byte[] startKey) {
-    return snapshot.view.openCursor(family, startKey, rowKeys.getPartitionEnd());
+  /** Opens the rows of {@code family} from {@code startKey} to {@code endKey}, exclusive. */
+  EngineView.Cursor openRowCursor(Family family, byte[] startKey, byte[] endKey) {
+    return snapshot.view.openCursor(family, startKey, endKey);
   }
 
   /** Starts after {@code lastKey}, or at the partition's first key if that is null. */

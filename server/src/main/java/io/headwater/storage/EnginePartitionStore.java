@@ -50,6 +50,11 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   private final KeyIndexes indexes;
   private final Checkpointer checkpointer;
 
+  /**
+   * Present from the start of an import of differences until the contents are complete or replaced.
+   */
+  private @Nullable DifferenceImporter differenceImporter;
+
   private volatile long keyCount;
   private volatile long tombstoneBytes;
 
@@ -191,7 +196,14 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   @Override
   public CompletableFuture<Export> openExport() {
     var flushed = new CompletableFuture<Boolean>();
-    CompletableFuture<Export> export = flushed.thenApply(_ -> engine.openExport(this::readHeader));
+    CompletableFuture<Export> export =
+        flushed
+            .thenApply(_ -> engine.openExport(view -> readCopyState(view).header()))
+            .thenApply(
+                files ->
+                    new Export(
+                        files.header(),
+                        new DifferenceExporter(files.exporter(), rowKeys, this::readCopyState)));
     flush(() -> flushed.complete(true));
     return export;
   }
@@ -209,12 +221,30 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   }
 
   @Override
+  public byte[] beginUpdate() {
+    DifferenceImporter importer = differenceImporter;
+    if (keyCount == 0 || getDamage() != null || (importer != null && importer.hasFailed())) {
+      return beginImport();
+    }
+    differenceImporter = importer == null ? new DifferenceImporter(this) : importer;
+    return differenceImporter.beginAttempt();
+  }
+
+  @Override
   public CompletableFuture<Void> importChunk(byte[] chunk) {
-    return engine.importChunk(chunk);
+    DifferenceImporter importer = differenceImporter;
+    return importer == null
+        ? engine.importChunk(chunk)
+        : CompletableFuture.runAsync(() -> importer.applyChunk(chunk), Runnable::run);
   }
 
   @Override
   public void finishImport() {
+    if (differenceImporter != null) {
+      differenceImporter.finishImport();
+      differenceImporter = null;
+      return;
+    }
     replaceContents(
         () -> {
           engine.finishImport();
@@ -234,6 +264,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
   /** Resets the state in memory, and runs {@code replacement}, which replaces the engine's rows. */
   private void replaceContents(Runnable replacement) {
+    differenceImporter = null;
     checkpointer.replaceContents(
         () -> {
           buffer.publishBatch(null, QueueRange.createEmptyRange(rowKeys));
@@ -254,10 +285,15 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     return RowChecksums.verifyChecksum(stateKey, value);
   }
 
-  private byte[] readHeader(EngineView view) {
+  private DifferenceExporter.CopyState readCopyState(EngineView view) {
     ByteReader stateRow = readStateRow(view);
-    QueueRange.readFrom(stateRow);
-    return Objects.requireNonNull(stateRow.readNullable(ByteReader::readSizedBytes));
+    QueueRange queueRange = QueueRange.readFrom(stateRow);
+    byte[] header = Objects.requireNonNull(stateRow.readNullable(ByteReader::readSizedBytes));
+    stateRow.readVarint();
+    var copyTree = new HashTree();
+    new HashTreeLog(copyTree, rowKeys).loadTree(view, stateRow);
+    return new DifferenceExporter.CopyState(
+        header, queueRange, copyTree.summarizeLeaves(LeafRange.ALL).hash());
   }
 
   private synchronized void decodeState(ByteReader stateRow) {
@@ -335,6 +371,19 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     public void deleteRows(Table table, byte[] firstKey, byte[] endKey) {
       byte[] startRowKey = rowKeys.encodeSectionKey(Section.getSection(table), firstKey);
       byte[] endRowKey = rowKeys.encodeSectionKey(Section.getSection(table), endKey);
+      deleteRowRange(table, startRowKey, endRowKey);
+    }
+
+    /** Deletes all rows of every {@link Table}. */
+    void clearTables() {
+      for (Table table : Table.values()) {
+        Section section = Section.getSection(table);
+        deleteRowRange(table, rowKeys.getSectionStart(section), rowKeys.getSectionEnd(section));
+      }
+      steps.add(() -> queueRange = QueueRange.createEmptyRange(rowKeys));
+    }
+
+    private void deleteRowRange(Table table, byte[] startRowKey, byte[] endRowKey) {
       steps.add(
           () ->
               buffer.changeRows(

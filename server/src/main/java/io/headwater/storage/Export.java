@@ -5,4 +5,4 @@ package io.headwater.storage;
  *
  * @param header that of the last batch in the copy
  */
-public record Export(byte[] header, Exporter exporter) {}
+public record Export(byte[] header, DatabaseExporter exporter) {}

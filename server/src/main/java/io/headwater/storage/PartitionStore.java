@@ -72,6 +72,12 @@ public interface PartitionStore extends PartitionView {
   byte[] beginImport();
 
   /**
+   * Like {@link #beginImport}, for contents that are outdated but intact. The exporter may then
+   * send only differences, which {@link #importChunk} applies on the calling thread.
+   */
+  byte[] beginUpdate();
+
+  /**
    * Stores the next chunk of an {@link Exporter} in the background. After a failure, the import
    * must begin again.
    */

@@ -133,7 +133,8 @@ public final class Scrubber {
     long readBytes = 0;
     try (EnginePartitionSnapshot snapshot = store.openSnapshot();
         EngineView.Cursor cursor =
-            snapshot.openRowCursor(remainingFamilies.element(), nextRowKey)) {
+            snapshot.openRowCursor(
+                remainingFamilies.element(), nextRowKey, store.rowKeys.getPartitionEnd())) {
       while (readBytes < TASK_BYTES) {
         Row row = RowCursor.readRow(cursor);
         if (row == null) {

@@ -3,8 +3,9 @@ package io.headwater.simulation;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.DatabaseExporter;
+import io.headwater.storage.Engine;
 import io.headwater.storage.EngineView;
-import io.headwater.storage.Exporter;
 import io.headwater.storage.Family;
 import io.headwater.storage.Mutation;
 import java.util.ArrayDeque;
@@ -15,13 +16,16 @@ import java.util.Queue;
 /**
  * Copies the rows of a {@link MemoryEngine}, and like a copy of files detects only flipped bits.
  */
-final class MemoryExporter implements Exporter {
+final class MemoryExporter implements DatabaseExporter {
   private static final int CHUNK_BYTES = 256 << 10;
 
   private final Queue<Mutation.Put> remainingRows = new ArrayDeque<>();
   private final List<byte[]> damagedValues;
 
-  MemoryExporter(EngineView view, List<byte[]> damagedValues) {
+  private final MemoryEngine view;
+
+  MemoryExporter(MemoryEngine view, List<byte[]> damagedValues) {
+    this.view = view;
     this.damagedValues = damagedValues;
     for (Family family : Family.values()) {
       try (EngineView.Cursor cursor = view.openCursor(family, new byte[0], new byte[] {-1, -1})) {
@@ -56,6 +60,11 @@ final class MemoryExporter implements Exporter {
       chunk.writeEnum(row.family()).writeSizedBytes(row.key()).writeSizedBytes(row.value());
     }
     return chunk.getLength() == 0 ? null : chunk.toByteArray();
+  }
+
+  @Override
+  public Engine.Snapshot openRows() {
+    return view.openSnapshot();
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.headwater.storage.rocks;
 
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.Engine.Snapshot;
-import io.headwater.storage.EngineView;
 import io.headwater.storage.Family;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,7 +28,7 @@ import org.rocksdb.WriteOptions;
  * One open RocksDB database with a column family per {@link Family}, without a write-ahead log and
  * with atomic flushes. Reads continue after a flush or a compaction has failed. Thread-safe.
  */
-final class RocksDatabase implements EngineView, AutoCloseable {
+final class RocksDatabase implements Snapshot {
   /** A call came after {@link #close}. */
   static final class ClosedException extends IllegalStateException {
     ClosedException(Path directory) {

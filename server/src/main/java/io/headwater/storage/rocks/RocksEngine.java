@@ -204,7 +204,7 @@ final class RocksEngine implements Engine {
         current.linkFiles(target);
         try (RocksDatabase copy = provider.openDatabase(target, RocksOptions.Mode.READ_ONLY)) {
           return new Export(
-              headerReader.apply(copy), new RocksExporter(target, copy.listLiveFiles()));
+              headerReader.apply(copy), new RocksExporter(provider, target, copy.listLiveFiles()));
         }
       } catch (RuntimeException exception) {
         RocksFiles.runOnDirectory(target, () -> RocksFiles.deleteDirectory(target));

@@ -5,7 +5,8 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.storage.DamagedDataException;
-import io.headwater.storage.Exporter;
+import io.headwater.storage.DatabaseExporter;
+import io.headwater.storage.Engine;
 import io.headwater.storage.RowChecksums;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * other chunks  the next part of one file, for the files that the importer lacks, in that order
  * </pre>
  */
-final class RocksExporter implements Exporter {
+final class RocksExporter implements DatabaseExporter {
   /**
    * A file of the database.
    *
@@ -68,6 +69,7 @@ final class RocksExporter implements Exporter {
   private static final int CHUNK_BYTES = 1 << 20;
   private static final int FINGERPRINT_BYTES = 16 << 10;
 
+  private final RocksEngineProvider provider;
   private final Path directory;
   private final List<String> fileNames;
   private final Set<Long> importedFingerprints = new HashSet<>();
@@ -76,7 +78,8 @@ final class RocksExporter implements Exporter {
   private long fileOffset;
 
   /** Takes ownership of {@code directory}, whose live files are {@code fileNames}. */
-  RocksExporter(Path directory, List<String> fileNames) {
+  RocksExporter(RocksEngineProvider provider, Path directory, List<String> fileNames) {
+    this.provider = provider;
     this.directory = directory;
     this.fileNames = fileNames;
   }
@@ -100,6 +103,11 @@ final class RocksExporter implements Exporter {
     }
     ByteWriter chunk = chunkCount == 0 ? encodeFileList() : readFilePart(remainingFiles.element());
     return RowChecksums.appendChecksum(encodeChecksumKey(chunkCount++), chunk);
+  }
+
+  @Override
+  public Engine.Snapshot openRows() {
+    return provider.openDatabase(directory, RocksOptions.Mode.READ_ONLY);
   }
 
   @Override

@@ -1,0 +1,246 @@
+package io.headwater.storage;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
+import io.headwater.record.RecordHash;
+import io.headwater.record.Version;
+import io.headwater.storage.DifferenceFormat.ChunkType;
+import io.headwater.storage.RowKeys.Section;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers a token of {@link DifferenceFormat} with differences, unless a copy of the files is
+ * cheaper. It passes any other token to the files' exporter.
+ */
+final class DifferenceExporter implements DatabaseExporter {
+  /** What the STATE family of the copy holds. */
+  record CopyState(byte[] header, QueueRange queueRange, RecordHash rootHash) {}
+
+  private record ChangedKey(Key key, MetadataRow row) {}
+
+  /** A chunk occupies the receiver's partition thread for a few milliseconds. */
+  private static final int CHUNK_KEY_COUNT = 4096;
+
+  private static final int CHUNK_BYTES = 512 << 10;
+
+  /** Only a file copy splits a value, so that its memory does not depend on the value's size. */
+  private static final int MAX_VALUE_BYTES = 2 << 20;
+
+  private static final int SAMPLE_KEY_COUNT = 8192;
+
+  /** Odd, so that the sample can reach every leaf. */
+  private static final int SAMPLE_LEAF_STRIDE = 1237;
+
+  /** Files are compressed to about a third, and cost half the CPU time per record. */
+  private static final double MAX_CHANGED_SHARE = 0.25;
+
+  private final Function<EngineView, CopyState> stateReader;
+  private final DatabaseExporter files;
+  private final RowKeys rowKeys;
+  private final Queue<Table> remainingTables = new ArrayDeque<>(List.of(Table.values()));
+  private List<Version> leafVersions = List.of();
+
+  /** Null while files are sent. */
+  private Engine.@Nullable Snapshot rows;
+
+  /** Where the current table or, before {@link #keysSent}, the METADATA family continues. */
+  private byte @Nullable [] nextRowKey;
+
+  private boolean keysSent;
+  private boolean finished;
+  private long chunkCount;
+
+  DifferenceExporter(
+      DatabaseExporter files, RowKeys rowKeys, Function<EngineView, CopyState> stateReader) {
+    this.stateReader = stateReader;
+    this.files = files;
+    this.rowKeys = rowKeys;
+  }
+
+  @Override
+  public void resumeFrom(byte[] resumeToken) {
+    List<Version> versions = DifferenceFormat.decodeToken(resumeToken);
+    if (versions == null) {
+      files.resumeFrom(resumeToken);
+    } else {
+      leafVersions = versions;
+      rows = files.openRows();
+    }
+  }
+
+  @Override
+  public byte @Nullable [] readChunk() {
+    Engine.Snapshot view = rows;
+    if (view == null) {
+      return files.readChunk();
+    }
+    if (finished) {
+      return null;
+    }
+    ByteWriter chunk = chunkCount == 0 && isMostlyChanged(view) ? null : encodeChunk(view);
+    if (chunk == null) {
+      closeRows();
+      chunk = new ByteWriter().writeEnum(ChunkType.FILES);
+    }
+    return RowChecksums.appendChecksum(DifferenceFormat.encodeChecksumKey(chunkCount++), chunk);
+  }
+
+  @Override
+  public Engine.Snapshot openRows() {
+    return files.openRows();
+  }
+
+  @Override
+  public void close() {
+    closeRows();
+    files.close();
+  }
+
+  private void closeRows() {
+    if (rows != null) {
+      rows.close();
+      rows = null;
+    }
+  }
+
+  private boolean isChanged(int leaf, KeyMetadata metadata) {
+    return metadata.version().isAfter(leafVersions.get(leaf));
+  }
+
+  private boolean isMostlyChanged(EngineView view) {
+    long totalBytes = 0;
+    long changedBytes = 0;
+    for (int step = 0, keyCount = 0; step < Key.LEAF_COUNT && keyCount < SAMPLE_KEY_COUNT; step++) {
+      int leaf = step * SAMPLE_LEAF_STRIDE % Key.LEAF_COUNT;
+      try (EngineView.Cursor cursor =
+          view.openCursor(
+              Family.METADATA, rowKeys.getLeafStart(leaf), rowKeys.getLeafStart(leaf + 1))) {
+        for (; keyCount < SAMPLE_KEY_COUNT && cursor.advanceRow(); keyCount++) {
+          KeyMetadata metadata = MetadataRow.decodeMetadata(cursor.getKey(), cursor.getValue());
+          int byteCount = metadata.recordBytes() + StateCursor.METADATA_BYTES;
+          totalBytes += byteCount;
+          changedBytes += isChanged(leaf, metadata) ? byteCount : 0;
+        }
+      }
+    }
+    return changedBytes > MAX_CHANGED_SHARE * totalBytes;
+  }
+
+  /** Returns null if the chunk would hold a value above {@link #MAX_VALUE_BYTES}. */
+  private @Nullable ByteWriter encodeChunk(EngineView view) {
+    if (!keysSent) {
+      return encodeKeys(view);
+    }
+    if (!remainingTables.isEmpty()) {
+      return encodeRows(view);
+    }
+    finished = true;
+    CopyState state = stateReader.apply(view);
+    ByteWriter chunk = new ByteWriter().writeEnum(ChunkType.END).writeSizedBytes(state.header);
+    state.rootHash.writeTo(chunk);
+    return chunk;
+  }
+
+  private @Nullable ByteWriter encodeKeys(EngineView view) {
+    var fingerprints = new LongArrayList();
+    List<ChangedKey> changedKeys = new ArrayList<>();
+    Key lastKey = null;
+    try (EngineView.Cursor cursor =
+        openCursor(view, Family.METADATA, rowKeys.getPartitionStart(), rowKeys.getPartitionEnd())) {
+      for (long byteCount = 0;
+          byteCount < CHUNK_BYTES && fingerprints.size() + changedKeys.size() < CHUNK_KEY_COUNT; ) {
+        if (!cursor.advanceRow()) {
+          lastKey = null;
+          break;
+        }
+        lastKey = RowKeys.decodeKey(cursor.getKey(), RowKeys.KEY_OFFSET);
+        MetadataRow row = MetadataRow.decodeRow(cursor.getKey(), cursor.getValue());
+        if (!isChanged(lastKey.getLeaf(), row.metadata())) {
+          fingerprints.add(DifferenceFormat.computeFingerprint(cursor.getKey(), row.metadata()));
+        } else if (row.metadata().recordBytes() > MAX_VALUE_BYTES) {
+          return null;
+        } else {
+          changedKeys.add(new ChangedKey(lastKey, row));
+          byteCount += cursor.getKey().length + row.metadata().recordBytes();
+        }
+      }
+    }
+    keysSent = lastKey == null;
+    nextRowKey = lastKey == null ? null : RowKeys.getSuccessor(rowKeys.encodeKey(lastKey));
+    ByteWriter chunk = new ByteWriter().writeEnum(ChunkType.KEYS);
+    chunk.writeNullableBytes(lastKey == null ? null : lastKey.getBytes());
+    chunk.writeList(fingerprints, (fingerprint, output) -> output.writeLong(fingerprint));
+    writeStates(view, changedKeys, chunk);
+    return chunk;
+  }
+
+  private void writeStates(EngineView view, List<ChangedKey> changedKeys, ByteWriter chunk) {
+    var states = new KeyState[changedKeys.size()];
+    view.runReads(
+        states.length,
+        index -> {
+          ChangedKey changed = changedKeys.get(index);
+          states[index] =
+              changed.row.assembleState(
+                  changed.key,
+                  MetadataRow.hasRecordRow(changed.row.metadata())
+                      ? view.getValue(Family.RECORDS, rowKeys.encodeKey(changed.key))
+                      : null);
+        });
+    for (int index = 0; index < states.length; index++) {
+      states[index]
+          .metadata()
+          .writeTo(chunk.writeSizedBytes(changedKeys.get(index).key.getBytes()));
+      chunk.writeNullableBytes(states[index].record());
+    }
+  }
+
+  private @Nullable ByteWriter encodeRows(EngineView view) {
+    Table table = remainingTables.element();
+    ByteWriter chunk = new ByteWriter().writeEnum(ChunkType.ROWS).writeEnum(table);
+    try (EngineView.Cursor cursor = openTableCursor(view, table)) {
+      while (chunk.getLength() < CHUNK_BYTES) {
+        Row row = RowCursor.readRow(cursor);
+        if (row == null) {
+          remainingTables.remove();
+          nextRowKey = null;
+          break;
+        }
+        if (row.value().length > MAX_VALUE_BYTES) {
+          return null;
+        }
+        ByteReader content = RowChecksums.verifyChecksum(row.key(), row.value());
+        chunk.writeSizedBytes(
+            Arrays.copyOfRange(row.key(), RowKeys.SUFFIX_OFFSET, row.key().length));
+        chunk.writeSizedBytes(content.readBytes(content.getRemaining()));
+        nextRowKey = RowKeys.getSuccessor(row.key());
+      }
+    }
+    return chunk;
+  }
+
+  private EngineView.Cursor openTableCursor(EngineView view, Table table) {
+    if (table == Table.QUEUE) {
+      QueueRange range = stateReader.apply(view).queueRange;
+      return openCursor(view, Family.QUEUE, range.start(), range.end());
+    }
+    Section section = Section.getSection(table);
+    return openCursor(
+        view, Family.INDEXES, rowKeys.getSectionStart(section), rowKeys.getSectionEnd(section));
+  }
+
+  private EngineView.Cursor openCursor(
+      EngineView view, Family family, byte[] startKey, byte[] endKey) {
+    return view.openCursor(family, nextRowKey == null ? startKey : nextRowKey, endKey);
+  }
+}

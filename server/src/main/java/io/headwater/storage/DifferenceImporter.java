@@ -1,0 +1,178 @@
+package io.headwater.storage;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
+import io.headwater.record.LeafRange;
+import io.headwater.record.RecordHash;
+import io.headwater.record.Version;
+import io.headwater.storage.DifferenceFormat.ChunkType;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the chunks of {@link DifferenceFormat} to an outdated partition, which has no header
+ * until the last one. A later attempt, from any sender, continues with what earlier ones applied.
+ * Confined to the partition's thread.
+ */
+final class DifferenceImporter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DifferenceImporter.class);
+
+  /** The size of a chunk does not bound the number of keys that it removes. */
+  private static final int MAX_BATCH_REMOVAL_COUNT = 4096;
+
+  private final EnginePartitionStore store;
+  private final RowKeys rowKeys;
+
+  /** Unlike the hash tree's versions, these rise only once a whole leaf has been updated. */
+  private final List<Version> leafVersions = new ArrayList<>();
+
+  private byte[] nextRowKey;
+  private int nextLeaf;
+  private long chunkCount;
+  private long receivedKeyCount;
+  private long removedKeyCount;
+  private long receivedBytes;
+  private byte @Nullable [] header;
+  private boolean failed;
+
+  DifferenceImporter(EnginePartitionStore store) {
+    this.store = store;
+    this.rowKeys = store.rowKeys;
+    this.nextRowKey = rowKeys.getPartitionStart();
+    for (int leaf = 0; leaf < Key.LEAF_COUNT; leaf++) {
+      leafVersions.add(getMaxVersion(leaf));
+    }
+  }
+
+  /** Returns whether a chunk could not be applied, so that only a copy of the files can help. */
+  boolean hasFailed() {
+    return failed;
+  }
+
+  /** Returns the token for {@link Exporter#resumeFrom}. */
+  byte[] beginAttempt() {
+    nextRowKey = rowKeys.getPartitionStart();
+    nextLeaf = 0;
+    chunkCount = 0;
+    header = null;
+    return DifferenceFormat.encodeToken(leafVersions);
+  }
+
+  /** After one call has failed, all later ones fail their checksum. */
+  void applyChunk(byte[] chunk) {
+    failed = true;
+    ByteReader content =
+        RowChecksums.verifyChecksum(DifferenceFormat.encodeChecksumKey(chunkCount), chunk);
+    switch (content.readEnum(ChunkType.values())) {
+      case FILES -> store.beginImport();
+      case KEYS -> applyKeys(content);
+      case ROWS -> applyRows(content);
+      case END -> verifyResult(content);
+    }
+    failed = false;
+    chunkCount++;
+    receivedBytes += chunk.length;
+  }
+
+  void finishImport() {
+    if (header == null) {
+      throw new DamagedDataException("the differences ended before their last chunk");
+    }
+    store.beginBatch().commit(header);
+    LOGGER.info(
+        "partition={} was updated in place: {} keys received, {} removed, {} bytes transferred",
+        rowKeys.getPartition(),
+        receivedKeyCount,
+        removedKeyCount,
+        receivedBytes);
+  }
+
+  private void applyKeys(ByteReader content) {
+    Key lastKey = content.readNullable(reader -> new Key(reader.readSizedBytes()));
+    LongSet fingerprints = new LongOpenHashSet(content.readList(ByteReader::readLong));
+    Map<Key, KeyState> states = new LinkedHashMap<>();
+    while (content.getRemaining() > 0) {
+      states.put(
+          new Key(content.readSizedBytes()),
+          new KeyState(
+              KeyMetadata.readFrom(content), content.readNullable(ByteReader::readSizedBytes)));
+    }
+    receivedKeyCount += states.size();
+    byte[] endRowKey =
+        lastKey == null
+            ? rowKeys.getPartitionEnd()
+            : RowKeys.getSuccessor(rowKeys.encodeKey(lastKey));
+    replaceKeys(endRowKey, fingerprints, states);
+    nextRowKey = endRowKey;
+    for (; nextLeaf < (lastKey == null ? Key.LEAF_COUNT : lastKey.getLeaf()); nextLeaf++) {
+      leafVersions.set(nextLeaf, getMaxVersion(nextLeaf));
+    }
+    if (lastKey == null) {
+      EnginePartitionStore.Batch batch = store.beginBatch();
+      batch.clearTables();
+      batch.commit(null);
+    }
+  }
+
+  /** Empties {@code fingerprints} and changes {@code states}. */
+  private void replaceKeys(byte[] endRowKey, LongSet fingerprints, Map<Key, KeyState> states) {
+    StoreBatch batch = store.beginBatch();
+    try (EnginePartitionSnapshot snapshot = store.openSnapshot();
+        EngineView.Cursor cursor = snapshot.openRowCursor(Family.METADATA, nextRowKey, endRowKey)) {
+      while (cursor.advanceRow()) {
+        KeyMetadata previous = MetadataRow.decodeMetadata(cursor.getKey(), cursor.getValue());
+        if (!fingerprints.remove(DifferenceFormat.computeFingerprint(cursor.getKey(), previous))) {
+          Key key = RowKeys.decodeKey(cursor.getKey(), RowKeys.KEY_OFFSET);
+          KeyState next = states.remove(key);
+          batch.changeKey(key, previous, next, null);
+          if (next == null && ++removedKeyCount % MAX_BATCH_REMOVAL_COUNT == 0) {
+            batch.commit(null);
+            batch = store.beginBatch();
+          }
+        }
+      }
+    }
+    if (!fingerprints.isEmpty()) {
+      throw new DamagedDataException(
+          "it lacks %d keys below the versions of their leaves, so it needs all files"
+              .formatted(fingerprints.size()));
+    }
+    for (Map.Entry<Key, KeyState> added : states.entrySet()) {
+      batch.changeKey(added.getKey(), null, added.getValue(), null);
+    }
+    batch.commit(null);
+  }
+
+  private void applyRows(ByteReader content) {
+    Table table = content.readEnum(Table.values());
+    StoreBatch batch = store.beginBatch();
+    while (content.getRemaining() > 0) {
+      batch.putRow(table, content.readSizedBytes(), content.readSizedBytes());
+    }
+    batch.commit(null);
+  }
+
+  private void verifyResult(ByteReader content) {
+    byte[] receivedHeader = content.readSizedBytes();
+    RecordHash expectedHash = RecordHash.readFrom(content);
+    RecordHash actualHash = store.summarizeLeaves(LeafRange.ALL).hash();
+    if (!actualHash.equals(expectedHash)) {
+      throw new DamagedDataException(
+          "the differences result in %s; expected %s".formatted(actualHash, expectedHash));
+    }
+    header = receivedHeader;
+  }
+
+  private Version getMaxVersion(int leaf) {
+    return store.summarizeLeaves(new LeafRange(leaf, leaf + 1)).maxVersion();
+  }
+}

@@ -1,0 +1,183 @@
+package io.headwater.storage;
+
+import static io.headwater.storage.rocks.TestStores.createKey;
+import static io.headwater.storage.rocks.TestStores.createRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.headwater.record.LeafRange;
+import io.headwater.record.Records;
+import io.headwater.storage.rocks.TestStores;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Updates an outdated RocksDB replica from a current one. */
+class DifferenceTransferTest {
+  private static final int KEY_COUNT = 13_000;
+  private static final int PAYLOAD_BYTES = 1000;
+  private static final int TOTAL_BYTES = KEY_COUNT * PAYLOAD_BYTES;
+
+  @TempDir Path sourceDirectory;
+  @TempDir Path targetDirectory;
+
+  private NodeStore sourceNode;
+  private NodeStore targetNode;
+  private PartitionStore source;
+  private PartitionStore target;
+  private long sequence = KEY_COUNT;
+
+  /** Changes a twentieth of the keys, and every table, at the source only. */
+  @BeforeEach
+  void writeStores() {
+    openStores();
+    for (PartitionStore store : List.of(source, target)) {
+      TestStores.writeRecords(store, KEY_COUNT, PAYLOAD_BYTES);
+      replaceTableRows(store, (byte) 1);
+    }
+    for (int index = 0; index < KEY_COUNT; index += 20) {
+      writeSource(index, createRecord(-index, PAYLOAD_BYTES));
+    }
+    writeSource(-1, Records.createRecord(0, 5000, new byte[1], 0, 1));
+    writeSource(1, null);
+    StoreBatch purge = source.beginBatch();
+    purge.changeKey(createKey(2), source.getMetadata(createKey(2)), null, null);
+    purge.commit(TestStores.HEADER);
+    replaceTableRows(source, (byte) 2);
+  }
+
+  @AfterEach
+  void closeStores() {
+    sourceNode.close();
+    targetNode.close();
+  }
+
+  @Test
+  void sendsNoUnchangedRecord() {
+    assertThat(completeTransfer()).isLessThan(TOTAL_BYTES / 14);
+  }
+
+  @Test
+  void resumesAfterAnInterruptionAndFurtherWrites() {
+    importChunks(beginTransfer().subList(0, 3));
+    assertThat(target.getHeader()).isNull();
+    for (int index = 0; index < 20; index++) {
+      writeSource(index, createRecord(sequence, PAYLOAD_BYTES));
+    }
+
+    assertThat(completeTransfer()).isLessThan(TOTAL_BYTES / 50);
+  }
+
+  @Test
+  void isEmptyAfterARestartBetweenChunks() {
+    importChunks(beginTransfer().subList(0, 2));
+    closeStores();
+    openStores();
+
+    assertThat(target.getKeyCount()).isZero();
+    assertThat(completeTransfer()).isGreaterThan(TOTAL_BYTES);
+  }
+
+  @Test
+  void removesMoreKeysThanOneBatchHolds() {
+    StoreBatch purge = source.beginBatch();
+    for (int index = 3000; index < KEY_COUNT; index++) {
+      purge.changeKey(createKey(index), source.getMetadata(createKey(index)), null, null);
+    }
+    purge.commit(TestStores.HEADER);
+
+    assertThat(completeTransfer()).isLessThan(TOTAL_BYTES / 50);
+  }
+
+  @Test
+  void copiesFilesIfMostRecordsHaveChanged() {
+    for (int index = 0; index < KEY_COUNT / 2; index++) {
+      writeSource(index, createRecord(sequence, PAYLOAD_BYTES));
+    }
+
+    assertThat(completeTransfer()).isGreaterThan(TOTAL_BYTES);
+  }
+
+  @Test
+  void copiesFilesIfARowExceedsAChunk() {
+    StoreBatch batch = source.beginBatch();
+    batch.putRow(Table.QUEUE, new byte[] {9}, new byte[3 << 20]);
+    batch.commit(TestStores.HEADER);
+
+    assertThat(completeTransfer()).isGreaterThan(TOTAL_BYTES);
+  }
+
+  /** A repair at a sink can add a key below the version of its leaf. */
+  @Test
+  void copiesFilesAfterFindingThatItLacksAnOldKey() {
+    TestStores.writeRecord(source, createKey(5000), 1, createRecord(1, 10));
+
+    assertThatThrownBy(() -> importChunks(beginTransfer())).hasMessageContaining("lacks 1 keys");
+    assertThatThrownBy(target::finishImport).isInstanceOf(DamagedDataException.class);
+    assertThat(completeTransfer()).isGreaterThan(TOTAL_BYTES);
+  }
+
+  private static void replaceTableRows(PartitionStore store, byte rowNumber) {
+    StoreBatch batch = store.beginBatch();
+    for (Table table : Table.values()) {
+      batch.deleteRowsBefore(table, new byte[] {rowNumber});
+      batch.putRow(table, new byte[] {rowNumber}, new byte[] {rowNumber, 7});
+    }
+    batch.commit(new byte[] {rowNumber});
+  }
+
+  private static List<String> describeContents(PartitionStore store) {
+    List<String> lines = new ArrayList<>();
+    lines.add(Arrays.toString(store.getHeader()) + store.summarizeLeaves(LeafRange.ALL).hash());
+    lines.add(
+        store.getKeyCount() + " " + store.getTombstoneBytes() + store.findExpiredKeys(9000, 9));
+    store.scanMetadata(
+        LeafRange.ALL,
+        (key, metadata) -> lines.add(key + " " + metadata + Arrays.hashCode(store.getRecord(key))));
+    store.scanTombstones((key, _) -> lines.add("tombstone " + key));
+    for (Table table : Table.values()) {
+      store.scanTable(
+          table,
+          new byte[0],
+          (key, value) -> lines.add(table + Arrays.toString(key) + Arrays.hashCode(value)));
+    }
+    return lines;
+  }
+
+  private void openStores() {
+    sourceNode = new EngineNodeStore(TestStores.openEngines(sourceDirectory));
+    targetNode = new EngineNodeStore(TestStores.openEngines(targetDirectory));
+    source = sourceNode.openPartition(0);
+    target = targetNode.openPartition(0);
+  }
+
+  private void writeSource(int index, byte[] record) {
+    TestStores.writeRecord(source, createKey(index), ++sequence, record);
+  }
+
+  private List<byte[]> beginTransfer() {
+    return TestStores.readChunks(source.openExport().join(), target.beginUpdate());
+  }
+
+  private void importChunks(List<byte[]> chunks) {
+    chunks.forEach(chunk -> target.importChunk(chunk).join());
+  }
+
+  /** Returns the transferred bytes, after comparing the stores before and after a restart. */
+  private int completeTransfer() {
+    List<byte[]> chunks = beginTransfer();
+    importChunks(chunks);
+    target.finishImport();
+    List<String> expected = describeContents(source);
+    assertThat(describeContents(target)).isEqualTo(expected);
+    closeStores();
+    openStores();
+    assertThat(describeContents(target)).isEqualTo(expected);
+    return chunks.stream().mapToInt(chunk -> chunk.length).sum();
+  }
+}
