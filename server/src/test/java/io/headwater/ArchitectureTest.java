@@ -23,6 +23,7 @@ class ArchitectureTest {
   private static final DescribedPredicate<JavaClass> DETERMINISTIC =
       resideInAnyPackage(
               "io.headwater.cluster..",
+              "io.headwater.forwarding..",
               "io.headwater.link..",
               "io.headwater.partition..",
               "io.headwater.raft..",

@@ -61,6 +61,7 @@ final class RecordingRun {
                 new SplittableRandom(options.seed),
                 timeout,
                 progressListener);
+        workload.recordForwardingSites(timeout);
         progressListener.accept("Load started");
         try {
           Site source = runFaults(operator, workload);

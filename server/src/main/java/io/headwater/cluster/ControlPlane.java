@@ -37,6 +37,7 @@ import io.headwater.cluster.rpc.ControlMessage;
 import io.headwater.cluster.rpc.ControlMessage.Announcement;
 import io.headwater.cluster.rpc.ControlMessage.Request;
 import io.headwater.cluster.rpc.ControlMessage.Response;
+import io.headwater.cluster.rpc.Procedure;
 import io.headwater.cluster.rpc.RemoteCalls;
 import io.headwater.cluster.rpc.SiteMessageType;
 import io.headwater.cluster.status.LagReports;
@@ -44,6 +45,7 @@ import io.headwater.cluster.status.RemoteKeyCounts;
 import io.headwater.cluster.status.StatusCollector;
 import io.headwater.command.PartitionScan;
 import io.headwater.config.Address;
+import io.headwater.forwarding.ConfirmationQuery;
 import io.headwater.keyspace.Topology;
 import io.headwater.raft.Consensus;
 import io.headwater.replication.protocol.EpochClaim;
@@ -57,6 +59,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,6 +81,9 @@ public final class ControlPlane {
 
   private static final long MAX_QUEUED_MESSAGE_BYTES = 32 << 20;
   private static final int MESSAGE_OVERHEAD_BYTES = 128;
+
+  private static final Procedure<ConfirmationQuery, Integer> AWAIT_CONFIRMATIONS =
+      new Procedure<>("await_confirmations", ConfirmationQuery.class, Integer.class);
 
   private final ControlContext context;
   private final Consensus consensus;
@@ -229,6 +235,21 @@ public final class ControlPlane {
 
   public PartitionScan.Forwarder createScanForwarder() {
     return new ForwardedScans(context, calls);
+  }
+
+  /** Lets other nodes of the site reach {@code handler}. Call it before {@link #start}. */
+  public void serveConfirmationQueries(
+      BiFunction<Integer, ConfirmationQuery, CompletableFuture<Integer>> handler) {
+    server.registerProcedure(AWAIT_CONFIRMATIONS, handler);
+  }
+
+  /** Sends {@code query} to the handler of the node that leads {@code partition}. */
+  public CompletableFuture<Integer> sendConfirmationQuery(int partition, ConfirmationQuery query) {
+    Duration timeout = ConfirmationQuery.MAX_TIMEOUT.plusMillis(query.timeoutMillis());
+    return context
+        .runOperation(
+            () -> calls.callLeaders(AWAIT_CONFIRMATIONS, query, List.of(partition), timeout))
+        .thenApply(results -> results.requireAll().getFirst());
   }
 
   public SiteOperations getOperations() {

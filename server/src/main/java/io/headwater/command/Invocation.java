@@ -44,6 +44,11 @@ public final class Invocation implements Task {
   }
 
   @Override
+  public Arguments getArguments() {
+    return arguments;
+  }
+
+  @Override
   public List<Key> getKeys() {
     return keys;
   }

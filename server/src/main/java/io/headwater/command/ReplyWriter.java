@@ -80,6 +80,19 @@ public final class ReplyWriter {
     reply.copyTo(this::copyBytes);
   }
 
+  /** Returns a copy of the encoded reply. */
+  public byte[] toByteArray() {
+    LargeAllocations.announceBytes(getLength());
+    var copy = new ByteWriter(getLength());
+    copyTo(copy::writeBytes);
+    return copy.getBuffer();
+  }
+
+  /** Appends a result of {@link #toByteArray}. */
+  public void writeEncodedReply(byte[] reply) {
+    copyBytes(reply, 0, reply.length);
+  }
+
   public void writeOk() {
     writeStatus("OK");
   }

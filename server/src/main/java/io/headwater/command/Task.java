@@ -3,6 +3,7 @@ package io.headwater.command;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Work on one partition that produces one reply: a command or a transaction. Repeatable. */
 public interface Task {
@@ -20,6 +21,11 @@ public interface Task {
   /** See {@link io.headwater.keyspace.Operation#containsScript}. */
   default boolean containsScript() {
     return false;
+  }
+
+  /** Returns a request from which another node can create this task, or null if there is none. */
+  default @Nullable Arguments getArguments() {
+    return null;
   }
 
   /** Returns whether the task compares change tokens, which ignore changes by its own operation. */

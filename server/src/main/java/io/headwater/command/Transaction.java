@@ -22,7 +22,7 @@ public final class Transaction implements Task {
   private boolean containsScript;
 
   /** A step whose reply was computed when it was queued. */
-  private record ConstantStep(ReplyWriter result) implements Task {
+  record ConstantStep(ReplyWriter result) implements Task {
     @Override
     public List<Key> getKeys() {
       return List.of();
@@ -42,6 +42,14 @@ public final class Transaction implements Task {
   public Transaction(Collection<WatchedKey> watchedKeys) {
     this.watchedKeys = List.copyOf(watchedKeys);
     watchedKeys.forEach(watched -> keys.add(watched.key()));
+  }
+
+  List<Task> getSteps() {
+    return steps;
+  }
+
+  List<WatchedKey> getWatchedKeys() {
+    return watchedKeys;
   }
 
   public void addStep(Task step) {

@@ -1,6 +1,5 @@
 package io.headwater.config;
 
-import io.headwater.resp.ClientLimits;
 import io.headwater.security.SecurityFiles;
 import java.time.Duration;
 import java.util.stream.Stream;
@@ -15,6 +14,9 @@ final class AccessConfigParser {
   private static final int MIN_ARGUMENT_COUNT = 16;
   private static final int MAX_COUNT = 1 << 20;
   private static final Duration MIN_TIMEOUT = Duration.ofMillis(100);
+
+  /** Half of it must exceed the delay of a healthy stream. */
+  private static final Duration MIN_FORWARD_TIMEOUT = Duration.ofSeconds(1);
 
   private AccessConfigParser() {}
 
@@ -48,7 +50,9 @@ final class AccessConfigParser {
             "connection_memory",
             "total_memory",
             "hold_timeout",
-            "stall_timeout");
+            "stall_timeout",
+            "forward_writes",
+            "forward_timeout");
     ClientLimits defaults = ClientLimits.createDefault();
     long maxRequestBytes =
         table.getSize("max_request_bytes", defaults.maxRequestBytes(), MIN_BUFFER_BYTES);
@@ -65,6 +69,8 @@ final class AccessConfigParser {
         table.getSize("connection_memory", defaults.connectionMemoryBytes(), MIN_BUFFER_BYTES),
         table.getSize("total_memory", defaults.totalMemoryBytes(), MIN_TOTAL_MEMORY_BYTES),
         table.getDuration("hold_timeout", defaults.holdTimeout(), MIN_TIMEOUT),
-        table.getDuration("stall_timeout", defaults.stallTimeout(), MIN_TIMEOUT));
+        table.getDuration("stall_timeout", defaults.stallTimeout(), MIN_TIMEOUT),
+        table.getBoolean("forward_writes", defaults.forwardWrites()),
+        table.getDuration("forward_timeout", defaults.forwardTimeout(), MIN_FORWARD_TIMEOUT));
   }
 }

@@ -1,6 +1,5 @@
 package io.headwater.config;
 
-import io.headwater.resp.ClientLimits;
 import io.headwater.runtime.CpuAssignment;
 import io.headwater.runtime.LargeAllocations;
 import io.headwater.security.SecurityFiles;

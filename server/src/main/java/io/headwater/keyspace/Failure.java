@@ -1,6 +1,6 @@
 package io.headwater.keyspace;
 
-/** Why an operation has no result. Except after {@link #UNKNOWN_OUTCOME}, it never takes effect. */
+/** Why an operation has no result. Unless {@link #isOutcomeUnknown}, it never takes effect. */
 public enum Failure {
   /** This node does not lead the partition or, for a read that allows followers, has no replica. */
   NOT_LEADER,
@@ -16,5 +16,23 @@ public enum Failure {
   /** The operation exceeds a limit of {@link KeyValueService}. */
   TOO_LARGE,
   /** The node lost its leadership after it had proposed the write. */
-  UNKNOWN_OUTCOME
+  UNKNOWN_OUTCOME,
+  /** A write was not forwarded, or was refused, because the source or its leader is changing. */
+  SOURCE_UNAVAILABLE,
+  /**
+   * A write was not forwarded, because the source has been silent for longer than such a change
+   * takes.
+   */
+  SOURCE_UNREACHABLE,
+  /** The source refused a forwarded write, because the sink would not apply it in time. */
+  SINK_BEHIND,
+  /** The source did not answer a forwarded write in time. */
+  UNANSWERED,
+  /** The source answered a forwarded write, but the sink did not apply it in time. */
+  UNREPLICATED;
+
+  /** Returns whether the operation may have taken effect, or still may. */
+  public boolean isOutcomeUnknown() {
+    return this == UNKNOWN_OUTCOME || this == UNANSWERED || this == UNREPLICATED;
+  }
 }

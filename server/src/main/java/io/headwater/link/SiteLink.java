@@ -2,7 +2,8 @@ package io.headwater.link;
 
 /**
  * This node's channel to the partition leaders of one other site. Packets may be lost, or reordered
- * when a route changes; sessions detect both by offset. Thread-safe.
+ * when a route changes; sessions detect both by offset. No packet is delivered twice, which
+ * forwarded writes rely on. Thread-safe.
  */
 public interface SiteLink {
   /**
@@ -39,6 +40,11 @@ public interface SiteLink {
    * disconnected.
    */
   void send(Packet packet, Traffic traffic);
+
+  /**
+   * States that a client waits for the queued packets, so they should not wait for a full frame.
+   */
+  void flushPackets();
 
   /** Returns the link bytes per second that this node may currently send, if that is limited. */
   default double getBytesPerSecond() {

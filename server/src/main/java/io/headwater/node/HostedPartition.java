@@ -2,6 +2,7 @@ package io.headwater.node;
 
 import io.headwater.cluster.model.LocalNode;
 import io.headwater.cluster.model.LocalNode.ScrubTotals;
+import io.headwater.forwarding.NodeForwarder;
 import io.headwater.partition.Replica;
 import io.headwater.raft.RaftGroup;
 import io.headwater.replication.ReplicatedPartition;
@@ -10,7 +11,8 @@ import io.headwater.storage.Scrubber;
 import java.util.concurrent.CompletableFuture;
 
 /** Presents a {@link ReplicatedPartition} to the control plane. */
-record HostedPartition(ReplicatedPartition partition) implements LocalNode.HostedReplica {
+record HostedPartition(ReplicatedPartition partition, NodeForwarder forwarder)
+    implements LocalNode.HostedReplica {
   @Override
   public ReplicationControl getControl() {
     return partition;
@@ -33,7 +35,8 @@ record HostedPartition(ReplicatedPartition partition) implements LocalNode.Hoste
 
   @Override
   public void transferLeadership(int nodeId) {
-    partition.transferLeadership(nodeId);
+    forwarder.drainPartition(
+        partition.getReplica().getPartition(), () -> partition.transferLeadership(nodeId));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.headwater.node;
 
 import io.headwater.cluster.model.LocalNode;
+import io.headwater.forwarding.NodeForwarder;
 import io.headwater.partition.ReplicaContext;
 import io.headwater.raft.Membership;
 import io.headwater.replication.ReplicatedPartition;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The replicas that a node runs. Lookups are thread-safe; changes run on the control scheduler. */
 final class HostedReplicas {
   private final NodeStore store;
+  private final NodeForwarder forwarder;
   private final List<Scheduler> schedulers;
   private final ReplicaContext replicaContext;
   private final ReplicationContext replicationContext;
@@ -32,9 +34,11 @@ final class HostedReplicas {
   HostedReplicas(
       int partitionCount,
       NodeResources resources,
+      NodeForwarder forwarder,
       ReplicaContext replicaContext,
       ReplicationContext replicationContext) {
     this.store = resources.store();
+    this.forwarder = forwarder;
     this.schedulers = resources.partitionSchedulers();
     this.replicaContext = replicaContext;
     this.replicationContext = replicationContext;
@@ -68,7 +72,7 @@ final class HostedReplicas {
             replicaContext,
             replicationContext);
     partitions.set(partition, hosted);
-    replicas.put(partition, new HostedPartition(hosted));
+    replicas.put(partition, new HostedPartition(hosted, forwarder));
   }
 
   /** See {@link LocalNode#deleteReplica}. */

@@ -99,6 +99,7 @@ public final class Node implements AutoCloseable {
             security,
             metrics,
             started,
+            started.getCrossSiteService(),
             started.createScanForwarder(),
             started::getTopology);
     stopSteps.push(clientServer::close);

@@ -9,6 +9,9 @@ import io.headwater.cluster.operations.SiteOperations;
 import io.headwater.command.PartitionScan;
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
+import io.headwater.forwarding.CrossSiteService;
+import io.headwater.forwarding.ForwardingContext;
+import io.headwater.forwarding.NodeForwarder;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Operation;
@@ -57,6 +60,7 @@ public final class NodeCore implements KeyValueService {
   private final ControlPlane controlPlane;
   private final LinkHub links;
   private final HostedReplicas replicas;
+  private final NodeForwarder forwarder;
   private final StallMonitor stallMonitor;
   private volatile ReplicationConfig replicationConfig;
 
@@ -120,10 +124,25 @@ public final class NodeCore implements KeyValueService {
     replicationConfig = createReplicationConfig(config, config.cluster().partitionCount());
     long poolBytes = config.node().getHeapBytes() / HEAP_BUDGET_DIVISOR;
     long shareBytes = poolBytes / config.cluster().partitionCount();
+    forwarder =
+        new NodeForwarder(
+            new ForwardingContext(
+                config.cluster().site(),
+                config.cluster().partitionCount(),
+                this::findPartition,
+                this,
+                controlPlane::getDirective,
+                links::getLink,
+                new HeapBudget(poolBytes, shareBytes),
+                clock,
+                config.clients().forwardTimeout()),
+            controlPlane::sendConfirmationQuery);
+    controlPlane.serveConfirmationQueries(forwarder::queryLocalLeader);
     replicas =
         new HostedReplicas(
             config.cluster().partitionCount(),
             resources,
+            forwarder,
             new ReplicaContext(
                 controlPlane.getConsensus(),
                 clock,
@@ -176,6 +195,10 @@ public final class NodeCore implements KeyValueService {
 
   public PartitionScan.Forwarder createScanForwarder() {
     return controlPlane.createScanForwarder();
+  }
+
+  public CrossSiteService getCrossSiteService() {
+    return forwarder;
   }
 
   public SiteOperations getOperations() {
@@ -275,7 +298,7 @@ public final class NodeCore implements KeyValueService {
 
   private void deliverPacket(String remoteSite, Packet packet) {
     ReplicatedPartition hosted = findPartition(packet.partition());
-    if (hosted != null) {
+    if (!forwarder.tryReceivePacket(remoteSite, packet) && hosted != null) {
       hosted.onPacket(remoteSite, packet);
     }
   }

@@ -60,8 +60,12 @@ final class WriteKeyspace implements Keyspace {
 
   @Override
   public boolean hasChangedSince(Key key, Version token) {
-    if (leader.getKeyMetadata(key) != null) {
-      return !getChangeToken(key).equals(token);
+    KeyMetadata metadata = leader.getKeyMetadata(key);
+    if (metadata != null) {
+      // The token of a sink that has purged the tombstone is a later position.
+      return metadata.isTombstone()
+          ? metadata.version().isAfter(token)
+          : !getChangeToken(key).equals(token);
     }
     Mutation unappliedPurge = leader.getUnappliedChanges().findNewestMutation(key);
     KeyMetadata tombstone = unappliedPurge == null ? null : unappliedPurge.previous();

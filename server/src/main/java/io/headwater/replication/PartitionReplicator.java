@@ -56,6 +56,7 @@ final class PartitionReplicator implements LeaderListener {
   private final LostWriteRequests lostWrites;
   private final ClaimGate gate;
   private final Runnable onStopped;
+  private final LeaderView view;
   private final List<CompletableFuture<?>> openRequests = new ArrayList<>();
 
   /** Null while an epoch change is being committed or a backup is being loaded. */
@@ -80,6 +81,7 @@ final class PartitionReplicator implements LeaderListener {
     exclusiveAdoption = new ExclusiveAdoption(context);
     lostWrites = new LostWriteRequests(context);
     gate = new ClaimGate(context);
+    view = new LeaderView(context, () -> role);
     role = restore.isLoading() || exclusiveAdoption.isPending() ? null : createRole(false);
     leader.scheduleRepeatedly(TICK_INTERVAL, this::runTick);
   }
@@ -117,6 +119,7 @@ final class PartitionReplicator implements LeaderListener {
     if (role instanceof SourceRole source) {
       source.enforceQueueBound();
     }
+    view.reportProgress();
   }
 
   @Override
@@ -127,6 +130,7 @@ final class PartitionReplicator implements LeaderListener {
                 new ReplicationControl.NotLeaderException(context.getReplica().getPartition())));
     stopRole();
     onStopped.run();
+    view.reportLeadershipLoss();
   }
 
   /** The next leader reports lag from the last checkpoint until its sessions have started. */
@@ -138,6 +142,11 @@ final class PartitionReplicator implements LeaderListener {
 
   LostWriteRequests getLostWrites() {
     return lostWrites;
+  }
+
+  /** Thread-safe. */
+  LeaderView getView() {
+    return view;
   }
 
   LeaderContext getContext() {
@@ -323,6 +332,7 @@ final class PartitionReplicator implements LeaderListener {
                 }
               }
             });
+    view.reportProgress();
   }
 
   private static @Nullable Message decodeMessage(String remoteSite, Packet packet) {
@@ -352,6 +362,7 @@ final class PartitionReplicator implements LeaderListener {
       role.runTick();
       gate.runTick();
     }
+    view.runTick();
   }
 
   /**

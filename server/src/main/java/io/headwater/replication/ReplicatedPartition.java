@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicatedPartition implements ReplicationControl {
   private final Replica replica;
   private final HeapBudget.Account packetMemory;
-  private @Nullable PartitionReplicator replicator;
+  private volatile @Nullable PartitionReplicator replicator;
 
   /** Opens the replica and starts its Raft group. */
   public ReplicatedPartition(
@@ -66,6 +66,12 @@ public final class ReplicatedPartition implements ReplicationControl {
 
   public Replica getReplica() {
     return replica;
+  }
+
+  /** Returns null unless this replica leads. */
+  public @Nullable LeaderView findLeaderView() {
+    PartitionReplicator leading = replicator;
+    return leading == null ? null : leading.getView();
   }
 
   /** Like {@link Replica#transferLeadership}, but a source first stores its sinks' progress. */

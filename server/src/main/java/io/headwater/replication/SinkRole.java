@@ -37,6 +37,7 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
   private Watermark completeThrough;
   private Version confirmedByAllSinks = Version.ZERO;
   private long lastAnnounceNanos;
+  private long lastPacketNanos;
   private boolean resetSent;
 
   SinkRole(LeaderContext context) {
@@ -46,6 +47,7 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
     this.completeThrough =
         Watermark.convertWallTime(context.state().sink.completeThroughMillis, context.getClock());
     this.lastAnnounceNanos = context.getNanoTime() - ANNOUNCE_INTERVAL.toNanos();
+    this.lastPacketNanos = context.getNanoTime();
     this.continuity = new SessionContinuity(context);
     if (context.state().seeded && context.state().history.getLastEpoch() == context.state().epoch) {
       continuity.inheritState(context.state().coverage.hasGap(), completeThrough);
@@ -158,6 +160,7 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
         && session.getSessionId() == packet.sessionId()
         && remoteSite.equals(context.state().sourceSite)) {
       if (session.isStarted()) {
+        lastPacketNanos = context.getNanoTime();
         continuity.recordPacket(context.state().coverage);
       }
       session.receiveMessage(packet, message);
@@ -181,6 +184,19 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
   @Override
   public void setCompleteThrough(Watermark time) {
     completeThrough = time;
+  }
+
+  Watermark getCompleteThrough() {
+    return completeThrough;
+  }
+
+  /** Returns whether no stream has delivered a packet to this role within the silence timeout. */
+  boolean isSourceSilent() {
+    return context.hasElapsed(SinkTracker.SILENCE_TIMEOUT, lastPacketNanos);
+  }
+
+  Version getConfirmedByAllSinks() {
+    return confirmedByAllSinks;
   }
 
   @Override

@@ -28,6 +28,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -390,7 +391,23 @@ final class SinkTracker implements SessionOwner {
         new UnresolvedWrite.Counts(record.lostWriteCount, record.conflictCount));
   }
 
-  private @Nullable StreamSender getStream() {
+  boolean isStreamingIn(long sessionId) {
+    return session != null && session.getSessionId() == sessionId && getStream() != null;
+  }
+
+  /** Returns the age of the oldest mark that the sink's stream has not reached, or 0. */
+  long getStreamDelayMillis() {
+    long delayMillis = 0;
+    for (TimeMark mark : marks.reversed()) {
+      if (!mark.position.isAfter(record.streamPosition)) {
+        break;
+      }
+      delayMillis = TimeUnit.NANOSECONDS.toMillis(context.getNanoTime() - mark.time.nanos());
+    }
+    return delayMillis;
+  }
+
+  @Nullable StreamSender getStream() {
     return session == null ? null : session.getStream();
   }
 

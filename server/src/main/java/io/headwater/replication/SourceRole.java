@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader of a source partition: it serves every sink, and bounds the queue and the tombstones
@@ -152,6 +153,10 @@ final class SourceRole implements SiteRole {
       }
     }
     return false;
+  }
+
+  @Nullable SinkTracker findSink(String name) {
+    return sinks.get(name);
   }
 
   SinkTracker getSink(String name) {

@@ -1,5 +1,6 @@
 package io.headwater.resp;
 
+import io.headwater.config.ClientLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,8 @@ public final class ClientMetrics {
     /** Commands that waited for a leader, for memory or for room in a partition's queue. */
     HELD_COMMANDS,
     UNKNOWN_OUTCOMES,
+    /** Commands that the source ran for this sink. */
+    FORWARDED_COMMANDS,
     BYTES_RECEIVED,
     BYTES_SENT
   }

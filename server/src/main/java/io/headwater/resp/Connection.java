@@ -36,6 +36,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   final Dispatcher dispatcher;
   final ServerState server;
   final MemoryAccount memory;
+  final WrittenPositions writtenPositions = new WrittenPositions();
 
   /** Whether the connection is in the dispatcher's list for this turn. */
   boolean changed;
@@ -141,6 +142,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   boolean isOpen() {
     return !closed;
+  }
+
+  /** Returns whether the client or the node is closing the connection. */
+  boolean isEnding() {
+    return inputEnded || closing;
   }
 
   boolean hasUnparsedInput() {

@@ -9,6 +9,7 @@ import io.headwater.keyspace.Topology;
 import io.headwater.record.Records;
 import io.headwater.resp.ClientMetrics.Counter;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -94,12 +95,13 @@ final class InfoCommands {
             "total_key_reads:" + metrics.getCount(Counter.READS),
             "total_key_writes:" + metrics.getCount(Counter.WRITES),
             "total_redirects:" + metrics.getCount(Counter.REDIRECTS)));
-    sections.put(
-        "Replication",
-        List.of(
-            "role:master",
-            "site_name:" + topology.siteName(),
-            "site_role:" + (topology.sink() ? "sink" : "source")));
+    List<String> replication = new ArrayList<>();
+    replication.add("role:master");
+    replication.add("site_name:" + topology.siteName());
+    replication.add("site_role:" + (topology.sink() ? "sink" : "source"));
+    replication.add("forward_writes:" + (server.limits.forwardWrites() ? 1 : 0));
+    replication.addAll(server.crossSite.getSourceInfo().formatFields(':'));
+    sections.put("Replication", replication);
     sections.put("Cluster", List.of("cluster_enabled:1"));
     return sections;
   }

@@ -1,5 +1,6 @@
 package io.headwater.resp;
 
+import io.headwater.config.ClientLimits;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**

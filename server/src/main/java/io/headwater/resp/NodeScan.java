@@ -109,7 +109,7 @@ final class NodeScan {
   /** A partition that had no leader counts only at the node that has won its election. */
   private void addCount(SlotRange range, long partitionKeyCount) {
     if (range.served()
-        || Routing.chooseRoute(connection.server.topology.get(), range.firstSlot(), false, false)
+        || Routing.chooseNode(connection.server.topology.get(), range.firstSlot(), false)
             == Routing.Route.LOCAL) {
       keyCount += partitionKeyCount;
     }
@@ -160,7 +160,7 @@ final class NodeScan {
   private void readPage(
       int partition, PartitionScan scan, Consumer<PartitionScan.Page> continuation) {
     int slot = Slots.getFirstSlot(partition, partitionCount);
-    if (Routing.chooseRoute(topology, slot, false, true) != Routing.Route.REDIRECT) {
+    if (Routing.chooseNode(topology, slot, true) != Routing.Route.REDIRECT) {
       readPartition(partition, scan::readPage, continuation);
       return;
     }

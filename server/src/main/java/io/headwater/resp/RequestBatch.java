@@ -1,11 +1,14 @@
 package io.headwater.resp;
 
-import io.headwater.command.StagedKeyspace;
+import io.headwater.command.ReplyWriter;
+import io.headwater.command.Task;
+import io.headwater.command.TaskBatch;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
 import io.headwater.record.Key;
+import io.headwater.record.Version;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,16 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Consecutive tasks of one connection on one slot, submitted as one operation. A run executes a
  * prefix of them, which may be empty; the {@link SlotQueue} submits the rest again.
  */
-final class RequestBatch implements Operation {
-  /** A task that would take the batch's writes above this runs in a later batch. */
-  private static final int MAX_WRITE_BYTES = 1 << 20;
-
-  /** The same for a batch on one key, of which only the last record is hashed and stored. */
-  private static final int MAX_SINGLE_KEY_WRITE_BYTES = 32 << 20;
-
-  /** Limits a batch of several tasks to 1,024 keys. */
-  private static final long KEY_OVERHEAD_BYTES = 1 << 10;
-
+final class RequestBatch implements Operation, TaskBatch {
   final SlotQueue queue;
   final int partition;
   final List<RoutedTask> tasks;
@@ -34,6 +28,9 @@ final class RequestBatch implements Operation {
   int executedCount;
 
   @Nullable Failure failure;
+
+  /** After a success, the position that includes the changes; null on the read path. */
+  @Nullable Version position;
 
   /** Set by the event loop when it has received the outcome. */
   boolean finished;
@@ -98,47 +95,50 @@ final class RequestBatch implements Operation {
     executedCount = 0;
     RequestBatch previous = predecessor;
     if (previous == null || previous.intact) {
-      executeTasks(keyspace);
+      executedCount = executeTasks(keyspace);
     }
     if (ordered) {
       intact = executedCount == tasks.size();
     }
   }
 
-  private void executeTasks(Keyspace keyspace) {
-    long startNanos = containsScript ? System.nanoTime() : 0;
-    long maxBytes =
-        keys.size() == 1 && !containsScript && !containsScript
-            ? MAX_SINGLE_KEY_WRITE_BYTES
-            : MAX_WRITE_BYTES;
-    long writtenBytes = 0;
-    while (executedCount < tasks.size()) {
-      RoutedTask routed = tasks.get(executedCount);
-      if (writtenBytes > maxBytes || (writtenBytes > 0 && routed.task.comparesChangeTokens())) {
-        return;
-      }
-      Request request = routed.request;
-      StagedKeyspace changes = routed.task.evaluateTask(keyspace, request.reply);
-      writtenBytes += changes.getChangedBytes() + KEY_OVERHEAD_BYTES * changes.getChangedKeyCount();
-      if (executedCount > 0 && writtenBytes > maxBytes) {
-        request.dropReply();
-        return;
-      }
-      if (!request.tryChargeReply(queue.connection.memory, request.reply.getHeapBytes(), false)) {
-        request.requiredReplyBytes = request.reply.getHeapBytes();
-        request.dropReply();
-        return;
-      }
-      changes.commitChanges();
-      executedCount++;
-      if (containsScript && System.nanoTime() - startNanos > SCRIPT_TIME_SLICE.toNanos()) {
-        return;
-      }
+  @Override
+  public int getTaskCount() {
+    return tasks.size();
+  }
+
+  @Override
+  public Task getTask(int index) {
+    return tasks.get(index).task;
+  }
+
+  @Override
+  public ReplyWriter getReply(int index) {
+    return tasks.get(index).request.reply;
+  }
+
+  @Override
+  public boolean tryChargeReply(int index) {
+    Request request = tasks.get(index).request;
+    if (request.tryChargeReply(queue.connection.memory, request.reply.getHeapBytes(), false)) {
+      return true;
     }
+    request.requiredReplyBytes = request.reply.getHeapBytes();
+    return false;
   }
 
   @Override
   public void onSuccess() {
+    completeBatch(ordered ? queue.connection.server.crossSite.getPosition(partition) : null);
+  }
+
+  /**
+   * Returns the batch to its event loop. {@code writtenPosition} includes its changes, if it can
+   * have any.
+   */
+  void completeBatch(@Nullable Version writtenPosition) {
+    position = writtenPosition;
+
     predecessor = null;
     queue.connection.dispatcher.addCompletion(this);
   }

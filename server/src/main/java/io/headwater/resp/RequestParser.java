@@ -2,6 +2,7 @@ package io.headwater.resp;
 
 import io.headwater.command.Arguments;
 import io.headwater.command.CommandException;
+import io.headwater.config.ClientLimits;
 import io.headwater.record.Records;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;

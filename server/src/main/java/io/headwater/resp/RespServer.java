@@ -1,6 +1,8 @@
 package io.headwater.resp;
 
 import io.headwater.command.PartitionScan;
+import io.headwater.config.ClientLimits;
+import io.headwater.forwarding.CrossSiteService;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Topology;
 import io.headwater.resp.ClientMetrics.Counter;
@@ -68,16 +70,19 @@ public final class RespServer implements AutoCloseable {
       @Nullable NodeSecurity security,
       ClientMetrics metrics,
       KeyValueService service,
+      CrossSiteService crossSite,
       PartitionScan.Forwarder scanForwarder,
       Supplier<Topology> topology) {
     return new RespServer(
         address,
         eventLoops,
-        new ServerState(service, scanForwarder, topology, limits, security, metrics));
+        new ServerState(service, crossSite, scanForwarder, topology, limits, security, metrics));
   }
 
   private RespServer(InetSocketAddress address, EventLoopGroup eventLoops, ServerState state) {
     this.state = state;
+    state.crossSite.acceptForwardedBatches(
+        arguments -> state.createTask(state.commands.resolveCommand(arguments), arguments));
     drainer = new ConnectionDrainer(state.metrics);
     eventLoops.forEach(loop -> dispatchers.put(loop, new Dispatcher(loop, state)));
     DescriptorBudget descriptors = DescriptorBudget.readProcessLimit();

@@ -1,5 +1,8 @@
 package io.headwater.resp;
 
+import io.headwater.command.Task;
+import io.headwater.command.TaskCodec;
+import io.headwater.config.ClientLimits;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Topology;
@@ -22,6 +25,8 @@ final class Routing {
   /** The decision for one task. */
   enum Route {
     LOCAL,
+    /** To the source, through this node, which leads the partition at a sink. */
+    FORWARD,
     REDIRECT,
     READ_ONLY,
     NO_LEADER
@@ -33,10 +38,18 @@ final class Routing {
     return Slots.getPartition(slot, topology.partitions().size());
   }
 
-  static Route chooseRoute(Topology topology, int slot, boolean write, boolean followerAllowed) {
-    if (write && topology.sink()) {
+  static Route chooseRoute(
+      ClientLimits limits, Topology topology, int slot, Task task, boolean followerAllowed) {
+    boolean forwarded = topology.sink() && task.isWrite();
+    if (forwarded && !(limits.forwardWrites() && TaskCodec.isEncodable(task))) {
       return Route.READ_ONLY;
     }
+    Route route = chooseNode(topology, slot, followerAllowed);
+    return forwarded && route == Route.LOCAL ? Route.FORWARD : route;
+  }
+
+  /** Returns the route within the site: {@code LOCAL}, {@code REDIRECT} or {@code NO_LEADER}. */
+  static Route chooseNode(Topology topology, int slot, boolean followerAllowed) {
     Partition partition = topology.partitions().get(getPartition(topology, slot));
     Node leader = partition.leader();
     if (leader != null && isLocal(topology, leader)) {
@@ -65,13 +78,23 @@ final class Routing {
     return "MOVED " + slot + " " + leader.clientHost() + ":" + leader.clientPort();
   }
 
-  static String formatFailure(Failure failure, int slot) {
+  static String formatFailure(ServerState server, Failure failure, int slot) {
     return switch (failure) {
       case NOT_LEADER, UNAVAILABLE -> "CLUSTERDOWN No leader is serving slot " + slot;
       case OVERLOADED -> "TRYAGAIN The queue of the partition of slot " + slot + " is full";
       case LOADING ->
           "LOADING The partition of slot " + slot + " lacks its data; see `headwater status`";
-      case READ_ONLY -> READ_ONLY_ERROR;
+      case READ_ONLY -> READ_ONLY_ERROR + formatSource(server);
+      case SOURCE_UNAVAILABLE, SOURCE_UNREACHABLE ->
+          "TRYAGAIN The write did not take effect: the source is unavailable."
+              + formatSource(server);
+      case SINK_BEHIND ->
+          "TRYAGAIN The write did not take effect: this sink is catching up."
+              + formatSource(server);
+      case UNANSWERED ->
+          "ERR unknown outcome: the source did not answer, and the write may or may not take effect";
+      case UNREPLICATED ->
+          "ERR unknown outcome: the source answered, but its changes did not arrive, and the write may or may not take effect";
       case DISK_FULL -> "ERR disk full: the write was refused";
       case TOO_LARGE ->
           "ERR write exceeds the limit of %d bytes or %d keys"
@@ -79,5 +102,9 @@ final class Routing {
       case UNKNOWN_OUTCOME ->
           "ERR unknown outcome: the leader changed, and the write may or may not take effect";
     };
+  }
+
+  private static String formatSource(ServerState server) {
+    return " " + String.join(" ", server.crossSite.getSourceInfo().formatFields('='));
   }
 }

@@ -1,5 +1,7 @@
 package io.headwater.resp;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.headwater.command.Arguments;
 import io.headwater.command.Command.Access;
 import io.headwater.command.Command.KeyPositions;
@@ -29,6 +31,14 @@ final class ScriptCommands {
     @Override
     public boolean isWrite() {
       return false;
+    }
+
+    @Override
+    public Arguments getArguments() {
+      return new Arguments(
+          new byte[][] {
+            "script".getBytes(ISO_8859_1), "load".getBytes(ISO_8859_1), script.getSource()
+          });
     }
 
     @Override

@@ -34,7 +34,8 @@ final class ScriptTask implements Task {
   }
 
   /** Returns an equivalent request that contains the script's source, for another node. */
-  Arguments getArguments() {
+  @Override
+  public Arguments getArguments() {
     List<byte[]> values = new ArrayList<>();
     values.add((write ? "eval" : "eval_ro").getBytes(ISO_8859_1));
     values.add(call.script().getSource());

@@ -49,6 +49,7 @@ final class ServerCommands {
     InfoCommands.addCommands(new ServerCommands("slow", commands));
     ClusterCommands.addCommands(new ServerCommands("slow", commands));
     TransactionState.addCommands(new ServerCommands("transaction", commands));
+    WaitCommand.addCommands(new ServerCommands("connection", commands));
     NodeScan.addCommands(new ServerCommands("keyspace", commands));
     ScriptCommands.addCommands(new ServerCommands("scripting", commands));
     return new CommandTable(commands);

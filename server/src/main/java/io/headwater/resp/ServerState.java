@@ -6,6 +6,8 @@ import io.headwater.command.CommandTable;
 import io.headwater.command.Invocation;
 import io.headwater.command.PartitionScan;
 import io.headwater.command.Task;
+import io.headwater.config.ClientLimits;
+import io.headwater.forwarding.CrossSiteService;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Topology;
 import io.headwater.script.ScriptCache;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** What all connections of a server share. Thread-safe. */
 final class ServerState {
   final KeyValueService service;
+  final CrossSiteService crossSite;
   final Supplier<Topology> topology;
   final PartitionScan.Forwarder scanForwarder;
   final ScanScope scanScope;
@@ -36,12 +39,14 @@ final class ServerState {
 
   ServerState(
       KeyValueService service,
+      CrossSiteService crossSite,
       PartitionScan.Forwarder scanForwarder,
       Supplier<Topology> topology,
       ClientLimits limits,
       @Nullable NodeSecurity security,
       ClientMetrics metrics) {
     this.service = service;
+    this.crossSite = crossSite;
     this.topology = topology;
     this.scanForwarder = scanForwarder;
     this.scanScope = new ScanScope(topology, scanForwarder, System::nanoTime);

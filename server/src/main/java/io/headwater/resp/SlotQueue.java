@@ -1,5 +1,6 @@
 package io.headwater.resp;
 
+import io.headwater.command.TaskCodec;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Topology;
 import io.headwater.resp.ClientMetrics.Counter;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * alone in flight: even a second read could otherwise return an older value. Tasks that did not run
  * are submitted again once all batches have finished, unless that would put them behind a later
  * one.
+ *
+ * <p>A batch that a sink forwards to the source is alone in flight too.
  */
 final class SlotQueue {
   private static final int MAX_BATCH_TASK_COUNT = 256;
@@ -47,6 +50,14 @@ final class SlotQueue {
   void dispatchTasks(Topology topology) {
     boolean blocked = held || retryTasks != null || !connection.isOpen();
     while (!blocked && !waitingTasks.isEmpty() && (lastBatch == null || lastBatch.ordered)) {
+      if (topology.sink()
+          && chooseRoute(topology, waitingTasks.getFirst()) == Routing.Route.FORWARD) {
+        if (lastBatch == null) {
+          forwardTasks(Routing.getPartition(topology, slot));
+        }
+        blocked = held || lastBatch != null;
+        continue;
+      }
       List<RoutedTask> tasks = takeLocalTasks(topology);
       if (!tasks.isEmpty()) {
         submitBatch(tasks, Routing.getPartition(topology, slot));
@@ -92,18 +103,20 @@ final class SlotQueue {
     while (!held && !waitingTasks.isEmpty() && tasks.size() < MAX_BATCH_TASK_COUNT) {
       RoutedTask routed = waitingTasks.getFirst();
       String error = null;
-      switch (Routing.chooseRoute(topology, slot, routed.task.isWrite(), routed.followerAllowed)) {
+      switch (chooseRoute(topology, routed)) {
+        case FORWARD -> {
+          return tasks;
+        }
         case LOCAL -> error = admitTask(routed, Routing.getPartition(topology, slot));
-        case READ_ONLY -> error = Routing.READ_ONLY_ERROR;
+        case READ_ONLY -> error = formatFailure(Failure.READ_ONLY);
         case NO_LEADER ->
             error =
                 holdUntilTimeout(
                     routed,
-                    Routing.formatFailure(
+                    formatFailure(
                         connection.server.service.isLoading()
                             ? Failure.LOADING
-                            : Failure.UNAVAILABLE,
-                        slot));
+                            : Failure.UNAVAILABLE));
         case REDIRECT -> {
           error = Routing.formatRedirect(topology, slot);
           connection.server.metrics.addCount(Counter.REDIRECTS, 1);
@@ -118,10 +131,52 @@ final class SlotQueue {
     return tasks;
   }
 
-  /** Returns the error for a local task, or null after admitting or holding it. */
+  private Routing.Route chooseRoute(Topology topology, RoutedTask routed) {
+    return Routing.chooseRoute(
+        connection.server.limits, topology, slot, routed.task, routed.followerAllowed);
+  }
+
+  private String formatFailure(Failure failure) {
+    return Routing.formatFailure(connection.server, failure, slot);
+  }
+
+  /** Forwards, holds or fails the first task, which is a write. */
+  private void forwardTasks(int partition) {
+    String error = admitTask(waitingTasks.getFirst(), partition);
+    if (error != null) {
+      failTask(waitingTasks.removeFirst(), error);
+    } else if (!held) {
+      RequestBatch batch = appendBatch(takeForwardedTasks(), partition, false);
+      connection.server.crossSite.forwardBatch(partition, new ForwardedRequestBatch(batch));
+    }
+  }
+
+  /**
+   * Takes the first task and further writes. Reads between them run at the source too, which saves
+   * round trips.
+   */
+  private List<RoutedTask> takeForwardedTasks() {
+    List<RoutedTask> tasks = new ArrayList<>(List.of(waitingTasks.removeFirst()));
+    long argumentBytes = tasks.getFirst().request.argumentBytes;
+    while (!waitingTasks.isEmpty() && tasks.size() < MAX_BATCH_TASK_COUNT) {
+      RoutedTask next = waitingTasks.getFirst();
+      argumentBytes += next.request.argumentBytes;
+      if (argumentBytes > ForwardedRequestBatch.MAX_ARGUMENT_BYTES
+          || !TaskCodec.isEncodable(next.task)) {
+        break;
+      }
+      tasks.add(waitingTasks.removeFirst());
+    }
+    while (!tasks.getLast().task.isWrite()) {
+      waitingTasks.addFirst(tasks.removeLast());
+    }
+    return tasks;
+  }
+
+  /** Returns the error for a task, or null after admitting or holding it. */
   private @Nullable String admitTask(RoutedTask routed, int partition) {
     if (routed.failure != null && hasTimedOut(routed)) {
-      return Routing.formatFailure(routed.failure, slot);
+      return formatFailure(routed.failure);
     }
     if (routed.task.isWrite() && connection.dispatcher.isStalled(partition)) {
       return holdUntilTimeout(routed, Routing.STALL_ERROR);
@@ -166,6 +221,10 @@ final class SlotQueue {
       ordered |= tasks.get(index).task.isWrite();
       followerAllowed &= tasks.get(index).followerAllowed;
     }
+    connection.dispatcher.addBatch(appendBatch(tasks, partition, ordered), followerAllowed);
+  }
+
+  private RequestBatch appendBatch(List<RoutedTask> tasks, int partition, boolean ordered) {
     RequestBatch batch = new RequestBatch(this, partition, tasks, ordered, lastBatch);
     if (lastBatch == null) {
       firstBatch = batch;
@@ -174,19 +233,22 @@ final class SlotQueue {
     }
     lastBatch = batch;
     connection.addSubmittedBatches(1);
-    connection.dispatcher.addBatch(batch, followerAllowed);
+    return batch;
   }
 
   private void finishBatch(RequestBatch batch) {
     Failure failure = batch.failure;
-    if (retryTasks != null
-        && (failure == null ? batch.executedCount > 0 : failure == Failure.UNKNOWN_OUTCOME)) {
+    boolean unknown = failure != null && failure.isOutcomeUnknown();
+    if (batch.position != null) {
+      connection.writtenPositions.recordWrite(batch.partition, batch.position);
+    }
+    if (retryTasks != null && (failure == null ? batch.executedCount > 0 : unknown)) {
       retryTasks.forEach(routed -> failTask(routed, Routing.ORDER_ERROR));
       retryTasks = null;
     }
     // A read cannot be repeated once a later write of its batch may take effect.
     int lastUnknownIndex = -1;
-    for (int index = 0; failure == Failure.UNKNOWN_OUTCOME && index < batch.tasks.size(); index++) {
+    for (int index = 0; unknown && index < batch.tasks.size(); index++) {
       lastUnknownIndex = batch.tasks.get(index).task.isWrite() ? index : lastUnknownIndex;
     }
     for (int index = 0; index < batch.tasks.size(); index++) {
@@ -195,9 +257,8 @@ final class SlotQueue {
         connection.dispatcher.recordLatency(routed);
         routed.completionHandler.run();
       } else if (failure != null && isFinalForWrites(failure) && routed.task.isWrite()) {
-        connection.server.metrics.addCount(
-            Counter.UNKNOWN_OUTCOMES, failure == Failure.UNKNOWN_OUTCOME ? 1 : 0);
-        failTask(routed, Routing.formatFailure(failure, slot));
+        connection.server.metrics.addCount(Counter.UNKNOWN_OUTCOMES, unknown ? 1 : 0);
+        failTask(routed, formatFailure(failure));
       } else if (index < lastUnknownIndex) {
         failTask(routed, Routing.ORDER_ERROR);
       } else {
@@ -206,10 +267,12 @@ final class SlotQueue {
     }
   }
 
-  private static boolean isFinalForWrites(Failure failure) {
+  private boolean isFinalForWrites(Failure failure) {
     return switch (failure) {
-      case NOT_LEADER, UNAVAILABLE, OVERLOADED, LOADING -> false;
-      case READ_ONLY, DISK_FULL, TOO_LARGE, UNKNOWN_OUTCOME -> true;
+      case NOT_LEADER, UNAVAILABLE, OVERLOADED, LOADING, SOURCE_UNAVAILABLE, SINK_BEHIND -> false;
+      case READ_ONLY -> !connection.server.limits.forwardWrites();
+      case DISK_FULL, TOO_LARGE, SOURCE_UNREACHABLE, UNKNOWN_OUTCOME, UNANSWERED, UNREPLICATED ->
+          true;
     };
   }
 

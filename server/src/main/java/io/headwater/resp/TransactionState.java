@@ -10,6 +10,7 @@ import io.headwater.command.ReplyWriter;
 import io.headwater.command.Task;
 import io.headwater.command.Transaction;
 import io.headwater.command.WatchedKey;
+import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Topology;
 import io.headwater.record.Key;
@@ -170,11 +171,13 @@ final class TransactionState {
       return;
     }
     Topology topology = session.server.topology.get();
-    boolean write = task.isWrite();
-    switch (Routing.chooseRoute(topology, slot, write, session.readOnly && !write)) {
-      case READ_ONLY -> throw new CommandException(Routing.READ_ONLY_ERROR);
+    boolean followerAllowed = session.readOnly && !task.isWrite();
+    switch (Routing.chooseRoute(session.server.limits, topology, slot, task, followerAllowed)) {
+      case READ_ONLY ->
+          throw new CommandException(
+              Routing.formatFailure(session.server, Failure.READ_ONLY, slot));
       case REDIRECT -> throw new CommandException(Routing.formatRedirect(topology, slot));
-      case LOCAL, NO_LEADER -> {}
+      case LOCAL, FORWARD, NO_LEADER -> {}
     }
   }
 

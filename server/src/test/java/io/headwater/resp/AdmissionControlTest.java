@@ -3,6 +3,7 @@ package io.headwater.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.headwater.config.ClientLimits;
 import io.netty.channel.RecvByteBufAllocator;
 import java.io.IOException;
 import java.time.Duration;
@@ -85,7 +86,16 @@ class AdmissionControlTest {
   private static TestServer startServer(Duration holdTimeout) {
     return new TestServer(
         new ClientLimits(
-            10, 1 << 20, 100, 4096, 64 << 20, 160 << 20, holdTimeout, Duration.ofMinutes(5)));
+            10,
+            1 << 20,
+            100,
+            4096,
+            64 << 20,
+            160 << 20,
+            holdTimeout,
+            Duration.ofMinutes(5),
+            false,
+            holdTimeout));
   }
 
   private static WireClient sendHeldPipeline(TestServer server) throws IOException {

@@ -3,6 +3,7 @@ package io.headwater.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.headwater.config.ClientLimits;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.resp.ClientMetrics.Counter;
@@ -31,7 +32,16 @@ class LimitsTest {
   private void startSmallServer(Duration stallTimeout) throws IOException {
     startServer(
         new ClientLimits(
-            3, 4 * MIB, 100, 50, 2 * MIB, 6 * MIB, Duration.ofMillis(200), stallTimeout));
+            3,
+            4 * MIB,
+            100,
+            50,
+            2 * MIB,
+            6 * MIB,
+            Duration.ofMillis(200),
+            stallTimeout,
+            false,
+            TIMEOUT));
   }
 
   @AfterEach
@@ -190,7 +200,8 @@ class LimitsTest {
   @Test
   void countsMediumRequestsOfManyConnectionsTowardTheTotal() throws IOException {
     startServer(
-        new ClientLimits(1000, MIB, 100, 50, MIB, 2 * MIB, Duration.ofMillis(200), TIMEOUT));
+        new ClientLimits(
+            1000, MIB, 100, 50, MIB, 2 * MIB, Duration.ofMillis(200), TIMEOUT, false, TIMEOUT));
     String header = "*2\r\n$4\r\nECHO\r\n$60000\r\n";
     for (int index = 0; index < 100; index++) {
       server.connectClient().sendBytes(header);

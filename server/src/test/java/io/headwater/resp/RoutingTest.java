@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.headwater.config.ClientLimits;
 import io.headwater.keyspace.Failure;
 import io.headwater.record.Slots;
 import io.headwater.resp.ClientMetrics.Counter;
@@ -81,7 +82,8 @@ class RoutingTest {
   @ValueSource(ints = {0, 1, TestServer.NO_LEADER})
   void sinkRefusesWritesAtEveryNode(int leader) throws IOException {
     server.setLeaders(true, _ -> leader);
-    String refusal = "-" + Routing.READ_ONLY_ERROR;
+    String refusal =
+        "-" + Routing.READ_ONLY_ERROR + " source_site=site-b epoch=2 lag_seconds=0.250";
     assertThat(client.callCommands("SET a 1", "MULTI", "DEL a", "EXEC"))
         .containsExactly(
             refusal,
@@ -267,6 +269,7 @@ class RoutingTest {
                     null,
                     new ClientMetrics(),
                     server.service,
+                    server.crossSite,
                     TestServer.NO_FORWARDER,
                     () -> server.topology))
         .isInstanceOf(UncheckedIOException.class)

@@ -1,6 +1,7 @@
 package io.headwater.resp;
 
 import io.headwater.command.PartitionScan;
+import io.headwater.config.ClientLimits;
 import io.headwater.keyspace.Topology;
 import io.headwater.keyspace.Topology.Node;
 import io.headwater.keyspace.Topology.Partition;
@@ -24,6 +25,7 @@ final class TestServer implements AutoCloseable {
   static final PartitionScan.Forwarder NO_FORWARDER = (_, _) -> new CompletableFuture<>();
 
   final MemoryService service = new MemoryService();
+  final ScriptedCrossSiteService crossSite = new ScriptedCrossSiteService();
   final ClientMetrics metrics = new ClientMetrics();
   final EventLoopGroup eventLoops = NettyNetwork.createEventLoopGroup("client", 2);
   final RespServer server;
@@ -39,7 +41,15 @@ final class TestServer implements AutoCloseable {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server =
         RespServer.start(
-            address, eventLoops, limits, null, metrics, service, NO_FORWARDER, () -> topology);
+            address,
+            eventLoops,
+            limits,
+            null,
+            metrics,
+            service,
+            crossSite,
+            NO_FORWARDER,
+            () -> topology);
     setLeaders(false, _ -> 0);
   }
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
 @JsonSubTypes({
   @JsonSubTypes.Type(Event.Header.class),
+  @JsonSubTypes.Type(Event.Forwarding.class),
   @JsonSubTypes.Type(Operation.class),
   @JsonSubTypes.Type(Event.StatusSample.class),
   @JsonSubTypes.Type(Event.Fault.class),
@@ -36,6 +37,9 @@ public interface Event {
   record Header(
       int formatVersion, long seed, List<String> sites, long startMicros, long clockToleranceMicros)
       implements Event {}
+
+  /** While {@code site} is a sink, it forwards writes to the source. */
+  record Forwarding(String site) implements Event {}
 
   /**
    * One node's answer to {@code status}.

@@ -20,6 +20,21 @@ final class RequestSender {
   /** Errors that docs/commands.md says have no effect, besides those that the client knows. */
   private static final List<String> REFUSALS = List.of("ERR disk full", "EXECABORT");
 
+  /**
+   * Runs the commands in ARGV, each after its argument count, and replies as they would without it.
+   */
+  private static final String SCRIPT =
+      """
+      local replies, index = {}, 1
+      while index <= #ARGV do
+        local lastIndex = index + ARGV[index]
+        replies[#replies + 1] = redis.call(unpack(ARGV, index + 1, lastIndex))
+        index = lastIndex + 1
+      end
+      if #replies == 1 then return replies[1] end
+      return replies
+      """;
+
   private final String site;
   private final Recorder recorder;
   private final ClusterClient client;
@@ -55,6 +70,22 @@ final class RequestSender {
   /** Returns whether the operation needs its connection for itself. */
   static boolean needsOwnConnection(String key, Action action) {
     return KeyKind.parseKind(key) == KeyKind.PAIR && action == Action.COMPARE_AND_SET;
+  }
+
+  /** Like {@link #sendRequest}, but a script runs the commands. */
+  CompletableFuture<Operation> sendScript() {
+    List<String> request =
+        new ArrayList<>(
+            List.of(
+                action == Action.READ ? "EVAL_RO" : "EVAL",
+                SCRIPT,
+                Integer.toString(storedKeys.size())));
+    request.addAll(storedKeys);
+    for (String[] command : createCommands()) {
+      request.add(Integer.toString(command.length));
+      request.addAll(List.of(command));
+    }
+    return client.sendToNode(node, request.toArray(String[]::new)).thenApply(this::recordReply);
   }
 
   CompletableFuture<Operation> sendRequest() {

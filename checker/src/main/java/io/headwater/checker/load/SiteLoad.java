@@ -38,6 +38,9 @@ final class SiteLoad implements AutoCloseable {
   /** The share of requests that go to a random node, which may be a deposed leader. */
   private static final double MISROUTED_SHARE = 0.15;
 
+  /** The share of requests whose commands a script runs. */
+  private static final double SCRIPT_SHARE = 0.2;
+
   /**
    * Up to this site size, replica reads also go to nodes that the slot map omits, such as
    * recovering ones. In a larger site, most of those nodes have no replica.
@@ -105,17 +108,19 @@ final class SiteLoad implements AutoCloseable {
         action == Action.READ || action == Action.DELETE || action == Action.INCREMENT
             ? ""
             : keys.createToken();
-    var _ =
+    var sender =
         new RequestSender(
-                site.name(),
-                recorder,
-                client,
-                node,
-                key,
-                action,
-                token,
-                action == Action.COMPARE_AND_SET ? lastState : "")
-            .sendRequest()
+            site.name(),
+            recorder,
+            client,
+            node,
+            key,
+            action,
+            token,
+            action == Action.COMPARE_AND_SET ? lastState : "");
+    boolean scripted = !transaction && random.nextDouble() < SCRIPT_SHARE;
+    var _ =
+        (scripted ? sender.sendScript() : sender.sendRequest())
             .thenAccept(operation -> finishOperation(target, operation));
   }
 

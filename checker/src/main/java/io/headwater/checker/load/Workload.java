@@ -127,6 +127,24 @@ public final class Workload implements AutoCloseable {
     }
   }
 
+  /** Records the sites in which some node has {@code clients.forward_writes}. */
+  public void recordForwardingSites(Duration timeout) throws IOException, InterruptedException {
+    for (Map.Entry<Site, SiteLoad> load : loads.entrySet()) {
+      try (var client =
+          new ClusterClient(load.getValue().getNodes(), load.getKey().clientOptions(), eventLoop)) {
+        for (InetSocketAddress node : load.getValue().getNodes()) {
+          Reply info =
+              Polling.retryUntilSuccess(
+                  "INFO at " + node, timeout, () -> callNode(client, node, "INFO", "replication"));
+          if (decodeText(Objects.requireNonNull(info.value())).contains("forward_writes:1")) {
+            recorder.recordEvent(new Event.Forwarding(load.getKey().name()));
+            break;
+          }
+        }
+      }
+    }
+  }
+
   /** Records the keys of this run that {@code SCAN} returns at {@code site}. */
   public void recordKeyListing(Site site, Duration timeout)
       throws IOException, InterruptedException {
@@ -171,16 +189,20 @@ public final class Workload implements AutoCloseable {
     String cursor = "0";
     do {
       Reply reply =
-          client
-              .sendToNode(node, "SCAN", cursor, "MATCH", "*" + runId + ":*", "COUNT", "1000")
-              .join();
-      if (!reply.isSuccess()) {
-        throw new IOException(reply.error());
-      }
+          callNode(client, node, "SCAN", cursor, "MATCH", "*" + runId + ":*", "COUNT", "1000");
       cursor = decodeText(reply.getList().getFirst());
       ((List<?>) reply.getList().getLast()).forEach(key -> storedKeys.add(decodeText(key)));
     } while (!cursor.equals("0"));
     return storedKeys;
+  }
+
+  private static Reply callNode(ClusterClient client, InetSocketAddress node, String... command)
+      throws IOException {
+    Reply reply = client.sendToNode(node, command).join();
+    if (!reply.isSuccess()) {
+      throw new IOException(reply.error());
+    }
+    return reply;
   }
 
   private static String decodeText(Object bulkString) {

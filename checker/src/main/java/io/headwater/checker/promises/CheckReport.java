@@ -37,6 +37,7 @@ public record CheckReport(
           new SinksRefuseWrites(),
           new Convergence(),
           new MonotonicSinkReads(),
+          new ReadYourWrites(),
           new LossWithinReportedWindow(),
           new NothingInventedOrReordered(),
           new AtomicTransactions(),

@@ -7,14 +7,22 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** A history with the indexes that all checkers share. */
-record IndexedHistory(History history, Timeline timeline, List<KeyHistory> keys) {
+/**
+ * A history with the indexes that all checkers share.
+ *
+ * @param keys in these, a forwarded write is an operation of the source that ran it
+ */
+record IndexedHistory(
+    History history, Timeline timeline, ForwardedWrites forwardedWrites, List<KeyHistory> keys) {
   static IndexedHistory indexHistory(History history) {
     var timeline = new Timeline(history);
+    var forwardedWrites = new ForwardedWrites(history, timeline);
     return new IndexedHistory(
         history,
         timeline,
+        forwardedWrites,
         history.listEvents(Operation.class).stream()
+            .flatMap(forwardedWrites::attributeToSources)
             .collect(Collectors.groupingBy(Operation::key, TreeMap::new, Collectors.toList()))
             .values()
             .stream()

@@ -57,7 +57,8 @@ final class LossWithinReportedWindow implements Checker {
 
   private static void checkWindowEnds(IndexedHistory history, Findings findings) {
     Map<Integer, Operation> lastWrites = new HashMap<>();
-    for (Operation write : history.history().listEvents(Operation.class)) {
+    for (Operation write :
+        history.keys().stream().flatMap(key -> key.getOperations().stream()).toList()) {
       if (write.hasAcknowledgedWrite()) {
         lastWrites.merge(
             history.timeline().findSourceSegment(write),

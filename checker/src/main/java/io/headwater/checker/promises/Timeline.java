@@ -90,6 +90,17 @@ final class Timeline {
     return promotions;
   }
 
+  /** Returns the first epoch of each segment. */
+  List<Epoch> listSegmentStarts() {
+    List<Epoch> starts = new ArrayList<>();
+    for (Epoch epoch : epochs) {
+      if (epoch.segment() == starts.size()) {
+        starts.add(epoch);
+      }
+    }
+    return starts;
+  }
+
   List<Demotion> getDemotions() {
     return demotions;
   }

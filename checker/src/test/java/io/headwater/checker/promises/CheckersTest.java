@@ -310,4 +310,48 @@ final class CheckersTest {
         .addEvent(new Event.FinalPhase(toMicros(20)))
         .addRead("a", 30, "");
   }
+
+  @Test
+  void sinkMustShowTheWritesThatItHasForwarded() {
+    new HistoryBuilder("register")
+        .addEvent(new Event.Forwarding("b"))
+        .addSet("a", 10, "t1")
+        .addSet("b", 20, "t2")
+        .addSet("a", 30, "t3")
+        .addRead("b", 40, "t2")
+        .assertAccepted(new ReadYourWrites())
+        .addRead("b", 25, "t1")
+        .assertRejected(new ReadYourWrites(), "misses its own site's");
+  }
+
+  @Test
+  void forwardedIncrementMustRunExactlyOnce() {
+    for (String wrongCount : List.of("1", "3")) {
+      new HistoryBuilder("counter")
+          .addEvent(new Event.Forwarding("b"))
+          .addWrite(10, INCREMENT, "", "1")
+          .addOperation("b", 20, 21, INCREMENT, "", "", "2")
+          .assertAccepted(new SourceLinearizability())
+          .addRead("a", 30, wrongCount)
+          .assertRejected(new SourceLinearizability(), "no linearization");
+    }
+  }
+
+  @Test
+  void formerSourceForwardsToEitherEpochOnlyUntilItStreams() {
+    var streaming = List.of(new Event.SinkProgress("a", "streaming", 0, 0, 0));
+    new HistoryBuilder("register")
+        .addEvent(new Event.Forwarding("a"))
+        .addPromotion(10, 5)
+        .addSet("b", 20, "t1")
+        .addSet("a", 30, "lost")
+        .addRead("b", 40, "t1")
+        .addSet("a", 50, "t2")
+        .addRead("b", 60, "t2")
+        .assertAccepted(new SourceLinearizability())
+        .addEvent(new Event.StatusSample("a", toMicros(70), toMicros(70), 2, 0, streaming, null))
+        .addSet("a", 80, "t3")
+        .addRead("b", 90, "t2")
+        .assertRejected(new SourceLinearizability(), "no linearization");
+  }
 }

@@ -27,6 +27,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.Certificate;
 import java.time.Duration;
@@ -63,6 +64,10 @@ class SecureDeploymentTest {
     deployment = new GeneratedDeployment(directory.resolve("deployment"), 1, 1, 1);
     writer = deployment.loadCredentials("writer");
     reader = deployment.loadCredentials("reader");
+    Files.writeString(
+        deployment.getNodeFile(SINKS.getLast(), "node.toml"),
+        "\n[clients]\nforward_writes = true\n",
+        StandardOpenOption.APPEND);
     nodes = new ReleaseNodes(directory, deployment);
     for (String node : NODES) {
       nodes.startNode(node);
@@ -192,6 +197,20 @@ class SecureDeploymentTest {
           .startsWith("-EXECABORT");
     }
     awaitValue(SOURCE, "read-only", "original");
+  }
+
+  @Test
+  void sinkForwardsOnlyTheWritesOfAuthorizedUsers() throws IOException {
+    try (var client = connectClient(SINKS.getLast())) {
+      assertThat(client.callCommands("INCR forwarded")).containsExactly(NOAUTH);
+      assertThat(client.callCommands(formatAuth(reader), "INCR forwarded").getLast())
+          .startsWith("-NOPERM User reader");
+      assertThat(client.callCommands("MULTI", "INCR forwarded", "EXEC").getLast())
+          .startsWith("-EXECABORT");
+      assertThat(client.callCommands(formatAuth(writer), "INCR forwarded"))
+          .containsExactly("+OK", ":1");
+    }
+    awaitValue(SOURCE, "forwarded", "1");
   }
 
   @Test

@@ -24,6 +24,9 @@ final class FramePump {
   /** The least time between frames that are not full. Larger frames compress better. */
   private static final long BATCH_NANOS = 60_000_000;
 
+  /** The same while a client waits for a queued packet (journal/forwarded-writes.md). */
+  private static final long FLUSH_BATCH_NANOS = 5_000_000;
+
   /** The link time of encoded frames above which no further frame is encoded. */
   private static final double MAX_UNSENT_SECONDS = 0.04;
 
@@ -49,6 +52,7 @@ final class FramePump {
   private long lastFrameNanos;
   private boolean encoding;
   private boolean timerScheduled;
+  private long timerDueNanos;
   private boolean suspended;
   private boolean closed;
 
@@ -109,9 +113,10 @@ final class FramePump {
             needsMaximum ? unsentSeconds : 0,
             queue.getFirstPacketBytes());
     long nowNanos = node.clock().getNanoTime();
-    long waitNanos = lastFrameNanos + BATCH_NANOS - nowNanos;
+    long waitNanos =
+        lastFrameNanos + (queue.isFlushRequested() ? FLUSH_BATCH_NANOS : BATCH_NANOS) - nowNanos;
     if (queuedBytes < plan.maxBytes() && waitNanos > 0) {
-      scheduleTimer(waitNanos);
+      scheduleTimer(nowNanos + waitNanos, waitNanos);
       return;
     }
     lastFrameNanos = nowNanos;
@@ -155,8 +160,9 @@ final class FramePump {
             });
   }
 
-  private void scheduleTimer(long delayNanos) {
-    if (!timerScheduled) {
+  private void scheduleTimer(long dueNanos, long delayNanos) {
+    if (!timerScheduled || dueNanos - timerDueNanos < 0) {
+      timerDueNanos = dueNanos;
       timerScheduled = true;
       node.ioScheduler()
           .schedule(

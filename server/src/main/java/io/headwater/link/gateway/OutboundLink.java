@@ -128,6 +128,12 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
     }
   }
 
+  void flushPackets() {
+    if (queue.requestFlush()) {
+      node.ioScheduler().execute(this::advance);
+    }
+  }
+
   double getBytesPerSecond() {
     return bytesPerSecond;
   }

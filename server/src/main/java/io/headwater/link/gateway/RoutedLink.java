@@ -67,6 +67,11 @@ final class RoutedLink implements SiteLink {
   }
 
   @Override
+  public void flushPackets() {
+    path.link.flushPackets();
+  }
+
+  @Override
   public double getBytesPerSecond() {
     return path.link.getBytesPerSecond();
   }

@@ -38,6 +38,7 @@ public final class PacketQueue {
   private final ArrayDeque<RoutedPacket> entries = new ArrayDeque<>();
   private final Map<String, Long> inFlightBytes = new HashMap<>();
   private boolean open;
+  private boolean flushRequested;
   private long streamBytes;
   private long repairBytes;
   private long thresholdBytes = MIN_THRESHOLD_BYTES;
@@ -111,7 +112,19 @@ public final class PacketQueue {
         repairBytes -= entry.byteCount();
       }
     }
+    flushRequested &= !entries.isEmpty();
     return new Batch(packets, streamBytesBefore - streamBytes, repairBytesBefore - repairBytes);
+  }
+
+  /** Sets {@link #isFlushRequested} until the queue is empty. Returns whether that changed it. */
+  public synchronized boolean requestFlush() {
+    boolean changed = !flushRequested && !entries.isEmpty();
+    flushRequested |= changed;
+    return changed;
+  }
+
+  public synchronized boolean isFlushRequested() {
+    return flushRequested;
   }
 
   public synchronized long getBytes() {

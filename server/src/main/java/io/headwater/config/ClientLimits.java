@@ -1,4 +1,4 @@
-package io.headwater.resp;
+package io.headwater.config;
 
 import io.headwater.command.ReplyWriter;
 import java.time.Duration;
@@ -17,6 +17,12 @@ import java.time.Duration;
  * @param holdTimeout how long a command waits for a leader or for memory
  * @param stallTimeout how long a client may stop reading replies, stop sending a large request, or
  *     stay unauthenticated
+ * @param forwardWrites whether a sink forwards writes to the source, so that clients work at every
+ *     site and follow a takeover. It is off by default because such a write takes a round trip
+ *     between sites, and an application may rely on {@code READONLY}. See
+ *     journal/forwarded-writes.md.
+ * @param forwardTimeout how long a forwarded write waits for the source's reply and for the sink to
+ *     apply it
  */
 public record ClientLimits(
     int maxConnections,
@@ -26,7 +32,9 @@ public record ClientLimits(
     long connectionMemoryBytes,
     long totalMemoryBytes,
     Duration holdTimeout,
-    Duration stallTimeout) {
+    Duration stallTimeout,
+    boolean forwardWrites,
+    Duration forwardTimeout) {
   /** Returns the defaults, which give clients a quarter of the Java heap. */
   public static ClientLimits createDefault() {
     return new ClientLimits(
@@ -39,6 +47,9 @@ public record ClientLimits(
         Math.max(Runtime.getRuntime().maxMemory() / 4, 5L * ReplyWriter.MAX_REPLY_BYTES / 2),
         // Longer than an election.
         Duration.ofSeconds(2),
-        Duration.ofSeconds(30));
+        Duration.ofSeconds(30),
+        false,
+        // Covers an election at the source and a new session.
+        Duration.ofSeconds(5));
   }
 }

@@ -1,0 +1,59 @@
+package io.headwater.command;
+
+import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.Operation;
+import io.headwater.record.Key;
+import java.util.List;
+
+/** Consecutive tasks of one connection on one slot, which run as one operation. */
+public interface TaskBatch {
+  /** A task that would take the batch's writes above this runs in a later batch. */
+  int MAX_WRITE_BYTES = 1 << 20;
+
+  /** The same for a batch on one key, of which only the last record is hashed and stored. */
+  int MAX_SINGLE_KEY_WRITE_BYTES = 32 << 20;
+
+  /** Limits a batch of several tasks to 1,024 keys. */
+  long KEY_OVERHEAD_BYTES = 1 << 10;
+
+  /** Returns the distinct keys of all tasks. */
+  List<Key> getKeys();
+
+  /** See {@link Operation#containsScript}. */
+  boolean containsScript();
+
+  int getTaskCount();
+
+  Task getTask(int index);
+
+  ReplyWriter getReply(int index);
+
+  /** Returns whether there is memory for the reply that the task at {@code index} has written. */
+  boolean tryChargeReply(int index);
+
+  /** Executes a prefix of the tasks, which may be empty, and returns its length. */
+  default int executeTasks(Keyspace keyspace) {
+    long startNanos = containsScript() ? System.nanoTime() : 0;
+    long maxBytes =
+        getKeys().size() == 1 && !containsScript() ? MAX_SINGLE_KEY_WRITE_BYTES : MAX_WRITE_BYTES;
+    long writtenBytes = 0;
+    for (int index = 0; index < getTaskCount(); index++) {
+      Task task = getTask(index);
+      if (writtenBytes > maxBytes || (writtenBytes > 0 && task.comparesChangeTokens())) {
+        return index;
+      }
+      StagedKeyspace changes = task.evaluateTask(keyspace, getReply(index));
+      writtenBytes += changes.getChangedBytes() + KEY_OVERHEAD_BYTES * changes.getChangedKeyCount();
+      if ((index > 0 && writtenBytes > maxBytes) || !tryChargeReply(index)) {
+        getReply(index).clear();
+        return index;
+      }
+      changes.commitChanges();
+      if (containsScript()
+          && System.nanoTime() - startNanos > Operation.SCRIPT_TIME_SLICE.toNanos()) {
+        return index + 1;
+      }
+    }
+    return getTaskCount();
+  }
+}

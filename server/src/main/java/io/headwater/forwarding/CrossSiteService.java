@@ -1,0 +1,40 @@
+package io.headwater.forwarding;
+
+import io.headwater.command.Arguments;
+import io.headwater.command.Task;
+import io.headwater.keyspace.KeyValueService;
+import io.headwater.record.Version;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** What the client port needs of other sites. Methods are thread-safe and do not block. */
+public interface CrossSiteService {
+  /** The limit on the encoded tasks of a forwarded batch, and on the reply to one task. */
+  int MAX_FORWARDED_BYTES = KeyValueService.MAX_OPERATION_BYTES;
+
+  /**
+   * Starts to run the batches of sinks. {@code taskFactory} creates the task of each command, on
+   * any thread.
+   */
+  void acceptForwardedBatches(Function<Arguments, Task> taskFactory);
+
+  /** Runs {@code batch} at the source, at most once. This node must lead {@code partition}. */
+  void forwardBatch(int partition, ForwardedBatch batch);
+
+  /**
+   * Returns a position that includes every write of {@code partition} that has succeeded on this
+   * node.
+   */
+  Version getPosition(int partition);
+
+  /**
+   * Completes with the number of sinks that hold the position of {@code query}, or with {@link
+   * ConfirmationQuery#LOST}. Fails if the partition's leader does not answer.
+   */
+  CompletableFuture<Integer> awaitConfirmations(int partition, ConfirmationQuery query);
+
+  /** Returns the number of sinks of the deployment. */
+  int getSinkCount();
+
+  SourceInfo getSourceInfo();
+}

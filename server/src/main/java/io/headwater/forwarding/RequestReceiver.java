@@ -1,0 +1,199 @@
+package io.headwater.forwarding;
+
+import io.headwater.command.Arguments;
+import io.headwater.command.Task;
+import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.Operation;
+import io.headwater.link.Packet;
+import io.headwater.partition.Replica;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.Version;
+import io.headwater.replication.LeaderView;
+import io.headwater.storage.DamagedDataException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** At the source's leader, admits the requests of sinks and runs them as write operations. */
+final class RequestReceiver {
+  private record RequestId(long sessionId, long number) {}
+
+  private final ForwardingContext context;
+  private final LeaderView view;
+  private final Replica replica;
+  private final ReplyQueue replies;
+  private final Map<String, RequestId> lastRequestIdsBySite = new HashMap<>();
+  private final Deque<ForwardedOperation> committedOperations = new ArrayDeque<>();
+  private boolean closed;
+
+  RequestReceiver(ForwardingContext context, LeaderView view, ReplyQueue replies) {
+    this.context = context;
+    this.view = view;
+    this.replica = view.getLeader().getReplica();
+    this.replies = replies;
+  }
+
+  /** Runs {@code releaseMemory} once it holds neither {@code request} nor its reply. */
+  void receiveRequest(
+      String site,
+      Packet packet,
+      ForwardMessage.Request request,
+      Function<Arguments, Task> taskFactory,
+      Runnable releaseMemory) {
+    RequestId last = lastRequestIdsBySite.get(site);
+    if (last != null && last.sessionId == packet.sessionId() && last.number >= packet.offset()) {
+      // A request that a later one has overtaken cannot be told from one that has run.
+      releaseMemory.run();
+      return;
+    }
+    Consumer<ForwardMessage> replySender =
+        reply -> replies.addReply(site, reply.createReplyPacket(packet), releaseMemory);
+    if (!view.isStreamingTo(site, packet.sessionId())) {
+      replySender.accept(new ForwardMessage.Failed(Failure.SOURCE_UNAVAILABLE));
+      return;
+    }
+    lastRequestIdsBySite.put(site, new RequestId(packet.sessionId(), packet.offset()));
+
+    Key firstKey = request.keys().getFirst();
+    boolean hasGap = view.hasGap(site, firstKey);
+    // A refusal is better than the unknown outcome of a write that the sink does not show in time.
+    // In a gap, the sink stages a write of several keys, which any script can be.
+    if (view.getStreamDelayMillis(site) > context.timeout().toMillis() / 2
+        || (hasGap
+            && (request.keys().size() > 1
+                || request.containsScript()
+                || isAwaitingRepair(site, firstKey)))) {
+      replySender.accept(new ForwardMessage.Failed(Failure.SINK_BEHIND));
+    } else {
+      context
+          .service()
+          .submitWrites(
+              packet.partition(),
+              List.of(new ForwardedOperation(request, taskFactory, hasGap, replySender)));
+    }
+  }
+
+  /** Replies to the operations whose changes are applied, and so are in the stream's queue. */
+  void replyToAppliedOperations() {
+    Version applied = replica.getAppliedState().position();
+    while (!committedOperations.isEmpty()
+        && !committedOperations.element().position.isAfter(applied)) {
+      ForwardedOperation operation = committedOperations.element();
+      operation.sendResult(
+          applied, operation.hasGap ? readKeyVersion(operation.getKeys().getFirst()) : null);
+      committedOperations.remove();
+    }
+  }
+
+  /** Replies without waiting for changes to be applied, because the leadership has ended. */
+  void closeReceiver() {
+    closed = true;
+    committedOperations.forEach(operation -> operation.sendResult(operation.position, null));
+  }
+
+  /** Also returns true if the read finds damage, so that the request's memory is released. */
+  private boolean isAwaitingRepair(String site, Key key) {
+    try {
+      return view.isAwaitingRepair(site, key);
+    } catch (DamagedDataException damage) {
+      replica.reportDamage(String.valueOf(damage.getMessage()));
+      return true;
+    }
+  }
+
+  private void finishOperation(ForwardedOperation operation) {
+    if (closed) {
+      operation.sendResult(operation.position, null);
+    } else {
+      committedOperations.add(operation);
+      view.getLeader().runTask(this::replyToAppliedOperations);
+    }
+  }
+
+  private Version readKeyVersion(Key key) {
+    KeyMetadata metadata = replica.getStore().getMetadata(key);
+    return metadata == null ? Version.ZERO : metadata.version();
+  }
+
+  private final class ForwardedOperation implements Operation {
+    private final ForwardMessage.Request request;
+    private final Function<Arguments, Task> taskFactory;
+    private final boolean hasGap;
+    private final Consumer<ForwardMessage> replySender;
+
+    /** Null if the base of a delta has changed. */
+    private @Nullable List<byte[]> encodedReplies;
+
+    private int requiredReplyBytes;
+
+    /** After a success, a position that includes the changes. */
+    private Version position = Version.ZERO;
+
+    ForwardedOperation(
+        ForwardMessage.Request request,
+        Function<Arguments, Task> taskFactory,
+        boolean hasGap,
+        Consumer<ForwardMessage> replySender) {
+      this.request = request;
+      this.taskFactory = taskFactory;
+      this.hasGap = hasGap;
+      this.replySender = replySender;
+    }
+
+    @Override
+    public List<Key> getKeys() {
+      return request.keys();
+    }
+
+    @Override
+    public boolean containsScript() {
+      return request.containsScript();
+    }
+
+    @Override
+    public void execute(Keyspace keyspace) {
+      encodedReplies = null;
+      DecodedBatch batch = DecodedBatch.decodeRequest(request, keyspace, taskFactory);
+      if (batch != null) {
+        encodedReplies =
+            IntStream.range(0, batch.executeTasks(keyspace))
+                .mapToObj(index -> batch.getReply(index).toByteArray())
+                .toList();
+        requiredReplyBytes = batch.getRequiredReplyBytes();
+      }
+    }
+
+    @Override
+    public void onSuccess() {
+      position = view.getLeader().getState().position();
+      replica.getScheduler().execute(() -> finishOperation(this));
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+      var failed =
+          new ForwardMessage.Failed(
+              switch (failure) {
+                case NOT_LEADER, UNAVAILABLE, LOADING, READ_ONLY -> Failure.SOURCE_UNAVAILABLE;
+                default -> failure;
+              });
+      replica.getScheduler().execute(() -> replySender.accept(failed));
+    }
+
+    private void sendResult(Version replyPosition, @Nullable Version keyVersion) {
+      replySender.accept(
+          encodedReplies == null
+              ? new ForwardMessage.BaseChanged()
+              : new ForwardMessage.Executed(
+                  replyPosition, keyVersion, requiredReplyBytes, encodedReplies));
+    }
+  }
+}

@@ -1,0 +1,204 @@
+package io.headwater.forwarding;
+
+import io.headwater.command.TaskBatch;
+import io.headwater.keyspace.Failure;
+import io.headwater.link.Packet;
+import io.headwater.link.SiteLink;
+import io.headwater.partition.Replica;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.Version;
+import io.headwater.replication.LeaderView;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * At a sink's leader, the forwarded batches from their encoding until the sink has applied them.
+ */
+final class RequestSender {
+  /** How long a batch may still finish after the connection that carried it was lost. */
+  private static final Duration LINK_LOSS_TIMEOUT = Duration.ofSeconds(1);
+
+  private record UnsentRequest(
+      ForwardedBatch batch, ForwardMessage.Request request, long startNanos) {}
+
+  private record SentRequest(
+      ForwardedBatch batch,
+      LeaderView.Session session,
+      SiteLink link,
+      long connectionNumber,
+      long sendNanos) {}
+
+  /**
+   * A batch that the source has committed; the fields are those of {@link ForwardMessage.Executed}.
+   */
+  private record UnappliedRequest(
+      SentRequest sent,
+      Version position,
+      @Nullable Version keyVersion,
+      int executedCount,
+      int requiredReplyBytes) {}
+
+  private final ForwardingContext context;
+  private final LeaderView view;
+  private final Replica replica;
+  private final Deque<UnsentRequest> unsentRequests = new ArrayDeque<>();
+  private final Map<Long, SentRequest> sentRequestsByNumber = new LinkedHashMap<>();
+  private final Deque<UnappliedRequest> unappliedRequests = new ArrayDeque<>();
+  private long lastRequestNumber;
+
+  RequestSender(ForwardingContext context, LeaderView view) {
+    this.context = context;
+    this.view = view;
+    this.replica = view.getLeader().getReplica();
+  }
+
+  void submitRequest(ForwardedBatch batch, ForwardMessage.Request request) {
+    unsentRequests.add(new UnsentRequest(batch, request, context.clock().getNanoTime()));
+    sendRequests();
+  }
+
+  void receiveReply(String site, Packet packet, ForwardMessage reply) {
+    SentRequest sent = sentRequestsByNumber.get(packet.offset());
+    if (sent == null || !sent.session.equals(new LeaderView.Session(site, packet.sessionId()))) {
+      return;
+    }
+    sentRequestsByNumber.remove(packet.offset());
+    TaskBatch tasks = sent.batch.getTasks();
+    switch (reply) {
+      case ForwardMessage.Executed executed
+          when executed.replies().size() <= tasks.getTaskCount() -> {
+        for (int index = 0; index < executed.replies().size(); index++) {
+          tasks.getReply(index).writeEncodedReply(executed.replies().get(index));
+        }
+        unappliedRequests.add(
+            new UnappliedRequest(
+                sent,
+                executed.position(),
+                executed.keyVersion(),
+                executed.replies().size(),
+                executed.requiredReplyBytes()));
+        if (tryFinishRequest(unappliedRequests.getLast())) {
+          unappliedRequests.removeLast();
+        }
+      }
+      case ForwardMessage.BaseChanged _ ->
+          submitRequest(sent.batch, RequestEncoder.encodeRequest(sent.batch, null));
+      case ForwardMessage.Failed failed -> sent.batch.onFailure(failed.failure());
+      default -> sent.batch.onFailure(Failure.UNANSWERED);
+    }
+  }
+
+  /** Sends, completes and fails the batches whose condition or timeout has been reached. */
+  void advanceRequests() {
+    sendRequests();
+    // A batch is removed as soon as it finishes, because the check of the next one may throw.
+    for (var iterator = unappliedRequests.iterator(); iterator.hasNext(); ) {
+      if (tryFinishRequest(iterator.next())) {
+        iterator.remove();
+      }
+    }
+    for (var iterator = sentRequestsByNumber.values().iterator(); iterator.hasNext(); ) {
+      SentRequest sent = iterator.next();
+      if (!hasTimedOut(sent, sent.link.getConnectionNumber() != sent.connectionNumber)) {
+        break;
+      }
+      iterator.remove();
+      sent.batch.onFailure(Failure.UNANSWERED);
+    }
+  }
+
+  boolean isIdle() {
+    return unsentRequests.isEmpty()
+        && sentRequestsByNumber.isEmpty()
+        && unappliedRequests.isEmpty();
+  }
+
+  /** Fails all batches, because the leadership has ended. No method may be called afterwards. */
+  void abortRequests() {
+    unsentRequests.forEach(unsent -> unsent.batch.onFailure(Failure.NOT_LEADER));
+    sentRequestsByNumber.values().forEach(sent -> sent.batch.onFailure(Failure.UNKNOWN_OUTCOME));
+    unappliedRequests.forEach(unapplied -> unapplied.sent.batch.onFailure(Failure.UNKNOWN_OUTCOME));
+  }
+
+  private void sendRequests() {
+    while (!unsentRequests.isEmpty()) {
+      LeaderView.Session session = view.findLiveSession();
+      SiteLink link = session == null ? null : context.findLink(session.sourceSite());
+      if (!replica.isServing()) {
+        unsentRequests.remove().batch.onFailure(Failure.LOADING);
+      } else if (session == null || link == null) {
+        unsentRequests
+            .remove()
+            .batch
+            .onFailure(
+                view.isSourceSilent() ? Failure.SOURCE_UNREACHABLE : Failure.SOURCE_UNAVAILABLE);
+      } else if (link.hasCapacity(replica.getPartition(), SiteLink.Traffic.STREAM)) {
+        sendRequest(unsentRequests.remove(), session, link);
+      } else if (context.hasElapsed(context.timeout(), unsentRequests.element().startNanos)) {
+        unsentRequests.remove().batch.onFailure(Failure.OVERLOADED);
+      } else {
+        return;
+      }
+    }
+  }
+
+  private void sendRequest(UnsentRequest unsent, LeaderView.Session session, SiteLink link) {
+    sentRequestsByNumber.put(
+        ++lastRequestNumber,
+        new SentRequest(
+            unsent.batch,
+            session,
+            link,
+            link.getConnectionNumber(),
+            context.clock().getNanoTime()));
+    link.send(
+        unsent.request.createPacket(replica.getPartition(), session.sessionId(), lastRequestNumber),
+        SiteLink.Traffic.STREAM);
+    link.flushPackets();
+  }
+
+  private boolean tryFinishRequest(UnappliedRequest request) {
+    ForwardedBatch batch = request.sent.batch;
+    if (request.executedCount == 0 || isApplied(request)) {
+      batch.onSuccess(request.executedCount, request.requiredReplyBytes, request.position);
+      return true;
+    }
+    boolean failed =
+        view.isLost(request.position)
+            || hasTimedOut(request.sent, !request.sent.link.isConnected());
+    if (failed) {
+      batch.onFailure(Failure.UNREPLICATED);
+    }
+    return failed;
+  }
+
+  /**
+   * Returns whether reads at this site see the keys of {@code request} at its position or later.
+   */
+  private boolean isApplied(UnappliedRequest request) {
+    Key key = request.sent.batch.getTasks().getKeys().getFirst();
+    if (view.isComplete(key, request.position)) {
+      return true;
+    }
+    if (request.keyVersion == null || !view.hasReached(request.position)) {
+      return false;
+    }
+    KeyMetadata visible = replica.getStore().getMetadata(key);
+    if (request.keyVersion.equals(Version.ZERO) && (visible == null || visible.isTombstone())) {
+      return true;
+    }
+    return visible != null
+        && (visible.version().equals(request.keyVersion)
+            || visible.version().isAfter(request.position));
+  }
+
+  private boolean hasTimedOut(SentRequest sent, boolean linkLost) {
+    return context.hasElapsed(context.timeout(), sent.sendNanos)
+        || (linkLost && context.hasElapsed(LINK_LOSS_TIMEOUT, sent.sendNanos));
+  }
+}

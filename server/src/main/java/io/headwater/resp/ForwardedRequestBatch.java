@@ -1,0 +1,51 @@
+package io.headwater.resp;
+
+import io.headwater.command.CommandException;
+import io.headwater.command.TaskBatch;
+import io.headwater.forwarding.CrossSiteService;
+import io.headwater.forwarding.ForwardedBatch;
+import io.headwater.keyspace.Failure;
+import io.headwater.record.Version;
+
+/** Presents a {@link RequestBatch} to the {@link CrossSiteService}. */
+record ForwardedRequestBatch(RequestBatch batch) implements ForwardedBatch {
+  /** Tasks that the source leaves for a later batch cross the link again, so batches stay small. */
+  static final int MAX_ARGUMENT_BYTES = TaskBatch.MAX_WRITE_BYTES / 2;
+
+  @Override
+  public TaskBatch getTasks() {
+    return batch;
+  }
+
+  @Override
+  public long getMaxReplyBytes() {
+    return Math.min(
+        CrossSiteService.MAX_FORWARDED_BYTES,
+        batch.tasks.stream().mapToLong(routed -> routed.request.chargedReplyBytes).sum());
+  }
+
+  @Override
+  public void onSuccess(int executedCount, int requiredReplyBytes, Version position) {
+    batch.executedCount = executedCount;
+    if (requiredReplyBytes > CrossSiteService.MAX_FORWARDED_BYTES) {
+      batch
+          .getReply(batch.executedCount++)
+          .setError(
+              CommandException.createSizeError(
+                      "forwarded reply", requiredReplyBytes, CrossSiteService.MAX_FORWARDED_BYTES)
+                  .getMessage());
+    } else if (requiredReplyBytes > 0) {
+      // The reply may grow before the task runs again.
+      batch.tasks.get(executedCount).request.requiredReplyBytes =
+          requiredReplyBytes + requiredReplyBytes / 8L;
+    }
+    batch.queue.connection.server.metrics.addCount(
+        ClientMetrics.Counter.FORWARDED_COMMANDS, executedCount);
+    batch.completeBatch(position);
+  }
+
+  @Override
+  public void onFailure(Failure failure) {
+    batch.onFailure(failure);
+  }
+}

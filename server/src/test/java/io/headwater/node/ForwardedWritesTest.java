@@ -1,0 +1,377 @@
+package io.headwater.node;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.command.Transaction;
+import io.headwater.command.WatchedKey;
+import io.headwater.forwarding.ConfirmationQuery;
+import io.headwater.forwarding.CrossSiteService;
+import io.headwater.forwarding.SourceInfo;
+import io.headwater.keyspace.Failure;
+import io.headwater.record.Key;
+import io.headwater.record.Version;
+import io.headwater.replication.state.ReplicationStatus;
+import io.headwater.simulation.SimulatedBottleneck;
+import io.headwater.simulation.SimulatedProcess;
+import io.headwater.storage.PartitionStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Forwarded writes between simulated sites of one partition, 80 ms apart. Site a is the source. */
+class ForwardedWritesTest {
+  private static final Duration LATENCY = Duration.ofMillis(40);
+
+  private CoreDeployment sites;
+
+  @Test
+  void repliesAfterOneRoundTripOnceTheSinkHasAppliedTheWrite() {
+    startSites(1, 1);
+    for (int count = 1; count <= 20; count++) {
+      long startNanos = sites.simulator.getNanoTime();
+      assertThat(forwardCommands("b", "INCR n")).isEqualTo(":" + count);
+      assertThat(getElapsedTime(startNanos)).isLessThan(LATENCY.multipliedBy(3));
+      assertThat(readStoredValue("b", "n")).isEqualTo(Integer.toString(count));
+    }
+    assertThat(forwardCommands("b", "LPUSH n x", "GET n", "DEL n"))
+        .startsWith("-WRONGTYPE")
+        .endsWith("$2 20 :1");
+  }
+
+  @Test
+  void sendsAValueAsADeltaAndWholeIfItsBaseHasChanged() {
+    startSites(2, 1);
+    var reverseLink = new SimulatedBottleneck(sites.simulator, 100 << 20);
+    sites.network.setBottleneck("b-1", "a-1", reverseLink);
+    String value = createRandomText(100_000);
+    assertThat(forwardCommands("b", "SET k " + value)).isEqualTo("+OK");
+    long wholeBytes = reverseLink.getTransferredBytes();
+    assertThat(wholeBytes).isGreaterThan(50_000);
+
+    assertThat(forwardCommands("b", "SET k first" + value)).isEqualTo("+OK");
+    assertThat(reverseLink.getTransferredBytes() - wholeBytes).isLessThan(1000);
+    assertThat(readStoredValue("a", "k")).isEqualTo("first" + value);
+
+    sites.writeKey("a-1", "k");
+    assertThat(forwardCommands("b", "APPEND k " + value)).isEqualTo(":" + (1 + value.length()));
+    assertThat(readStoredValue("b", "k")).isEqualTo("k" + value);
+  }
+
+  @Test
+  void transactionComparesTheSinksWatchedKeyAtTheSource() {
+    startSites(3, 1);
+    assertThat(forwardTransaction(watchKey("k"))).isEqualTo("*2 :1 :2");
+    WatchedKey watched = watchKey("k");
+    sites.writeKey("a-1", "k");
+    assertThat(forwardTransaction(watched)).isEqualTo("*-1");
+    assertThat(readStoredValue("b", "k")).isEqualTo("k");
+  }
+
+  @Test
+  void tombstoneThatOnlyTheSourceKeepsAbortsNoTransaction() {
+    startSites(4, 1);
+    sites.cutSite("c");
+    WatchedKey beforeWrite = watchKey("k");
+    forwardCommands("b", "SET k 1");
+    forwardCommands("b", "DEL k");
+    forwardCommands("b", "SET other 1");
+    assertThat(forwardTransaction(beforeWrite)).isEqualTo("*-1");
+    var afterPurge = new WatchedKey(beforeWrite.key(), watchKey("absent").changeToken(), false);
+    assertThat(forwardTransaction(afterPurge)).isEqualTo("*2 :1 :2");
+  }
+
+  @Test
+  void runsNoWriteWhoseReplyExceedsTheSinksMemory() {
+    startSites(5, 1);
+    forwardCommands("b", "SET k " + "x".repeat(10_000));
+    var batch = new ForwardedCommands("APPEND k y", "GETDEL k");
+    assertThat(sites.awaitResult(submitBatch("b", batch))).isEqualTo(":10001");
+    assertThat(batch.requiredReplyBytes).isGreaterThan(10_001);
+    assertThat(readStoredValue("a", "k")).hasSize(10_001);
+  }
+
+  @Test
+  void sourceRefusesRequestsBeyondItsMemoryBudget() {
+    startSites(6, 1);
+    List<CompletableFuture<String>> outcomes = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      var batch = new ForwardedCommands("INCR n");
+      batch.maxReplyBytes = CrossSiteService.MAX_FORWARDED_BYTES;
+      outcomes.add(submitBatch("b", batch));
+    }
+    long refusedCount =
+        outcomes.stream().map(sites::awaitResult).filter("OVERLOADED"::equals).count();
+    assertThat(refusedCount).isBetween(10L, 19L);
+    assertThat(forwardCommands("b", "INCR n")).isEqualTo(":" + (21 - refusedCount));
+  }
+
+  @Test
+  void cutMakesASentWriteUnknownAndRefusesLaterOnesAtOnce() {
+    startSites(7, 1);
+    sites.simulator.runUntil(
+        () -> getService("b").getSourceInfo().lagMillis().isPresent(), CoreDeployment.TIMEOUT);
+    CompletableFuture<String> sent = submitBatch("b", new ForwardedCommands("INCR n"));
+    sites.simulator.runUntil(() -> readStoredValue("a", "n") != null, CoreDeployment.TIMEOUT);
+    sites.cutSite("b");
+    long cutNanos = sites.simulator.getNanoTime();
+    assertThat(sites.awaitResult(sent)).isEqualTo("UNANSWERED");
+    assertThat(getElapsedTime(cutNanos)).isLessThan(Duration.ofSeconds(3));
+
+    sites.simulator.runFor(Duration.ofSeconds(2));
+    long startNanos = sites.simulator.getNanoTime();
+    assertThat(forwardCommands("b", "INCR n")).isEqualTo("SOURCE_UNREACHABLE");
+    assertThat(getElapsedTime(startNanos)).isLessThan(Duration.ofMillis(10));
+    SourceInfo source = getService("b").getSourceInfo();
+    assertThat(source.formatFields('=')).startsWith("source_site=a", "epoch=1");
+    assertThat(source.lagMillis().orElseThrow())
+        .isBetween(getElapsedTime(cutNanos).toMillis(), 10_000L);
+
+    sites.network.healAll();
+    sites.waitUntilStreaming("a-1");
+    assertThat(forwardCommands("b", "INCR n")).isEqualTo(":2");
+  }
+
+  @Test
+  void sinkInFullsyncWritesOnlyKeysThatItCanShowAtOnce() {
+    sites = new CoreDeployment(8, List.of("a", "b"), 1, 1, "queue_max_bytes = \"1MiB\"");
+    sites.waitUntilReady();
+    sites.waitUntilStreaming("a-1");
+    sites.cutSite("b");
+    sites.writeKey("a-1", "{t}changed");
+    for (int index = 0; index < 200; index++) {
+      sites.awaitResult(
+          sites.submitRecord(
+              "a-1", "key" + index, ("\0" + createRandomText(50_000)).getBytes(ISO_8859_1)));
+    }
+    sites.simulator.runFor(Duration.ofSeconds(5));
+    sites.hosts.get("a-1").process.setBackgroundBytesPerSecond(1);
+    sites.network.healAll();
+    sites.waitForStatus(
+        "b-1", status -> status.upstream().state() == ReplicationStatus.State.FULLSYNC);
+
+    assertThat(forwardCommands("b", "INCR {t}n")).isEqualTo(":1");
+    assertThat(readStoredValue("b", "{t}n")).isEqualTo("1");
+    assertThat(forwardCommands("b", "DEL {t}absent")).isEqualTo(":0");
+    assertThat(forwardCommands("b", "APPEND {t}changed x")).isEqualTo("SINK_BEHIND");
+    assertThat(forwardCommands("b", "MSET {t}n 5 {t}m 5")).isEqualTo("SINK_BEHIND");
+    var script = new ForwardedCommands("INCR {t}n");
+    script.containsScript = true;
+    assertThat(sites.awaitResult(submitBatch("b", script))).isEqualTo("SINK_BEHIND");
+    assertThat(readStoredValue("a", "{t}changed")).isEqualTo("{t}changed");
+    assertThat(readStoredValue("a", "{t}n")).isEqualTo("1");
+  }
+
+  @Test
+  void leaderTransferAtTheSinkWaitsForItsForwardedWrites() {
+    startSites(9, 3);
+    CompletableFuture<String> sent = submitBatch("b", new ForwardedCommands("INCR n"));
+    assertThat(sites.awaitResult(findLeader("b").handOverLeadership())).isTrue();
+    assertThat(sites.awaitResult(sent)).isEqualTo(":1");
+  }
+
+  @Test
+  void everyNodeCountsTheSinksThatHoldAPositionAndReportsItsLoss() {
+    startSites(10, 3);
+    sites.cutSite("c");
+    var batch = new ForwardedCommands("INCR n");
+    sites.awaitResult(submitBatch("b", batch));
+    for (String node : List.of("a-1", "a-2", "a-3", "b-1")) {
+      assertThat(countConfirmations(node, batch.position)).isEqualTo(1);
+    }
+    sites.network.healAll();
+    sites.waitUntilStreaming("a-1");
+    sites.simulator.runFor(Duration.ofSeconds(2));
+    assertThat(countConfirmations("a-1", batch.position)).isEqualTo(2);
+    assertThat(countConfirmations("b-1", batch.position)).isEqualTo(2);
+
+    sites.cutSite("a");
+    sites.writeKey("a-1", "lost");
+    Version lostPosition = getService("a").getPosition(0);
+    assertThat(countConfirmations("a-1", lostPosition)).isZero();
+    sites.awaitResult(sites.getOperations("b-1").promoteSite(false, 0));
+    sites.network.healAll();
+    sites.waitUntilStreaming("b-1");
+    assertThat(countConfirmations("a-1", lostPosition)).isEqualTo(ConfirmationQuery.LOST);
+    assertThat(countConfirmations("b-1", batch.position)).isEqualTo(2);
+  }
+
+  /** Each write appends its own token, so the final value shows how often each one ran. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void noFaultRepeatsAWriteOrFalsifiesItsOutcome(int seed) {
+    startSites(seed, 3);
+    RandomGenerator random = sites.simulator.splitRandom();
+    Map<String, CompletableFuture<String>> outcomesByToken = new LinkedHashMap<>();
+    boolean[] writing = {true};
+    scheduleAppends(outcomesByToken, () -> writing[0]);
+    String source = "a";
+    for (int step = 0; step < 8; step++) {
+      String site = List.of("a", "b", "c").get(random.nextInt(3));
+      String leader = findLeader(site).getTopology().localNode().name();
+      SimulatedProcess process = sites.hosts.get(leader).process;
+      Duration duration = Duration.ofMillis(random.nextInt(100, 7000));
+      switch (random.nextInt(4)) {
+        case 0 -> {
+          sites.crashNode(leader);
+          sites.simulator.runFor(duration);
+          sites.startNode(leader);
+        }
+        case 1 -> {
+          process.pause();
+          sites.simulator.runFor(duration);
+          process.resume();
+        }
+        case 2 -> {
+          sites.cutSite(site);
+          sites.simulator.runFor(duration);
+          sites.network.healAll();
+        }
+        default -> {
+          if (!site.equals(source)) {
+            sites.awaitResult(
+                sites.getOperations(source + "-1").switchSource(site, Duration.ofSeconds(10)));
+            source = site;
+          }
+        }
+      }
+      sites.simulator.runFor(Duration.ofSeconds(10));
+    }
+    writing[0] = false;
+    sites.simulator.runFor(Duration.ofSeconds(10));
+
+    List<String> tokens = List.of(readStoredValue(source, "log").split("(?<=>)"));
+    assertThat(tokens).hasSizeGreaterThan(500).doesNotHaveDuplicates();
+    outcomesByToken.forEach(
+        (token, future) -> {
+          String outcome = future.getNow(Failure.UNKNOWN_OUTCOME.name());
+          boolean succeeded = outcome.startsWith(":");
+          if (succeeded || !Failure.valueOf(outcome).isOutcomeUnknown()) {
+            assertThat(tokens.contains(token))
+                .as("%s with outcome %s ran", token, outcome)
+                .isEqualTo(succeeded);
+          }
+        });
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("forwarding.seeds", 4));
+  }
+
+  private void scheduleAppends(
+      Map<String, CompletableFuture<String>> outcomesByToken, BooleanSupplier writing) {
+    for (String site : List.of("a", "b", "c")) {
+      if (findLeader(site) != null) {
+        String token = "<" + outcomesByToken.size() + ">";
+        PartitionStore store = getStore(site);
+        outcomesByToken.put(
+            token,
+            submitBatch(site, new ForwardedCommands("APPEND log " + token))
+                .whenComplete(
+                    (outcome, _) ->
+                        assertThat(
+                                !outcome.startsWith(":") || readValue(store, "log").contains(token))
+                            .as("%s is visible at its reply", token)
+                            .isTrue()));
+      }
+    }
+    if (writing.getAsBoolean()) {
+      sites.simulator.schedule(
+          Duration.ofMillis(50), () -> scheduleAppends(outcomesByToken, writing));
+    }
+  }
+
+  private void startSites(long seed, int nodeCount) {
+    sites = new CoreDeployment(seed, List.of("a", "b", "c"), nodeCount, 1);
+    for (String first : sites.hosts.keySet()) {
+      sites.hosts.keySet().stream()
+          .filter(second -> first.charAt(0) < second.charAt(0))
+          .forEach(second -> sites.network.setLatency(first, second, LATENCY, Duration.ZERO));
+    }
+    sites.waitUntilReady();
+    sites.waitUntilStreaming("a-1");
+  }
+
+  /** Returns a running node of {@code site} that leads the partition, or null. */
+  private NodeCore findLeader(String site) {
+    return sites.configs.getNodeNames(site).stream()
+        .map(sites.hosts::get)
+        .filter(host -> !host.process.isCrashed() && !host.process.isPaused())
+        .map(host -> host.core)
+        .filter(
+            core -> core.findPartition(0) != null && core.findPartition(0).findLeaderView() != null)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private CrossSiteService getService(String site) {
+    return findLeader(site).getCrossSiteService();
+  }
+
+  private PartitionStore getStore(String site) {
+    return findLeader(site).findPartition(0).getReplica().getStore();
+  }
+
+  private CompletableFuture<String> submitBatch(String site, ForwardedCommands batch) {
+    getService(site).forwardBatch(0, batch);
+    return batch.outcome;
+  }
+
+  private String forwardCommands(String site, String... commands) {
+    return sites.awaitResult(submitBatch(site, new ForwardedCommands(commands)));
+  }
+
+  private WatchedKey watchKey(String name) {
+    var watched = new WatchedKey[1];
+    Key key = new Key(name.getBytes(ISO_8859_1));
+    sites.awaitResult(
+        sites.submitOperation(
+            "b-1", name, false, keyspace -> watched[0] = WatchedKey.readFrom(keyspace, key)));
+    return watched[0];
+  }
+
+  private String forwardTransaction(WatchedKey watched) {
+    var transaction = new Transaction(List.of(watched));
+    transaction.addStep(ForwardedCommands.parseCommand("INCR k"));
+    transaction.addStep(ForwardedCommands.parseCommand("INCRBY {k}other 2"));
+    return sites.awaitResult(submitBatch("b", new ForwardedCommands(transaction)));
+  }
+
+  private int countConfirmations(String node, Version position) {
+    return sites.awaitResult(
+        sites
+            .getCore(node)
+            .getCrossSiteService()
+            .awaitConfirmations(0, new ConfirmationQuery(position, 2, 500)));
+  }
+
+  /** Reads the leader's store without advancing the simulation. */
+  private String readStoredValue(String site, String key) {
+    return readValue(getStore(site), key);
+  }
+
+  private static String readValue(PartitionStore store, String key) {
+    byte[] record = store.getRecord(new Key(key.getBytes(ISO_8859_1)));
+    return record == null ? null : new String(record, 1, record.length - 1, ISO_8859_1);
+  }
+
+  private String createRandomText(int length) {
+    byte[] bytes = new byte[length / 4 * 3];
+    sites.simulator.getRandom().nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+
+  private Duration getElapsedTime(long startNanos) {
+    return Duration.ofNanos(sites.simulator.getNanoTime() - startNanos);
+  }
+}

@@ -1,0 +1,179 @@
+package io.headwater.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.headwater.config.ClientLimits;
+import io.headwater.forwarding.ConfirmationQuery;
+import io.headwater.forwarding.CrossSiteService;
+import io.headwater.forwarding.ForwardedBatch;
+import io.headwater.keyspace.Failure;
+import io.headwater.record.Version;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The client port of a sink that forwards writes, and {@code WAIT}. Key a is slot 15495. */
+class ForwardingTest {
+  private final TestServer server =
+      new TestServer(
+          new ClientLimits(
+              10,
+              1 << 20,
+              100,
+              4096,
+              64 << 20,
+              160 << 20,
+              Duration.ofMinutes(1),
+              Duration.ofMinutes(1),
+              true,
+              Duration.ofSeconds(5)));
+  private final ScriptedCrossSiteService source = server.crossSite;
+  private WireClient client;
+
+  @BeforeEach
+  void connectToSink() throws IOException {
+    server.setLeaders(true, _ -> 0);
+    client = server.connectClient();
+  }
+
+  @AfterEach
+  void closeServer() throws IOException {
+    server.close();
+  }
+
+  @Test
+  void forwardsWritesAndTheReadsBetweenThem() throws IOException {
+    client.sendCommands("GET a", "SET a 1", "GET a", "INCR a", "GET a");
+    ForwardedBatch batch = source.takeBatch();
+    assertThat(batch.getTasks().getTaskCount()).isEqualTo(3);
+    completeBatch(batch, 3, 0);
+    assertThat(client.readReplies(5))
+        .containsExactly("$-1", "+source", "+source", "+source", "$-1");
+  }
+
+  @Test
+  void forwardsTheNextBatchOfASlotOnlyAfterThePreviousOne() throws IOException {
+    client.sendCommands("INCR a");
+    ForwardedBatch first = source.takeBatch();
+    client.sendCommands("INCR a", "INCR b");
+    ForwardedBatch otherSlot = source.takeBatch();
+    assertThat(otherSlot.getTasks().getKeys()).singleElement().hasToString("b");
+    assertThat(source.batches).isEmpty();
+
+    first.onFailure(Failure.SOURCE_UNAVAILABLE);
+    assertThat(source.takeBatch().getTasks().getTaskCount()).isEqualTo(2);
+  }
+
+  @Test
+  void redirectsAWriteToTheLeaderOfTheSink() throws IOException {
+    server.setLeaders(true, _ -> 1);
+    assertThat(client.callCommands("READONLY", "SET a 1")).endsWith("-MOVED 15495 127.0.0.1:1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UNKNOWN_OUTCOME, ERR unknown outcome",
+    "UNANSWERED, ERR unknown outcome",
+    "UNREPLICATED, ERR unknown outcome",
+    "SOURCE_UNREACHABLE, TRYAGAIN The write did not take effect",
+    "DISK_FULL, ERR disk full"
+  })
+  void reportsAFinalFailureWithoutForwardingAgain(Failure failure, String expectedPrefix)
+      throws IOException {
+    client.sendCommands("INCR a");
+    source.takeBatch().onFailure(failure);
+    assertThat(client.readReply().text()).startsWith(expectedPrefix);
+    assertThat(source.batches).isEmpty();
+  }
+
+  @Test
+  void runsARefusedWriteLocallyOnceTheSiteIsTheSource() throws IOException {
+    client.sendCommands("INCR a");
+    ForwardedBatch batch = source.takeBatch();
+    server.setLeaders(false, _ -> 0);
+    batch.onFailure(Failure.SOURCE_UNAVAILABLE);
+    assertThat(client.readReplies(1)).containsExactly(":1");
+  }
+
+  @Test
+  void forwardsALocalWriteThatAFormerSourceHasRefused() throws IOException {
+    server.setLeaders(false, _ -> 0);
+    server.service.holding = true;
+    client.sendCommands("INCR a");
+    MemoryService.Submission write = server.service.takeSubmission();
+    server.setLeaders(true, _ -> 0);
+    write.operation().onFailure(Failure.READ_ONLY);
+    completeBatch(source.takeBatch(), 1, 0);
+    assertThat(client.readReplies(1)).containsExactly("+source");
+  }
+
+  @Test
+  void chargesALargeReplyBeforeItsWriteRuns() throws IOException {
+    client.sendCommands("GETDEL a");
+    completeBatch(source.takeBatch(), 0, 1 << 20);
+    ForwardedBatch repeated = source.takeBatch();
+    assertThat(repeated.getMaxReplyBytes()).isGreaterThanOrEqualTo(1 << 20);
+    assertThat(server.metrics.getMemoryBytes()).isGreaterThanOrEqualTo(1 << 20);
+
+    completeBatch(repeated, 0, CrossSiteService.MAX_FORWARDED_BYTES + 1);
+    assertThat(client.readReply().text())
+        .startsWith("ERR forwarded reply of 20971521 bytes exceeds");
+    await().until(() -> server.metrics.getMemoryBytes() == 0);
+  }
+
+  @Test
+  void waitCountsTheSinksThatHoldEveryWriteOfTheConnection() throws IOException {
+    server.setLeaders(false, _ -> 0);
+    source.sinkCounter = position -> (int) position.sequence();
+    client.callCommand("SET a 1");
+    source.position = new Version(1, 2);
+    assertThat(client.callCommands("SET b 1", "WAIT 1 0", "WAIT 2 50"))
+        .containsExactly("+OK", ":1", ":1");
+    assertThat(server.connectClient().callCommands("WAIT 2 0")).containsExactly(":2");
+
+    client.sendCommands("WAIT 2 0");
+    source.sinkCounter = _ -> 2;
+    assertThat(client.readReplies(1)).containsExactly(":2");
+  }
+
+  @Test
+  void waitReportsALostWriteOnceAlthoughALaterWriteIsConfirmed() throws IOException {
+    server.setLeaders(false, _ -> 0);
+    source.sinkCounter = position -> position.epoch() == 1 ? ConfirmationQuery.LOST : 2;
+    client.callCommand("SET a 1");
+    source.position = new Version(2, 1);
+    assertThat(client.callCommands("SET a 2", "WAIT 1 0", "WAIT 1 0"))
+        .containsExactly("+OK", "-" + WaitCommand.LOST_ERROR, ":2");
+  }
+
+  @Test
+  void waitWithoutATimeoutEndsWhenItsClientDisconnects() throws IOException {
+    server.setLeaders(false, _ -> 0);
+    client.callCommand("SET a 1");
+    client.sendCommands("WAIT 1 0");
+    client.close();
+    await().until(() -> server.metrics.getConnectionCount() == 0);
+  }
+
+  @Test
+  void waitRejectsInvalidArguments() throws IOException {
+    assertThat(client.callCommands("WAIT x 0", "WAIT 1 x", "WAIT 1 -1"))
+        .containsExactly(
+            "-ERR value is not an integer or out of range",
+            "-ERR timeout is not an integer or out of range",
+            "-ERR timeout is negative");
+  }
+
+  private static void completeBatch(
+      ForwardedBatch batch, int executedCount, int requiredReplyBytes) {
+    for (int index = 0; index < executedCount; index++) {
+      batch.getTasks().getReply(index).writeStatus("source");
+    }
+    batch.onSuccess(executedCount, requiredReplyBytes, new Version(1, 1));
+  }
+}

@@ -1,0 +1,58 @@
+package io.headwater.resp;
+
+import static org.awaitility.Awaitility.await;
+
+import io.headwater.command.Arguments;
+import io.headwater.command.Task;
+import io.headwater.forwarding.ConfirmationQuery;
+import io.headwater.forwarding.CrossSiteService;
+import io.headwater.forwarding.ForwardedBatch;
+import io.headwater.forwarding.SourceInfo;
+import io.headwater.record.Version;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+
+/** A {@link CrossSiteService} whose calls a test answers. */
+final class ScriptedCrossSiteService implements CrossSiteService {
+  final Queue<ForwardedBatch> batches = new ConcurrentLinkedQueue<>();
+  volatile Version position = new Version(1, 1);
+  volatile Function<Version, Integer> sinkCounter = _ -> 0;
+
+  @Override
+  public void acceptForwardedBatches(Function<Arguments, Task> taskFactory) {}
+
+  @Override
+  public void forwardBatch(int partition, ForwardedBatch batch) {
+    batches.add(batch);
+  }
+
+  @Override
+  public Version getPosition(int partition) {
+    return position;
+  }
+
+  @Override
+  public CompletableFuture<Integer> awaitConfirmations(int partition, ConfirmationQuery query) {
+    return CompletableFuture.completedFuture(sinkCounter.apply(query.position()));
+  }
+
+  @Override
+  public int getSinkCount() {
+    return 2;
+  }
+
+  @Override
+  public SourceInfo getSourceInfo() {
+    return new SourceInfo("site-b", 2, OptionalLong.of(250));
+  }
+
+  /** Waits for the next forwarded batch and removes it. */
+  ForwardedBatch takeBatch() {
+    return await().pollInterval(Duration.ofMillis(2)).until(batches::poll, Objects::nonNull);
+  }
+}
