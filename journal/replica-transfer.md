@@ -81,4 +81,4 @@ beside the last two runs.
 Extrapolated: 750 GB of records are about 280 GB of files at the game workload's compression. A disk that writes
 500 MB/s receives them in under 10 minutes, if at least five nodes send at the default limit.
 
-Backups do not use this mechanism; they still copy records.
+[Backups and restores](backup-files.md) use the same chunks.

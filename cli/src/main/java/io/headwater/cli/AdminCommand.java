@@ -6,23 +6,16 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.headwater.client.AdminClient;
 import io.headwater.client.Credentials;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.Callable;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Spec;
 
 /** What the commands that call the admin API share. */
-abstract class AdminCommand implements Callable<Integer> {
-  @Spec CommandSpec spec;
+abstract class AdminCommand extends ReportingCommand {
 
   @Option(
       names = "--admin",
@@ -38,9 +31,6 @@ abstract class AdminCommand implements Callable<Integer> {
       description =
           "A credentials file from 'init', for a site with TLS; or set HEADWATER_CREDENTIALS.")
   @Nullable Path credentialsFile;
-
-  @Option(names = "--json", description = "Print the result as one JSON object.")
-  boolean json;
 
   private final Map<String, AdminClient> clientsByAddress = new HashMap<>();
 
@@ -77,13 +67,5 @@ abstract class AdminCommand implements Callable<Integer> {
       }
       throw e;
     }
-  }
-
-  /** Prints {@code result} as JSON or through {@code formatter}, and returns the exit code 0. */
-  final int printResult(JsonNode result, Function<JsonNode, String> formatter) {
-    PrintWriter output = spec.commandLine().getOut();
-    output.println(json ? result.toString() : formatter.apply(result).stripTrailing());
-    output.flush();
-    return ExitCode.OK;
   }
 }

@@ -2,25 +2,44 @@ package io.headwater.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.headwater.cli.backup.BackupDirectory;
 import io.headwater.cli.backup.BackupLoader;
+import io.headwater.cli.backup.BackupVerifier;
+import io.headwater.cli.backup.Manifest;
 import io.headwater.cli.backup.ProgressReporter;
+import io.headwater.cli.backup.ReplicaCopier;
+import io.headwater.cli.backup.Transfer;
 import io.headwater.client.AdminClient;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
 
 @Command(name = "restore", description = "Loads a backup into an empty, running site.")
-final class RestoreCommand extends TransferCommand {
+final class RestoreCommand extends AdminCommand {
   enum SiteRole {
     SOURCE,
     SINK
   }
 
   private static final Duration POLL_PERIOD = Duration.ofMillis(200);
+
+  @Parameters(paramLabel = "DIRECTORY", description = BackupCommand.DIRECTORY_DESCRIPTION)
+  Path path;
+
+  @Option(
+      names = "--backup",
+      paramLabel = "N",
+      description = "Restore this backup instead of the newest.")
+  @Nullable Integer selectedNumber;
+
+  @Mixin TransferOptions options;
 
   @Option(
       names = "--as",
@@ -43,24 +62,33 @@ final class RestoreCommand extends TransferCommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     validateOptions();
-    var progress = new ProgressReporter(spec.commandLine().getErr());
+    Transfer transfer = options.createTransfer(spec);
     AdminClient client = createClient();
-    BackupLoader loader = BackupLoader.verifyBackup(createTransfer(progress), directory);
-    if (verifyOnly) {
-      return printResult(
-          describeBackup(loader.getManifest(), progress),
-          report -> formatBackup("Verified", report));
+    int number;
+    Manifest manifest;
+    ReplicaCopier.Totals totals;
+    try (var directory = BackupDirectory.openDirectory(path, BackupDirectory.Access.READ)) {
+      number = directory.selectNumber(selectedNumber);
+      manifest = directory.readManifest(number);
+      if (verifyOnly) {
+        new BackupVerifier(transfer, directory).verifyChecksums(manifest);
+        return printResult(
+            BackupReports.describeTransfer(number, manifest, transfer),
+            report -> BackupReports.formatTransfer("Verified", report));
+      }
+      totals =
+          new BackupLoader(client, transfer, directory, manifest)
+              .restoreSite(role == SiteRole.SOURCE, aboveEpoch);
     }
-    loader.restoreSite(client, role == SiteRole.SOURCE, aboveEpoch);
     if (role == SiteRole.SINK) {
       return printResult(
-          describeBackup(loader.getManifest(), progress),
+          BackupReports.describeCopy(number, manifest, transfer, totals),
           report ->
-              formatBackup("Restored", report)
+              BackupReports.formatTransfer("Restored", report)
                   + "Run `sink resume` at the source. This site serves reads once it has caught up.");
     }
-    JsonNode status = awaitWrites(client, progress);
-    ObjectNode result = describeBackup(loader.getManifest(), progress);
+    JsonNode status = awaitWrites(client, transfer.getProgress());
+    ObjectNode result = BackupReports.describeCopy(number, manifest, transfer, totals);
     result.set("epoch", status.path("epoch"));
     result.set("sinks", status.path("sinks"));
     return printResult(result, RestoreCommand::formatSource);
@@ -100,7 +128,7 @@ final class RestoreCommand extends TransferCommand {
   }
 
   private static String formatSource(JsonNode report) {
-    return formatBackup("Restored", report)
+    return BackupReports.formatTransfer("Restored", report)
         + "This site is the source in epoch %d.\n".formatted(report.path("epoch").asInt())
         + report
             .path("sinks")

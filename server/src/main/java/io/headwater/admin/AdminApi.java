@@ -1,6 +1,9 @@
 package io.headwater.admin;
 
+import io.headwater.backup.CopyRequest;
+import io.headwater.backup.CopyStep;
 import io.headwater.cluster.membership.MembershipOperations;
+import io.headwater.cluster.operations.CopyOperations;
 import io.headwater.cluster.operations.DataOperations;
 import io.headwater.cluster.operations.LostWriteOperations;
 import io.headwater.cluster.operations.SiteOperations;
@@ -69,6 +72,7 @@ final class AdminApi {
     addMembershipOperations(operations.getMembership());
     addLostWriteOperations(operations.getLostWrites());
     addDataOperations(operations.getDataOperations());
+    addCopyOperations(operations.getCopyOperations());
     addTypedOperation(
         "/v1/key/sites", DataOperations.KeyRequest.class, operations.getKeyLookup()::lookUpKey);
   }
@@ -238,23 +242,34 @@ final class AdminApi {
 
   private void addDataOperations(DataOperations operations) {
     addTypedOperation("/v1/key", DataOperations.KeyRequest.class, operations::getKeyVersion);
-    addTypedOperation("/v1/backup/open", DataOperations.OpenRequest.class, operations::openBackup);
-    addPost(
-        "/v1/backup/read",
-        body ->
-            operations
-                .readBackup(RequestOptions.decodeRequest(body, DataOperations.ReadRequest.class))
-                .thenApply(part -> AdminResponse.createBinary(part.encodeBody())));
+    addTypedOperation(
+        "/v1/restore/check", DataOperations.BeginRequest.class, operations::checkRestore);
     addTypedOperation(
         "/v1/restore/begin", DataOperations.BeginRequest.class, operations::beginRestore);
+    addTypedOperation(
+        "/v1/restore/install", DataOperations.InstallRequest.class, operations::installRestore);
     addPost(
         "/v1/restore/load",
         body ->
             operations
-                .loadRestore(DataOperations.LoadRequest.decodeBody(body))
+                .loadRestore(
+                    RequestOptions.decodeBinaryRequest(
+                        body, DataOperations.LoadRequest::decodeBody))
                 .thenApply(AdminResponse::createJson));
     addTypedOperation(
         "/v1/restore/finish", DataOperations.FinishRequest.class, operations::finishRestore);
+  }
+
+  private void addCopyOperations(CopyOperations operations) {
+    addOperation("/v1/backup/replicas", List.of(), _ -> operations.locateReplicas());
+    addTypedOperation("/v1/backup/open", CopyRequest.class, operations::openBackup);
+    addTypedOperation("/v1/restore/open", CopyRequest.class, operations::openRestore);
+    addPost(
+        "/v1/backup/step",
+        body ->
+            operations
+                .runStep(RequestOptions.decodeBinaryRequest(body, CopyStep::decodeBody))
+                .thenApply(result -> AdminResponse.createBinary(result.encodeBody())));
   }
 
   private void addPost(String path, Function<byte[], CompletableFuture<AdminResponse>> handler) {

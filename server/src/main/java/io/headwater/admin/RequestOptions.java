@@ -12,6 +12,7 @@ import io.headwater.replication.state.WriteSelection;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,14 @@ final class RequestOptions {
       }
       return request;
     } catch (IOException e) {
+      throw createError("the request body is invalid: " + e.getMessage());
+    }
+  }
+
+  static <T> T decodeBinaryRequest(byte[] body, Function<byte[], T> decoder) {
+    try {
+      return decoder.apply(body);
+    } catch (MalformedDataException e) {
       throw createError("the request body is invalid: " + e.getMessage());
     }
   }

@@ -22,6 +22,7 @@ import io.headwater.cluster.model.Placement;
 import io.headwater.cluster.model.SiteEntry;
 import io.headwater.cluster.model.SiteLayout;
 import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.operations.CopyOperations;
 import io.headwater.cluster.operations.DataOperations;
 import io.headwater.cluster.operations.DrainMessages;
 import io.headwater.cluster.operations.EpochArbiter;
@@ -183,6 +184,8 @@ public final class ControlPlane {
         new DataOperations(
             context, metadata, metadataClient, calls, directory, procedures::getControl);
     dataOperations.registerHandlers(server);
+    var copyOperations = new CopyOperations(context, metadata, calls, directory, node);
+    copyOperations.registerHandlers(server);
     ForwardedScans.registerHandler(server, node.getKeyValueService());
     operations =
         new SiteOperations(
@@ -194,7 +197,8 @@ public final class ControlPlane {
             new RemoteKeyCounts(remoteCalls, collector),
             new KeyLookup(context, metadata, dataOperations, remoteCalls),
             new MembershipOperations(context, metadata, metadataClient, directory),
-            dataOperations);
+            dataOperations,
+            copyOperations);
   }
 
   /** Starts the stored replicas, announces this node and answers other nodes. */

@@ -284,7 +284,8 @@ final class ConfigParser {
             "log_retention_max_bytes",
             "scrub_interval",
             "background_min_bytes_per_second",
-            "background_max_bytes_per_second");
+            "background_max_bytes_per_second",
+            "backup_directory");
     return new NodeConfig.Storage(
         table.getSize("min_free_bytes", DEFAULT_MIN_FREE_BYTES, 0),
         table.getSize("log_retention_max_bytes", DEFAULT_LOG_RETENTION_MAX_BYTES, 0),
@@ -292,6 +293,9 @@ final class ConfigParser {
         table.getSize(
             "background_min_bytes_per_second", DEFAULT_BACKGROUND_MIN_BYTES_PER_SECOND, 64 << 10),
         table.getSize(
-            "background_max_bytes_per_second", DEFAULT_BACKGROUND_BYTES_PER_SECOND, 64 << 10));
+            "background_max_bytes_per_second", DEFAULT_BACKGROUND_BYTES_PER_SECOND, 64 << 10),
+        table.hasKey("backup_directory")
+            ? table.getPath("backup_directory", "a directory path")
+            : null);
   }
 }

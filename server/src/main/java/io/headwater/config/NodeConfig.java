@@ -109,13 +109,18 @@ public record NodeConfig(
   /** One {@code [[replication.sites]]} table. */
   public record RemoteSite(String name, List<Address> linkAddresses) {}
 
-  /** The {@code [storage]} table. */
+  /**
+   * The {@code [storage]} table.
+   *
+   * @param backupDirectory the only directory in which the node reads and writes backups, or null
+   */
   public record Storage(
       long minFreeBytes,
       long logRetentionMaxBytes,
       Duration scrubInterval,
       long backgroundMinBytesPerSecond,
-      long backgroundMaxBytesPerSecond) {}
+      long backgroundMaxBytesPerSecond,
+      @Nullable Path backupDirectory) {}
 
   /**
    * Reads {@code file}. A relative {@code node.data_directory} is resolved against its directory.

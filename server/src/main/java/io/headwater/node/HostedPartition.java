@@ -19,6 +19,11 @@ record HostedPartition(ReplicatedPartition partition, NodeForwarder forwarder)
   }
 
   @Override
+  public Replica getReplica() {
+    return partition.getReplica();
+  }
+
+  @Override
   public RaftGroup getRaftGroup() {
     return partition.getReplica().getRaftGroup();
   }

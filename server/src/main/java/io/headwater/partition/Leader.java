@@ -52,6 +52,7 @@ public final class Leader {
   private UnappliedChanges.PendingEntry pendingEntry = new UnappliedChanges.PendingEntry();
   private boolean queued;
   private long entryBytes;
+  private long restoredCopyId;
 
   Leader(Replica replica, long term) {
     this.replica = replica;
@@ -163,6 +164,14 @@ public final class Leader {
     entryBytes += firstKey.length + endKey.length;
   }
 
+  /**
+   * Makes each replica replace its records with the copy {@code copyId} of its store's restore
+   * area. A replica that lacks it requests a snapshot. The entry may change no key or row.
+   */
+  public void installRestoredCopy(long copyId) {
+    restoredCopyId = copyId;
+  }
+
   /** Returns whether a proposed entry that is not applied yet changes the row {@code key}. */
   public boolean hasUnappliedRow(Table table, byte[] key) {
     return proposals.stream()
@@ -204,7 +213,14 @@ public final class Leader {
               state.queueEndOffset() + ChangeQueue.computeRowBytes(encodedChanges));
     }
     LogEntry entry =
-        new LogEntry(state, replicationState, rows, queued, encodedChanges, replacedMetadata);
+        new LogEntry(
+            state,
+            replicationState,
+            rows,
+            queued,
+            encodedChanges,
+            replacedMetadata,
+            restoredCopyId);
     UnappliedChanges.PendingEntry proposed = pendingEntry;
     proposed.role = state.role();
     pendingEntry = new UnappliedChanges.PendingEntry();
@@ -217,6 +233,7 @@ public final class Leader {
     replicationState = null;
     queued = false;
     entryBytes = 0;
+    restoredCopyId = 0;
     loadedStates.clear();
   }
 

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param changes see {@link Change#encodeChanges}
  * @param replacedMetadata for each change without a delta, what its key held before, so that a
  *     follower applies it without a read.
+ * @param restoredCopyId see {@link Leader#installRestoredCopy}; 0, which is not encoded, in other
+ *     entries
  */
 record LogEntry(
     PartitionState state,
@@ -25,10 +27,14 @@ record LogEntry(
     List<RowChange> rows,
     boolean queued,
     byte[] changes,
-    List<Optional<KeyMetadata>> replacedMetadata) {
+    List<Optional<KeyMetadata>> replacedMetadata,
+    long restoredCopyId) {
   private static final int FORMAT_VERSION = 3;
 
-  /** Version 3 only adds flags, so every entry of version 2 is one of version 3. */
+  /**
+   * Version 3 only adds flags and an optional component, so every entry of version 2 is one of
+   * version 3.
+   */
   private static final int OLDEST_READ_VERSION = 2;
 
   /**
@@ -78,7 +84,8 @@ record LogEntry(
         reader.readList(RowChange::readFrom),
         reader.readBoolean(),
         reader.readSizedBytes(),
-        reader.readList(input -> Optional.ofNullable(input.readNullable(KeyMetadata::readFrom))));
+        reader.readList(input -> Optional.ofNullable(input.readNullable(KeyMetadata::readFrom))),
+        reader.getRemaining() > 0 ? reader.readLong() : 0);
   }
 
   byte[] encodeEntry() {
@@ -89,6 +96,9 @@ record LogEntry(
     writer.writeList(
         replacedMetadata,
         (metadata, output) -> output.writeNullable(metadata.orElse(null), KeyMetadata::writeTo));
+    if (restoredCopyId != 0) {
+      writer.writeLong(restoredCopyId);
+    }
     return writer.toByteArray();
   }
 

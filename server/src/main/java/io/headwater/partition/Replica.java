@@ -108,6 +108,7 @@ public final class Replica {
                       deleted = true;
                       readBarrier.failAllWaiters();
                       store.clear();
+                      store.getRestoreArea().deleteCopies();
                       onDeleted.run();
                     }));
   }
@@ -119,6 +120,9 @@ public final class Replica {
           readBarrier.failExpiredWaiters();
           if (!deleted) {
             replaceDamagedStore();
+            if (hasHeldData()) {
+              store.getRestoreArea().deleteCopies();
+            }
             scheduleMaintenance();
           }
         });
@@ -178,6 +182,11 @@ public final class Replica {
         && stateFormat.hasData(current.replicationState());
   }
 
+  /** Returns whether the applied state rules out a restore. Thread-safe. */
+  public boolean hasHeldData() {
+    return header.state().position().sequence() != 0;
+  }
+
   /** Thread-safe. */
   public RaftGroup getRaftGroup() {
     return group.join();
@@ -215,6 +224,10 @@ public final class Replica {
 
   public RetainedSnapshot getRetainedSnapshot() {
     return retainedSnapshot;
+  }
+
+  boolean isValid() {
+    return valid;
   }
 
   RemovedKeys getRemovedKeys() {
@@ -285,7 +298,8 @@ public final class Replica {
     List<Leader.Proposal> proposals = new ArrayList<>();
     StoreHeader next = header;
     long batchBytes = 0;
-    while (entries.hasNext() && batchBytes < MAX_BATCH_BYTES) {
+    long restoredCopyId = 0;
+    while (entries.hasNext() && batchBytes < MAX_BATCH_BYTES && restoredCopyId == 0) {
       StateMachine.Entry raftEntry = entries.next();
       if (raftEntry.payload().length == 0) {
         next = new StoreHeader(raftEntry.position(), next.state(), next.replicationState());
@@ -310,6 +324,7 @@ public final class Replica {
         batchBytes += addMutations(resolver.resolveChanges(entry), batch);
       }
       batchBytes += raftEntry.payload().length;
+      restoredCopyId = entry.restoredCopyId();
       entry.rows().forEach(row -> row.addToBatch(batch));
       queue.applyEntry(next.state(), entry, batch, current != null);
       if (entry.state().role() != next.state().role()) {
@@ -321,7 +336,11 @@ public final class Replica {
               entry.state(),
               Objects.requireNonNullElse(entry.replicationState(), next.replicationState()));
     }
-    batch.commit(next.encodeHeader());
+    if (restoredCopyId == 0) {
+      batch.commit(next.encodeHeader());
+    } else {
+      store.installRestoredCopy(restoredCopyId, next.encodeHeader());
+    }
     publishHeader(next);
     retainedSnapshot.updateSnapshot(next.state());
     if (current != null) {
@@ -388,7 +407,7 @@ public final class Replica {
     }
 
     @Override
-    public CompletableFuture<SnapshotReader> openSnapshot() {
+    public CompletableFuture<StoreSnapshotReader> openSnapshot() {
       return StoreSnapshotReader.openReader(store, Replica.this::reportDamage);
     }
 

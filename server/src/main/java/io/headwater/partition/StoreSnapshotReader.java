@@ -3,16 +3,17 @@ package io.headwater.partition;
 import io.headwater.raft.LogPosition;
 import io.headwater.raft.StateMachine;
 import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.Export;
 import io.headwater.storage.Exporter;
 import io.headwater.storage.PartitionStore;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Streams a store to another replica, and reports damage that it finds on the way. */
-record StoreSnapshotReader(LogPosition position, Exporter exporter, Consumer<String> damageListener)
-    implements StateMachine.SnapshotReader {
-  static CompletableFuture<StateMachine.SnapshotReader> openReader(
+/** Streams a store to another replica or a backup, and reports damage that it finds on the way. */
+record StoreSnapshotReader(Export export, Consumer<String> damageListener)
+    implements StateMachine.SnapshotReader, Exporter {
+  static CompletableFuture<StoreSnapshotReader> openReader(
       PartitionStore store, Consumer<String> damageListener) {
     return store
         .openExport()
@@ -22,28 +23,23 @@ record StoreSnapshotReader(LogPosition position, Exporter exporter, Consumer<Str
                 damageListener.accept(String.valueOf(damage.getMessage()));
               }
             })
-        .thenApply(
-            export ->
-                new StoreSnapshotReader(
-                    StoreHeader.decodeHeader(export.header()).applied(),
-                    export.exporter(),
-                    damageListener));
+        .thenApply(export -> new StoreSnapshotReader(export, damageListener));
   }
 
   @Override
   public void resumeFrom(byte[] resumeToken) {
-    exporter.resumeFrom(resumeToken);
+    export.exporter().resumeFrom(resumeToken);
   }
 
   @Override
   public LogPosition getPosition() {
-    return position;
+    return StoreHeader.decodeHeader(export.header()).applied();
   }
 
   @Override
   public byte @Nullable [] readChunk() {
     try {
-      return exporter.readChunk();
+      return export.exporter().readChunk();
     } catch (DamagedDataException damage) {
       damageListener.accept(String.valueOf(damage.getMessage()));
       throw damage;
@@ -52,6 +48,6 @@ record StoreSnapshotReader(LogPosition position, Exporter exporter, Consumer<Str
 
   @Override
   public void close() {
-    exporter.close();
+    export.exporter().close();
   }
 }

@@ -52,7 +52,7 @@ public interface StateMachine {
   void flushState(Consumer<LogPosition> callback);
 
   /** Completes, on any thread, with a snapshot at or after the last applied entry. */
-  CompletableFuture<SnapshotReader> openSnapshot();
+  CompletableFuture<? extends SnapshotReader> openSnapshot();
 
   /**
    * Gives up the state. Until {@link #finishInstall}, the state is invalid, and a restart finds it

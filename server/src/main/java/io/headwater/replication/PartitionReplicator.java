@@ -206,6 +206,10 @@ final class PartitionReplicator implements LeaderListener {
         }
         context.commitState(() -> result.complete(false));
       }
+      case RestoreStep.Install install -> {
+        restore.installFiles(install);
+        context.leader().commitEntry(() -> result.complete(false));
+      }
       case RestoreStep.Load part -> {
         if (restore.loadPart(part)) {
           context.leader().commitEntry(() -> result.complete(false));

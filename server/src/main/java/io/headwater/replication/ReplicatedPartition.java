@@ -5,7 +5,6 @@ import io.headwater.partition.Replica;
 import io.headwater.partition.ReplicaContext;
 import io.headwater.raft.Membership;
 import io.headwater.record.Key;
-import io.headwater.replication.backup.BackupReader;
 import io.headwater.replication.backup.RestoreStep;
 import io.headwater.replication.fullsync.FullsyncResult;
 import io.headwater.replication.fullsync.VerifyResult;
@@ -171,12 +170,6 @@ public final class ReplicatedPartition implements ReplicationControl {
   @Override
   public CompletableFuture<Boolean> createPartition(long epoch) {
     return submitRequest((leading, result) -> leading.createPartition(epoch, result));
-  }
-
-  @Override
-  public CompletableFuture<BackupReader> openBackup() {
-    return submitRequest(
-        (leading, result) -> BackupReader.openReader(leading.getContext(), result));
   }
 
   @Override

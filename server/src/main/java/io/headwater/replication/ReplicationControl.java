@@ -1,6 +1,5 @@
 package io.headwater.replication;
 
-import io.headwater.replication.backup.BackupReader;
 import io.headwater.replication.backup.RestoreStep;
 import io.headwater.replication.fullsync.FullsyncResult;
 import io.headwater.replication.fullsync.VerifyResult;
@@ -66,9 +65,6 @@ public interface ReplicationControl {
 
   /** Compares the hash trees after this call, repairs all differences, and completes then. */
   CompletableFuture<FullsyncResult> runFullsync(String sink);
-
-  /** Opens a snapshot for a backup. The caller must close it. */
-  CompletableFuture<BackupReader> openBackup();
 
   /** Runs {@code step}, and returns whether this partition has finished that restore. */
   CompletableFuture<Boolean> runRestoreStep(RestoreStep step);

@@ -2,10 +2,10 @@ package io.headwater.storage;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.hashtree.TreeSummary;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
-import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
 import io.headwater.storage.DifferenceFormat.ChunkType;
 import io.headwater.storage.RowKeys.Section;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DifferenceExporter implements DatabaseExporter {
   /** What the STATE family of the copy holds. */
-  record CopyState(byte[] header, QueueRange queueRange, RecordHash rootHash) {}
+  record CopyState(byte[] header, QueueRange queueRange, TreeSummary tree) {}
 
   private record ChangedKey(Key key, MetadataRow row) {}
 
@@ -147,7 +147,7 @@ final class DifferenceExporter implements DatabaseExporter {
     finished = true;
     CopyState state = stateReader.apply(view);
     ByteWriter chunk = new ByteWriter().writeEnum(ChunkType.END).writeSizedBytes(state.header);
-    state.rootHash.writeTo(chunk);
+    state.tree.hash().writeTo(chunk);
     return chunk;
   }
 

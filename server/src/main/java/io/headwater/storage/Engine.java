@@ -2,6 +2,7 @@ package io.headwater.storage;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +36,8 @@ public interface Engine extends EngineView {
   /** Deletes all rows and files, durably. Open snapshots and cursors keep their contents. */
   void clear();
 
-  /** Starts a copy of the durable rows, from which {@code headerReader} reads its header. */
-  Export openExport(Function<EngineView, byte[]> headerReader);
+  /** Starts a copy of the durable rows, which {@code describer} may read before it returns. */
+  Export openExport(BiFunction<EngineView, DatabaseExporter, Export> describer);
 
   /** See {@link PartitionStore#beginImport}. One thread calls this and the next two methods. */
   byte[] beginImport();
@@ -45,6 +46,14 @@ public interface Engine extends EngineView {
 
   /** Makes the imported rows current and durable. */
   void finishImport();
+
+  RestoreArea getRestoreArea();
+
+  /**
+   * Replaces all rows, atomically and durably, with those of a copy in the {@link RestoreArea}
+   * after the mutations that {@code editor} returns for it. Waits while the disk fails.
+   */
+  void installRestoredCopy(long copyId, Function<EngineView, List<Mutation>> editor);
 
   /** Runs {@code callback}, on any thread, once all earlier writes are durable. Does not block. */
   void flush(Runnable callback);

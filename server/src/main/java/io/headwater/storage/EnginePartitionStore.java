@@ -22,15 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A partition in a {@link WriteBuffer} and an {@link Engine}. A commit changes the buffer and the
  * hash tree under this object's lock, so a snapshot opened under the lock agrees with the tree.
- * Point reads do not take that lock. Every checkpoint overwrites the state row:
- *
- * <pre>
- * see QueueRange        the queue's range
- * nullable sized bytes  header; absent while the partition is incomplete
- * varint                tombstone bytes
- * see HashTreeLog       the number of log rows and the latest leaves
- * 4 bytes               checksum
- * </pre>
+ * Point reads do not take that lock. Every checkpoint overwrites the {@link StateRow}.
  */
 final class EnginePartitionStore extends AbstractPartitionView implements PartitionStore {
   /** A snapshot with the hash tree leaves that some range had in it. */
@@ -197,13 +189,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   public CompletableFuture<Export> openExport() {
     var flushed = new CompletableFuture<Boolean>();
     CompletableFuture<Export> export =
-        flushed
-            .thenApply(_ -> engine.openExport(view -> readCopyState(view).header()))
-            .thenApply(
-                files ->
-                    new Export(
-                        files.header(),
-                        new DifferenceExporter(files.exporter(), rowKeys, this::readCopyState)));
+        flushed.thenApply(_ -> engine.openExport(this::describeExport));
     flush(() -> flushed.complete(true));
     return export;
   }
@@ -253,6 +239,28 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   }
 
   @Override
+  public RestoreArea getRestoreArea() {
+    return engine.getRestoreArea();
+  }
+
+  @Override
+  public Importer openRestoreImporter(long copyId) {
+    return getRestoreArea().openImporter(copyId, this::readCopyState);
+  }
+
+  @Override
+  public void installRestoredCopy(long copyId, byte[] header) {
+    if (!getRestoreArea().containsCopy(copyId)) {
+      throw new DamagedDataException("it lacks the restored files of copyId=" + copyId);
+    }
+    replaceContents(
+        () -> {
+          engine.installRestoredCopy(copyId, copy -> createInstallMutations(copy, header));
+          decodeState(readStateRow(engine));
+        });
+  }
+
+  @Override
   QueueRange getQueueRange() {
     return buffer.getQueueRange();
   }
@@ -287,30 +295,52 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
   private DifferenceExporter.CopyState readCopyState(EngineView view) {
     ByteReader stateRow = readStateRow(view);
-    QueueRange queueRange = QueueRange.readFrom(stateRow);
-    byte[] header = Objects.requireNonNull(stateRow.readNullable(ByteReader::readSizedBytes));
-    stateRow.readVarint();
+    StateRow state = StateRow.readFrom(stateRow);
     var copyTree = new HashTree();
     new HashTreeLog(copyTree, rowKeys).loadTree(view, stateRow);
     return new DifferenceExporter.CopyState(
-        header, queueRange, copyTree.summarizeLeaves(LeafRange.ALL).hash());
+        Objects.requireNonNull(state.header()),
+        state.queueRange(),
+        copyTree.summarizeLeaves(LeafRange.ALL));
+  }
+
+  private Export describeExport(EngineView copy, DatabaseExporter files) {
+    DifferenceExporter.CopyState state = readCopyState(copy);
+    return new Export(
+        state.header(), state.tree(), new DifferenceExporter(files, rowKeys, this::readCopyState));
+  }
+
+  private List<Mutation> createInstallMutations(EngineView copy, byte[] header) {
+    List<Mutation> mutations = new ArrayList<>();
+    for (Table table : Table.values()) {
+      Section section = Section.getSection(table);
+      mutations.add(
+          new Mutation.DeleteRange(
+              getFamily(table), rowKeys.getSectionStart(section), rowKeys.getSectionEnd(section)));
+    }
+    ByteReader copiedRow = readStateRow(copy);
+    long copiedTombstoneBytes = StateRow.readFrom(copiedRow).tombstoneBytes();
+    ByteWriter stateRow =
+        new StateRow(QueueRange.createEmptyRange(rowKeys), header, copiedTombstoneBytes)
+            .beginEncoding()
+            .writeBytes(copiedRow.readBytes(copiedRow.getRemaining()));
+    mutations.add(RowChecksums.createPut(Family.STATE, stateKey, stateRow));
+    return mutations;
   }
 
   private synchronized void decodeState(ByteReader stateRow) {
-    QueueRange queueRange = QueueRange.readFrom(stateRow);
-    byte[] header = stateRow.readNullable(ByteReader::readSizedBytes);
-    tombstoneBytes = stateRow.readVarint();
+    StateRow state = StateRow.readFrom(stateRow);
+    tombstoneBytes = state.tombstoneBytes();
     treeLog.loadTree(engine, stateRow);
     keyCount = tree.summarizeLeaves(LeafRange.ALL).keyCount();
-    buffer.publishBatch(header, queueRange);
+    buffer.publishBatch(state.header(), state.queueRange());
   }
 
   private List<Mutation> encodeState() {
     List<Mutation> mutations = new ArrayList<>();
-    ByteWriter stateRow = new ByteWriter(512);
-    getQueueRange().writeTo(stateRow);
-    treeLog.writeChanges(
-        mutations, stateRow.writeNullableBytes(getHeader()).writeVarint(tombstoneBytes));
+    ByteWriter stateRow =
+        new StateRow(getQueueRange(), getHeader(), tombstoneBytes).beginEncoding();
+    treeLog.writeChanges(mutations, stateRow);
     mutations.add(RowChecksums.createPut(Family.STATE, stateKey, stateRow));
     return mutations;
   }

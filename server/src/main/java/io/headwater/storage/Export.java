@@ -1,8 +1,11 @@
 package io.headwater.storage;
 
+import io.headwater.hashtree.TreeSummary;
+
 /**
  * A started copy of a partition. The caller closes {@code exporter}.
  *
  * @param header that of the last batch in the copy
+ * @param tree the totals of all leaves of the copy
  */
-public record Export(byte[] header, DatabaseExporter exporter) {}
+public record Export(byte[] header, TreeSummary tree, DatabaseExporter exporter) {}

@@ -90,4 +90,21 @@ public interface PartitionStore extends PartitionView {
    * @throws java.io.UncheckedIOException if the disk fails
    */
   void finishImport();
+
+  /** Thread-safe. */
+  RestoreArea getRestoreArea();
+
+  /**
+   * Calls {@link RestoreArea#openImporter} for a copy that must be one of this partition.
+   * Thread-safe; may block.
+   */
+  Importer openRestoreImporter(long copyId);
+
+  /**
+   * Replaces everything with the records and tombstones of a copy in the {@link RestoreArea}, empty
+   * tables and {@code header}. The change is atomic and durable, and the copy remains.
+   *
+   * @throws DamagedDataException if the copy is missing or damaged
+   */
+  void installRestoredCopy(long copyId, byte[] header);
 }

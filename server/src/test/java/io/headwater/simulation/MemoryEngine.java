@@ -1,12 +1,14 @@
 package io.headwater.simulation;
 
 import io.headwater.record.Key;
+import io.headwater.storage.DatabaseExporter;
 import io.headwater.storage.Engine;
 import io.headwater.storage.EngineView;
 import io.headwater.storage.Export;
 import io.headwater.storage.Family;
 import io.headwater.storage.Mutation;
 import io.headwater.storage.PersistentMap;
+import io.headwater.storage.RestoreArea;
 import io.headwater.storage.RowKeys;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -16,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -82,6 +85,7 @@ public final class MemoryEngine implements Engine {
   private final SplittableRandom random;
   private final Executor flushExecutor;
   private final LongAdder recordReadCount = new LongAdder();
+  private final MemoryRestoreArea restoreArea = new MemoryRestoreArea();
   private volatile Image current;
   private Image durable;
   private Image imported;
@@ -228,10 +232,10 @@ public final class MemoryEngine implements Engine {
   }
 
   @Override
-  public Export openExport(Function<EngineView, byte[]> headerReader) {
+  public Export openExport(BiFunction<EngineView, DatabaseExporter, Export> describer) {
     Image image = getDurableImage();
     var copy = new MemoryEngine(image, 0, flushExecutor);
-    return new Export(headerReader.apply(copy), new MemoryExporter(copy, image.damagedValues));
+    return describer.apply(copy, new MemoryExporter(copy, image.damagedValues));
   }
 
   @Override
@@ -251,6 +255,19 @@ public final class MemoryEngine implements Engine {
   public synchronized void finishImport() {
     current = imported;
     durable = imported;
+  }
+
+  @Override
+  public RestoreArea getRestoreArea() {
+    return restoreArea;
+  }
+
+  @Override
+  public synchronized void installRestoredCopy(
+      long copyId, Function<EngineView, List<Mutation>> editor) {
+    MemoryEngine copy = restoreArea.getCopy(copyId);
+    current = copy.current.applyMutations(editor.apply(copy));
+    durable = current;
   }
 
   synchronized void makeDurable() {

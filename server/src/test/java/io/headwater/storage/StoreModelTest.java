@@ -7,6 +7,7 @@ import io.headwater.binary.ByteWriter;
 import io.headwater.delta.Deltas;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
+import io.headwater.record.LeafRange;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
 import io.headwater.simulation.MemoryEngineProvider;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -99,6 +101,8 @@ class StoreModelTest {
           histories.get(index).retainAll(List.of(models[index]));
         } else if (choice < 22) {
           copyPartition(index);
+        } else if (choice < 26) {
+          restorePartition(index);
         } else if (choice < 50) {
           snapshotModel.verifyView(snapshot, KEYS, random);
           snapshot.close();
@@ -143,6 +147,26 @@ class StoreModelTest {
   private void recordModel(int index, PartitionModel model) {
     models[index] = model;
     histories.get(index).add(model);
+  }
+
+  /** Like {@link #copyPartition}, through the restore area. */
+  private void restorePartition(int index) {
+    PartitionModel restored = models[index].copyModel();
+    if (restored.header == null) {
+      return;
+    }
+    long copyId = ++sequence;
+    Export export = stores[index].openExport().join();
+    assertThat(export.tree()).isEqualTo(stores[index].summarizeLeaves(LeafRange.ALL));
+    Importer importer = stores[index].openRestoreImporter(copyId);
+    TestStores.readChunks(export, importer.createResumeToken()).forEach(importer::writeChunk);
+    importer.finishImport();
+    commitBatch(index);
+    restored.tables.values().forEach(Map::clear);
+    restored.header = new ByteWriter().writeLong(++sequence).toByteArray();
+    stores[index].installRestoredCopy(copyId, restored.header);
+    histories.get(index).clear();
+    recordModel(index, restored);
   }
 
   /** Exports the partition, changes it, and replaces it with the export. */

@@ -19,9 +19,14 @@ public final class ProgressReporter {
   public synchronized void reportProgress(Supplier<String> line) {
     if (System.nanoTime() - lastReportNanos >= PERIOD_NANOS) {
       lastReportNanos = System.nanoTime();
-      output.println(line.get());
-      output.flush();
+      printLine(line.get());
     }
+  }
+
+  /** Prints {@code line} however recent the last one is. */
+  synchronized void printLine(String line) {
+    output.println(line);
+    output.flush();
   }
 
   public double getElapsedSeconds() {

@@ -6,10 +6,16 @@ import static io.headwater.cli.system.TestDeployment.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.headwater.cli.backup.Manifest;
+import io.headwater.client.AdminClient;
+import io.headwater.cluster.model.Json;
+import io.headwater.cluster.operations.DataOperations;
 import io.headwater.local.LocalNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -22,18 +28,23 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups of real sites, restored as a source and as a sink. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class BackupTest {
   private static final String SINK = "site-b";
   private static final String PARTITIONS = "--set=cluster.partition_count=4";
+  private static final long LARGE_FILE_BYTES = 300_000;
 
   @RegisterExtension final TestDeployment deployment = new TestDeployment();
+  @RegisterExtension final TestDeployment otherDeployment = new TestDeployment();
 
-  @Test
-  void backupUnderLoadRestoresToEqualDataAfterAnInterruption() throws Exception {
-    deployment.start(1, 3, PARTITIONS);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupUnderLoadRestoresToEqualDataAfterAnInterruption(boolean shared) throws Exception {
+    startSites(1, 3, shared);
     SiteClient client = deployment.getClient(SOURCE);
     var data = new ExpectedData(client);
     data.writeKeys(createKeys("key", 5000), 1000);
@@ -67,36 +78,46 @@ class BackupTest {
     assertThat(backup.required("duration_seconds").asDouble())
         .as("8 MB at 4 MiB/s")
         .isGreaterThan(1.5);
+    assertThat(backup.required("relayed_bytes").asLong())
+        .isEqualTo(shared ? 0 : getCopiedBytes(backup));
     int savedCount = backup.required("key_count").asInt() - expected.size();
     assertThat(savedCount).isBetween(countBeforeBackup, writtenCount.get());
     expected.putAll(client.readValues(createKeys("{large}", savedCount)));
     runTransfer(SOURCE, "restore", "--as=source", "--yes").assertError(1, "has held data");
 
     recreateSites(SOURCE);
-    String adminAddress = getAdminAddress(SOURCE);
-    var interrupted =
-        CompletableFuture.supplyAsync(
-            () ->
-                CommandResult.runCommand(
-                    List.of(
-                        "restore",
-                        getBackupDirectory().toString(),
-                        "--as=source",
-                        "--yes",
-                        "--max-rate=256KiB",
-                        "--admin",
-                        adminAddress)),
-            Thread::startVirtualThread);
-    awaitCondition()
-        .until(() -> deployment.getSiteStatus(SOURCE).required("key_count").asLong() > 0);
+    var interrupted = startSlowTransfer("restore", "--as=source", "--yes");
+    awaitFiles(
+        deployment.getLocalDeployment().getDirectory(),
+        ".*/restore-import/\\p{XDigit}{16}",
+        LARGE_FILE_BYTES,
+        true);
     deployment.runOnSite("kill", SOURCE);
     interrupted.join().assertError(1, "repeating this command");
     deployment.runOnSite("start", SOURCE);
     awaitLeaders(SOURCE);
+    // The state after an interruption between the copy and the last step.
+    Manifest manifest =
+        Json.decodeValue(
+            Files.readAllBytes(getBackupDirectory().resolve("backups/1/manifest.json")),
+            Manifest.class);
+    new AdminClient(getAdminAddress(SOURCE))
+        .postJson(
+            "/v1/restore/begin",
+            Json.MAPPER.valueToTree(
+                new DataOperations.BeginRequest(
+                    manifest.backupId(), 4, true, manifest.getEpoch(), 0)));
     runTransfer(SOURCE, "restore", "--as=sink").assertError(1, "unfinished restore");
     JsonNode restore = runTransfer(SOURCE, "restore", "--as=source", "--yes").parseJson();
 
     assertThat(restore.required("epoch").asInt()).isGreaterThan(1);
+    assertThat(getCopiedBytes(restore))
+        .isLessThan(3 * backup.required("bytes").asLong() - LARGE_FILE_BYTES / 2);
+    assertThat(restore.required("relayed_bytes").asLong())
+        .isEqualTo(shared ? 0 : getCopiedBytes(restore));
+    deployment.runOnSite("kill", SOURCE);
+    deployment.runOnSite("start", SOURCE);
+    awaitLeaders(SOURCE);
     deployment.runLocal("node", "kill", "site-a-1");
     awaitLeaders(SOURCE);
     deployment.runLocal("node", "start", "site-a-1");
@@ -105,6 +126,7 @@ class BackupTest {
         .isEqualTo(4_000_000_000_000L);
     data.writeKeys(createKeys("later", 50), 10);
     runTransfer(SOURCE, "restore", "--as=source", "--yes").assertError(1, "already been restored");
+    awaitFiles(deployment.getLocalDeployment().getDirectory(), ".*/restore-.*", 0, false);
   }
 
   @Test
@@ -175,21 +197,109 @@ class BackupTest {
   }
 
   @Test
-  void damagedBackupIsRefusedBeforeAnythingChanges() throws IOException {
-    deployment.start(2, 1, PARTITIONS);
+  void laterBackupCopiesOnlyNewFilesAfterLeadersHaveMoved() throws Exception {
+    startSites(1, 3, true);
+    var data = new ExpectedData(deployment.getClient(SOURCE));
+    List<String> keys = createKeys("key", 8000);
+    data.writeKeys(keys, 1000);
+    // The first backup comes from replicas that are followers during the second.
+    deployment.runLocal("node", "kill", "site-a-1");
+    awaitLeaders(SOURCE);
+    JsonNode first = runTransfer(SOURCE, "backup").parseJson();
+    deployment.runLocal("node", "start", "site-a-1");
+    awaitCondition()
+        .until(() -> deployment.getSiteStatus(SOURCE).at("/nodes/0/leader_count").asInt() == 2);
+    data.writeKeys(keys.subList(0, 50), 1000);
+    data.deleteKeys(keys.subList(50, 100));
+
+    JsonNode second = runTransfer(SOURCE, "backup").parseJson();
+
+    assertThat(getCopiedBytes(first)).isGreaterThan(8_000_000);
+    assertThat(getCopiedBytes(second)).isLessThan(getCopiedBytes(first) / 10);
+    assertThat(runOnDirectory("list").parseJson().findValuesAsText("key_count"))
+        .containsExactly("8000", "7950");
+    runOnDirectory("delete", "--keep=1").assertError(2, "--yes");
+    runOnDirectory("delete", "--backup=3", "--yes").assertError(1, "has no backup 3");
+    JsonNode deletion = runOnDirectory("delete", "--keep=1", "--yes").parseJson();
+    assertThat(deletion.required("deleted_backups").toString()).isEqualTo("[1]");
+    assertThat(deletion.required("deleted_bytes").asLong()).isPositive();
+
+    // Another node count, and a node that misses the whole restore.
+    deployment.runLocal("down");
+    otherDeployment.start(1, 4, PARTITIONS, getSharingOption());
+    otherDeployment.runLocal("node", "kill", "site-a-2");
+    awaitLeaders(otherDeployment, SOURCE);
+    otherDeployment
+        .runAdmin(SOURCE, "restore", getBackupDirectory().toString(), "--as=source", "--yes")
+        .assertSuccess();
+    otherDeployment.runLocal("node", "start", "site-a-2");
+    awaitCondition()
+        .until(
+            () ->
+                otherDeployment
+                    .getSiteStatus(SOURCE)
+                    .findValuesAsText("leader_count")
+                    .equals(List.of("1", "1", "1", "1")));
+    data.assertMatches(otherDeployment.getClient(SOURCE).readAllData());
+  }
+
+  @Test
+  void interruptedBackupResumesAndLeavesTheEarlierOneIntact() throws Exception {
+    startSites(1, 1, true);
+    SiteClient client = deployment.getClient(SOURCE);
+    var data = new ExpectedData(client);
+    data.writeKeys(createKeys("key", 100), 100);
+    Map<String, String> firstData = client.readAllData();
+    runTransfer(SOURCE, "backup").assertSuccess();
+    data.writeKeys(createKeys("key", 12_000), 1000);
+
+    var interrupted = startSlowTransfer("backup");
+    awaitFiles(getBackupDirectory(), ".*-\\p{XDigit}{64}", LARGE_FILE_BYTES, true);
+    runTransfer(SOURCE, "backup").assertError(1, "is in use");
+    runOnDirectory("delete", "--keep=1", "--yes").assertError(1, "is in use");
+    deployment.runOnSite("kill", SOURCE);
+    interrupted.join().assertError(1, "repeating this command");
+    assertThat(runOnDirectory("verify").parseJson().findValuesAsText("key_count"))
+        .containsExactly("100");
+    deployment.runOnSite("start", SOURCE);
+    awaitLeaders(SOURCE);
+    JsonNode resumed = runTransfer(SOURCE, "backup").parseJson();
+
+    assertThat(getCopiedBytes(resumed))
+        .isLessThan(resumed.required("bytes").asLong() - LARGE_FILE_BYTES / 2);
+    assertThat(runOnDirectory("verify").parseJson().findValuesAsText("key_count"))
+        .containsExactly("100", "12000");
+    recreateSites(SOURCE);
+    runTransfer(SOURCE, "restore", "--backup=1", "--as=source", "--yes").assertSuccess();
+    assertThat(client.readAllData()).isEqualTo(firstData);
+    runOnDirectory("delete", "--backup=2", "--yes").assertSuccess();
+    assertThat(findFiles(getBackupDirectory(), ".*", LARGE_FILE_BYTES)).isEmpty();
+    runOnDirectory("verify").assertSuccess();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedBackupIsRefusedBeforeAnythingChanges(boolean shared) throws IOException {
+    startSites(2, 1, shared);
     var data = new ExpectedData(deployment.getClient(SOURCE));
     data.writeKeys(createKeys("key", 200), 100);
     deployment.assertConvergence(data);
     runTransfer(SINK, "backup").assertSuccess();
-    runTransfer(SINK, "backup").assertError(1, "is not empty");
+    deployment
+        .runAdmin(SINK, "backup", deployment.getScratchDirectory().toString())
+        .assertError(1, "is not empty");
     recreateSites(SOURCE, SINK);
 
+    Path table = findFiles(getBackupDirectory(), ".*-\\p{XDigit}{64}", 4000).getLast();
+    assertRefused(table, bytes -> Arrays.copyOf(bytes, bytes.length - 1), "truncated");
+    assertRefused(table, BackupTest::flipBit, "has SHA-256");
+    assertRefused(table, _ -> null, "is missing");
     assertRefused(
-        "partition-00003.chunks", bytes -> Arrays.copyOf(bytes, bytes.length - 1), "truncated");
-    assertRefused("partition-00003.chunks", BackupTest::flipBit, "has SHA-256");
-    assertRefused("partition-00003.chunks", _ -> null, "is missing");
-    assertRefused("manifest.json", BackupTest::flipBit, "does not match");
-    assertRefused("manifest.sha256", _ -> null, "incomplete");
+        findFiles(getBackupDirectory(), ".*list", 0).getLast(), BackupTest::flipBit, "has SHA-256");
+    Path manifestDirectory = getBackupDirectory().resolve("backups/1");
+    assertRefused(
+        manifestDirectory.resolve("manifest.json"), BackupTest::flipBit, "does not match");
+    assertRefused(manifestDirectory.resolve("manifest.sha256"), _ -> null, "incomplete");
     runTransfer(SOURCE, "restore", "--as=source").assertError(2, "--yes");
     runTransfer(SOURCE, "restore", "--verify-only").assertSuccess();
     JsonNode status = deployment.getSiteStatus(SOURCE);
@@ -201,9 +311,9 @@ class BackupTest {
   }
 
   /** {@code damage} returns the file's new content, or null to delete it. */
-  private void assertRefused(String fileName, UnaryOperator<byte[]> damage, String cause)
+  private void assertRefused(Path file, UnaryOperator<byte[]> damage, String cause)
       throws IOException {
-    Path file = getBackupDirectory().resolve(fileName);
+    String fileName = file.getFileName().toString();
     byte[] original = Files.readAllBytes(file);
     byte[] damaged = damage.apply(original.clone());
     if (damaged == null) {
@@ -212,6 +322,7 @@ class BackupTest {
       Files.write(file, damaged);
     }
     runTransfer(SOURCE, "restore", "--as=source", "--yes").assertError(1, fileName, cause);
+    runOnDirectory("verify").assertError(1, "backup 1", fileName, cause);
     Files.write(file, original);
   }
 
@@ -233,9 +344,72 @@ class BackupTest {
     }
   }
 
-  private void awaitLeaders(String site) {
+  /** With {@code shared}, the nodes use the backup directory themselves. */
+  private void startSites(int siteCount, int nodeCount, boolean shared) throws IOException {
+    if (shared) {
+      deployment.start(siteCount, nodeCount, PARTITIONS, getSharingOption());
+    } else {
+      deployment.start(siteCount, nodeCount, PARTITIONS);
+    }
+  }
+
+  private String getSharingOption() {
+    return "--set=storage.backup_directory=" + getBackupDirectory();
+  }
+
+  private CompletableFuture<CommandResult> startSlowTransfer(String... arguments)
+      throws IOException {
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.addAll(
+        List.of(
+            getBackupDirectory().toString(),
+            "--max-rate=512KiB",
+            "--parallelism=1",
+            "--admin",
+            getAdminAddress(SOURCE)));
+    return CompletableFuture.supplyAsync(
+        () -> CommandResult.runCommand(command), Thread::startVirtualThread);
+  }
+
+  private CommandResult runOnDirectory(String subcommand, String... options) {
+    return CommandResult.runCommand(
+        Stream.concat(
+                Stream.of("backup", subcommand, getBackupDirectory().toString(), "--json"),
+                Stream.of(options))
+            .toList());
+  }
+
+  private static long getCopiedBytes(JsonNode report) {
+    return report.required("copied_bytes").asLong();
+  }
+
+  private static List<Path> findFiles(Path directory, String pathPattern, long minBytes)
+      throws IOException {
+    try (Stream<Path> files =
+        Files.find(
+            directory,
+            Integer.MAX_VALUE,
+            (file, attributes) ->
+                attributes.size() >= minBytes && file.toString().matches(pathPattern))) {
+      return files.sorted().toList();
+    }
+  }
+
+  /** A search fails if a file is deleted during it. */
+  private static void awaitFiles(
+      Path directory, String pathPattern, long minBytes, boolean present) {
     awaitCondition()
-        .until(() -> deployment.getSiteStatus(site).required("unavailable_partitions").isEmpty());
+        .ignoreException(UncheckedIOException.class)
+        .until(() -> findFiles(directory, pathPattern, minBytes).isEmpty() != present);
+  }
+
+  private void awaitLeaders(String site) {
+    awaitLeaders(deployment, site);
+  }
+
+  private static void awaitLeaders(TestDeployment sites, String site) {
+    awaitCondition()
+        .until(() -> sites.getSiteStatus(site).required("unavailable_partitions").isEmpty());
   }
 
   private JsonNode compareKey(String key) throws IOException {

@@ -84,7 +84,7 @@ public final class LeadershipObserver implements Consensus {
     }
 
     @Override
-    public CompletableFuture<SnapshotReader> openSnapshot() {
+    public CompletableFuture<? extends SnapshotReader> openSnapshot() {
       return machine.openSnapshot();
     }
 

@@ -2,6 +2,7 @@ package io.headwater.cluster.model;
 
 import io.headwater.config.Addresses;
 import io.headwater.config.NodeConfig;
+import io.headwater.replication.ReplicationControl;
 import io.headwater.runtime.Clock;
 import io.headwater.runtime.Scheduler;
 import io.headwater.transport.PeerMesh;
@@ -57,6 +58,25 @@ public record ControlContext(
   /** Starts {@code operation} on the control scheduler. Thread-safe. */
   public <T> CompletableFuture<T> runOperation(Supplier<CompletableFuture<T>> operation) {
     return CompletableFuture.completedFuture(operation).thenComposeAsync(Supplier::get, scheduler);
+  }
+
+  /**
+   * Like {@link #runOperation}, but reports a failure of {@code step} as a forwarded call does,
+   * unless another node leads.
+   */
+  public <T> CompletableFuture<T> runLocalCall(Supplier<CompletableFuture<T>> step) {
+    return runOperation(step)
+        .exceptionallyCompose(
+            failure -> {
+              Throwable cause = OperationException.unwrapFailure(failure);
+              return CompletableFuture.failedFuture(
+                  cause instanceof ReplicationControl.NotLeaderException
+                      ? cause
+                      : new OperationException(
+                          OperationException.Kind.REFUSED,
+                          "node %s reported: %s"
+                              .formatted(config.node().name(), cause.getMessage())));
+            });
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.headwater.cluster.model;
 
 import io.headwater.keyspace.KeyValueService;
+import io.headwater.partition.Replica;
 import io.headwater.raft.Membership;
 import io.headwater.raft.RaftGroup;
 import io.headwater.replication.ReplicationControl;
@@ -19,6 +20,8 @@ public interface LocalNode {
   /** This node's replica of one partition. */
   interface HostedReplica {
     ReplicationControl getControl();
+
+    Replica getReplica();
 
     RaftGroup getRaftGroup();
 

@@ -5,7 +5,6 @@ import static io.headwater.cluster.model.OperationException.Kind.REFUSED;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
-import io.headwater.binary.MalformedDataException;
 import io.headwater.cluster.leadership.LeaderDirectory;
 import io.headwater.cluster.metadata.MetadataClient;
 import io.headwater.cluster.metadata.MetadataGroup;
@@ -19,9 +18,6 @@ import io.headwater.record.Slots;
 import io.headwater.replication.KeyVersion;
 import io.headwater.replication.ReplicationControl;
 import io.headwater.replication.ReplicationControl.NotLeaderException;
-import io.headwater.replication.backup.BackupChunks;
-import io.headwater.replication.backup.BackupDescriptor;
-import io.headwater.replication.backup.BackupReader;
 import io.headwater.replication.backup.RestoreStep;
 import io.headwater.replication.protocol.EpochClaim;
 import java.time.Duration;
@@ -29,44 +25,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 
 /**
- * The steps of {@code backup} and {@code restore}, and the lookup of a key's version. Any node
+ * The steps of {@code restore} that go through the log, and the lookup of a key's version. Any node
  * forwards them to the node concerned. Forwarding is slow for chunks, so results name that node's
  * admin address. Thread-safe; futures fail with {@link OperationException}.
  */
 public final class DataOperations {
-  /** Asks for a snapshot of {@code partition}. */
-  public record OpenRequest(int partition) {}
-
-  /** A snapshot, which stays on {@code nodeId} when leadership moves. */
-  public record BackupSession(
-      int nodeId, String adminAddress, long sessionId, BackupDescriptor descriptor) {}
-
-  /** Asks for the part at {@code offset} of a chunk. Chunks are read in order, from index 0. */
-  public record ReadRequest(int nodeId, long sessionId, long chunkIndex, int offset) {}
-
-  /** Some {@code bytes} of a chunk of {@code chunkBytes}. */
-  public record BackupPart(int chunkBytes, boolean lastChunk, byte[] bytes) {
-    /** Returns the HTTP body: a version byte, then the components in order. */
-    public byte[] encodeBody() {
-      return new ByteWriter(bytes.length + MAX_HEADER_BYTES)
-          .writeByte(PART_FORMAT_VERSION)
-          .writeVarint(chunkBytes)
-          .writeBoolean(lastChunk)
-          .writeSizedBytes(bytes)
-          .toByteArray();
-    }
-
-    public static BackupPart decodeBody(byte[] body) {
-      var reader = new ByteReader(body);
-      reader.readFormatVersion("backup part", PART_FORMAT_VERSION);
-      return new BackupPart(
-          reader.readVarintAsInt(), reader.readBoolean(), reader.readSizedBytes());
-    }
-  }
-
   /**
    * Starts or resumes a restore.
    *
@@ -78,7 +43,14 @@ public final class DataOperations {
   /** What remains of a restore; {@code ownEpoch} is the argument of {@link RestoreStep.Finish}. */
   public record RestorePlan(long ownEpoch, List<Integer> partitions) {}
 
-  /** A step for one partition. */
+  /** Loads one partition from the files that {@link CopyOperations} has given its replicas. */
+  public record InstallRequest(int partition, RestoreStep.Install step) {
+    public InstallRequest {
+      Objects.requireNonNull(step, "step is required");
+    }
+  }
+
+  /** Loads some keys of one partition from a backup of format 1. */
   public record LoadRequest(int partition, RestoreStep.Load step) {
     /** Returns the HTTP body: a version byte, the partition, then the step's components. */
     public byte[] encodeBody() {
@@ -94,19 +66,14 @@ public final class DataOperations {
 
     public static LoadRequest decodeBody(byte[] body) {
       var reader = new ByteReader(body);
-      try {
-        reader.readFormatVersion("restore part", PART_FORMAT_VERSION);
-        return new LoadRequest(
-            reader.readVarintAsInt(),
-            new RestoreStep.Load(
-                reader.readLong(),
-                reader.readVarintAsInt(),
-                reader.readVarintAsInt(),
-                reader.readSizedBytes()));
-      } catch (MalformedDataException e) {
-        throw new OperationException(
-            INVALID_REQUEST, "the request body is invalid: " + e.getMessage());
-      }
+      reader.readFormatVersion("restore part", PART_FORMAT_VERSION);
+      return new LoadRequest(
+          reader.readVarintAsInt(),
+          new RestoreStep.Load(
+              reader.readLong(),
+              reader.readVarintAsInt(),
+              reader.readVarintAsInt(),
+              reader.readSizedBytes()));
     }
   }
 
@@ -127,10 +94,8 @@ public final class DataOperations {
     }
   }
 
-  private static final Procedure<String, BackupSession> OPEN_BACKUP =
-      new Procedure<>("open_backup", String.class, BackupSession.class);
-  private static final Procedure<ReadRequest, BackupPart> READ_BACKUP =
-      new Procedure<>("read_backup", ReadRequest.class, BackupPart.class);
+  private static final Procedure<RestoreStep.Install, Boolean> INSTALL_RESTORE =
+      new Procedure<>("install_restore", RestoreStep.Install.class, Boolean.class);
   private static final Procedure<RestoreStep.Begin, Boolean> BEGIN_RESTORE =
       new Procedure<>("begin_restore", RestoreStep.Begin.class, Boolean.class);
   private static final Procedure<RestoreStep.Load, Boolean> LOAD_RESTORE =
@@ -144,16 +109,12 @@ public final class DataOperations {
   private static final int PART_FORMAT_VERSION = 1;
   private static final int MAX_HEADER_BYTES = 32;
 
-  /** Holds a whole chunk, unless it has a large record. */
-  private static final int MAX_DIRECT_PART_BYTES = 5 * BackupChunks.PART_BYTES;
-
   private final ControlContext context;
   private final MetadataGroup group;
   private final MetadataClient metadata;
   private final CallClient calls;
   private final LeaderDirectory directory;
   private final IntFunction<ReplicationControl> controls;
-  private final BackupSessions sessions;
 
   /** {@code controls} returns the local replica, or throws {@link NotLeaderException}. */
   public DataOperations(
@@ -169,19 +130,11 @@ public final class DataOperations {
     this.calls = calls;
     this.directory = directory;
     this.controls = controls;
-    sessions = new BackupSessions(context);
   }
 
   public void registerHandlers(CallServer server) {
     server.registerProcedure(
-        OPEN_BACKUP,
-        (partition, _) ->
-            controls
-                .apply(partition)
-                .openBackup()
-                .thenApplyAsync(this::createSession, context.scheduler()));
-    server.registerProcedure(
-        READ_BACKUP, (_, request) -> sessions.readPart(request, BackupChunks.PART_BYTES));
+        INSTALL_RESTORE, (partition, step) -> controls.apply(partition).runRestoreStep(step));
     server.registerProcedure(
         BEGIN_RESTORE, (partition, step) -> controls.apply(partition).runRestoreStep(step));
     server.registerProcedure(
@@ -192,40 +145,37 @@ public final class DataOperations {
         GET_KEY_VERSION, (partition, key) -> controls.apply(partition).getKeyVersion(key));
   }
 
-  public CompletableFuture<BackupSession> openBackup(OpenRequest request) {
-    return callLeader(OPEN_BACKUP, "", request.partition());
-  }
-
-  public CompletableFuture<BackupPart> readBackup(ReadRequest request) {
-    if (request.nodeId() == context.getLocalNodeId()) {
-      return runLocally(() -> sessions.readPart(request, MAX_DIRECT_PART_BYTES));
-    }
+  /**
+   * Returns the partitions that {@link #beginRestore} would, or fails as it would. Changes nothing.
+   */
+  public CompletableFuture<RestorePlan> checkRestore(BeginRequest request) {
     return context.runOperation(
         () -> {
-          if (!group.getDocument().getNodeIds().contains(request.nodeId())) {
-            throw new OperationException(
-                REFUSED, "node_id=" + request.nodeId() + " is not a member of this site");
-          }
-          return calls
-              .callNodes(READ_BACKUP, request, List.of(request.nodeId()), TIMEOUT)
-              .thenApply(results -> results.requireAll().getFirst());
+          validateRequest(request);
+          return beginPartitions(request, true)
+              .thenApply(partitions -> new RestorePlan(Epochs.NONE, partitions));
         });
   }
 
   /** Changes nothing unless every partition is empty or part of the same restore. */
   public CompletableFuture<RestorePlan> beginRestore(BeginRequest request) {
-    return context.runOperation(
-        () -> {
-          validateRequest(request);
-          return beginPartitions(request, true)
-              .thenCompose(_ -> beginPartitions(request, false))
-              .thenCompose(partitions -> planRestore(request, partitions));
-        });
+    return checkRestore(request)
+        .thenComposeAsync(
+            _ ->
+                beginPartitions(request, false)
+                    .thenCompose(partitions -> planRestore(request, partitions)),
+            context.scheduler());
+  }
+
+  public CompletableFuture<StepReport> installRestore(InstallRequest request) {
+    return callLeader(INSTALL_RESTORE, request.step(), request.partition())
+        .thenApply(finished -> createReport(finished, request.partition()));
   }
 
   public CompletableFuture<StepReport> loadRestore(LoadRequest request) {
     int partition = request.partition();
-    return runLocally(() -> controls.apply(partition).runRestoreStep(request.step()))
+    return context
+        .runLocalCall(() -> controls.apply(partition).runRestoreStep(request.step()))
         .exceptionallyCompose(
             failure ->
                 OperationException.unwrapFailure(failure) instanceof NotLeaderException
@@ -245,12 +195,6 @@ public final class DataOperations {
     return callLeader(GET_KEY_VERSION, request.keyBase64(), partition);
   }
 
-  private BackupSession createSession(BackupReader reader) {
-    int nodeId = context.getLocalNodeId();
-    return new BackupSession(
-        nodeId, getAdminAddress(nodeId), sessions.addSession(reader), reader.getDescriptor());
-  }
-
   private StepReport createReport(boolean finished, int partition) {
     return new StepReport(finished, getAdminAddress(directory.findLeader(partition)));
   }
@@ -263,23 +207,6 @@ public final class DataOperations {
         .findNode(member -> member.nodeId() == nodeId)
         .map(member -> context.resolveAddresses(member).admin().toString())
         .orElse("");
-  }
-
-  /** Reports a failure of {@code step} as a forwarded call does, unless another node leads. */
-  private <T> CompletableFuture<T> runLocally(Supplier<CompletableFuture<T>> step) {
-    return context
-        .runOperation(step)
-        .exceptionallyCompose(
-            failure -> {
-              Throwable cause = OperationException.unwrapFailure(failure);
-              return CompletableFuture.failedFuture(
-                  cause instanceof NotLeaderException
-                      ? cause
-                      : new OperationException(
-                          REFUSED,
-                          "node %s reported: %s"
-                              .formatted(context.config().node().name(), cause.getMessage())));
-            });
   }
 
   private void validateRequest(BeginRequest request) {

@@ -87,6 +87,7 @@ public final class SiteOperations {
   private final TakeoverRecords takeoverRecords;
   private final MembershipOperations membership;
   private final DataOperations dataOperations;
+  private final CopyOperations copyOperations;
   private final RemoteKeyCounts keyCounts;
   private final KeyLookup keyLookup;
 
@@ -99,7 +100,9 @@ public final class SiteOperations {
       RemoteKeyCounts keyCounts,
       KeyLookup keyLookup,
       MembershipOperations membership,
-      DataOperations dataOperations) {
+      DataOperations dataOperations,
+      CopyOperations copyOperations) {
+    this.copyOperations = copyOperations;
     this.dataOperations = dataOperations;
     this.membership = membership;
     this.context = context;
@@ -110,6 +113,10 @@ public final class SiteOperations {
     this.keyCounts = keyCounts;
     this.keyLookup = keyLookup;
     takeoverRecords = new TakeoverRecords(group, calls);
+  }
+
+  public CopyOperations getCopyOperations() {
+    return copyOperations;
   }
 
   public DataOperations getDataOperations() {

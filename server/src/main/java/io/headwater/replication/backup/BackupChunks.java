@@ -3,7 +3,6 @@ package io.headwater.replication.backup;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.headwater.binary.ByteReader;
-import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
@@ -13,13 +12,13 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Encodes some keys of a backup. A chunk is a format version, the varint length of the content, and
- * the content as one zstd frame. The content repeats: sized key, version, origin, nullable sized
- * record (null for a tombstone).
+ * Decodes some keys of a backup of format 1, which release 0.1.0 wrote. A chunk is a format
+ * version, the varint length of the content, and the content as one zstd frame. The content
+ * repeats: sized key, version, origin, nullable sized record (null for a tombstone).
  */
 public final class BackupChunks {
   /** A chunk ends with the key at which its content reaches this size. */
-  static final int TARGET_BYTES = 1 << 20;
+  private static final int TARGET_BYTES = 1 << 20;
 
   /** The limit of a chunk and of its content. */
   public static final int MAX_BYTES = Records.MAX_RECORD_BYTES + 2 * TARGET_BYTES;
@@ -27,28 +26,9 @@ public final class BackupChunks {
   /** Chunks travel in parts of at most this size, so that messages and requests stay small. */
   public static final int PART_BYTES = 256 << 10;
 
-  /** An upper bound of what a key adds to the content beyond its own bytes and its record. */
-  static final int KEY_OVERHEAD_BYTES = 48;
-
   private static final int FORMAT_VERSION = 1;
-  private static final int COMPRESSION_LEVEL = 3;
 
   private BackupChunks() {}
-
-  static byte[] encodeChunk(SortedMap<Key, KeyState> states) {
-    ByteWriter content = new ByteWriter();
-    states.forEach(
-        (key, state) -> {
-          state.metadata().version().writeTo(content.writeSizedBytes(key.getBytes()));
-          state.metadata().origin().writeTo(content);
-          content.writeNullableBytes(state.record());
-        });
-    return new ByteWriter()
-        .writeByte(FORMAT_VERSION)
-        .writeVarint(content.getLength())
-        .writeBytes(Zstd.compress(content.toByteArray(), COMPRESSION_LEVEL))
-        .toByteArray();
-  }
 
   /** Decodes {@code chunk}, or throws {@link MalformedDataException}. */
   static SortedMap<Key, KeyState> decodeChunk(byte[] chunk) {

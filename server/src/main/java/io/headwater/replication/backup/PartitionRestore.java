@@ -19,9 +19,9 @@ import java.util.List;
 import java.util.SortedMap;
 
 /**
- * Loads a backup into an empty partition through its log, so all replicas get it as they get any
- * write. While it loads, the partition has no history, serves nothing, and ignores other sites and
- * the site's epoch. Afterwards it is a sink that was cut off at the backup's position, or that sink
+ * Loads a backup into an empty partition through its log, so all replicas get it at the same index.
+ * While it loads, the partition has no history, serves nothing, and ignores other sites and the
+ * site's epoch. Afterwards it is a sink that was cut off at the backup's position, or that sink
  * promoted. journal/backup.md has the reasons.
  */
 public final class PartitionRestore {
@@ -68,6 +68,16 @@ public final class PartitionRestore {
     state.takeover.forgetOwnEpochs();
     state.source.sinks.clear();
     setPosition(Version.ZERO);
+  }
+
+  /** Changes the evaluated state; the caller commits it. */
+  public void installFiles(RestoreStep.Install install) {
+    requireLoading(install.restoreId());
+    if (!context.getStore().getRestoreArea().containsCopy(install.backupId())) {
+      throw new RequestRefusedException(
+          "it has not received the files of backup_id=" + install.backupId());
+    }
+    context.leader().installRestoredCopy(install.backupId());
   }
 
   /** Returns whether {@code part} completed a chunk, whose keys the caller must then commit. */

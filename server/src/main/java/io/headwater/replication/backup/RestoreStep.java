@@ -12,7 +12,13 @@ public sealed interface RestoreStep {
   /** Takes an empty partition out of service for loading; with {@code dryRun}, only checks it. */
   record Begin(long restoreId, boolean dryRun) implements RestoreStep {}
 
-  /** The part at {@code offset} of a chunk of {@code chunkBytes}. The last part loads the chunk. */
+  /** Loads the files of {@code backupId}, which a majority of the replicas must have received. */
+  record Install(long restoreId, long backupId) implements RestoreStep {}
+
+  /**
+   * For a backup of format 1, the part at {@code offset} of a chunk of {@code chunkBytes}. The last
+   * part loads the chunk.
+   */
   record Load(long restoreId, int chunkBytes, int offset, byte[] bytes) implements RestoreStep {
     public Load {
       if (offset < 0

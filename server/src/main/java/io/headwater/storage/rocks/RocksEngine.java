@@ -1,12 +1,14 @@
 package io.headwater.storage.rocks;
 
 import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.DatabaseExporter;
 import io.headwater.storage.EmptyView;
 import io.headwater.storage.Engine;
 import io.headwater.storage.EngineView;
 import io.headwater.storage.Export;
 import io.headwater.storage.Family;
 import io.headwater.storage.Mutation;
+import io.headwater.storage.RestoreArea;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +18,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,7 @@ final class RocksEngine implements Engine {
 
   private final RocksEngineProvider provider;
   private final RocksDirectory directory;
+  private final RocksRestoreArea restoreArea;
 
   /** Serializes flushes and changes of {@link #database}. Taken before this object's lock. */
   private final Object lifecycleLock = new Object();
@@ -75,6 +79,7 @@ final class RocksEngine implements Engine {
   RocksEngine(RocksEngineProvider provider, RocksDirectory directory) {
     this.provider = provider;
     this.directory = directory;
+    restoreArea = new RocksRestoreArea(provider, directory);
     redoLog = provider.createRedoLog();
     directory.deleteTemporaryFiles();
     Path generation = directory.recoverCurrentGeneration();
@@ -193,7 +198,7 @@ final class RocksEngine implements Engine {
   }
 
   @Override
-  public Export openExport(Function<EngineView, byte[]> headerReader) {
+  public Export openExport(BiFunction<EngineView, DatabaseExporter, Export> describer) {
     synchronized (lifecycleLock) {
       RocksDatabase current = database;
       if (current == null) {
@@ -203,8 +208,7 @@ final class RocksEngine implements Engine {
       try {
         current.linkFiles(target);
         try (RocksDatabase copy = provider.openDatabase(target, RocksOptions.Mode.READ_ONLY)) {
-          return new Export(
-              headerReader.apply(copy), new RocksExporter(provider, target, copy.listLiveFiles()));
+          return describer.apply(copy, new RocksExporter(provider, target, copy.listLiveFiles()));
         }
       } catch (RuntimeException exception) {
         RocksFiles.runOnDirectory(target, () -> RocksFiles.deleteDirectory(target));
@@ -236,6 +240,19 @@ final class RocksEngine implements Engine {
       importer = null;
       directory.deleteImportFiles();
     }
+  }
+
+  @Override
+  public RestoreArea getRestoreArea() {
+    return restoreArea;
+  }
+
+  @Override
+  public void installRestoredCopy(long copyId, Function<EngineView, List<Mutation>> editor) {
+    provider.retryWrite(
+        () ->
+            failure == null
+                && tryReplace(target -> restoreArea.writeEditedCopy(copyId, editor, target)));
   }
 
   /**
@@ -283,6 +300,7 @@ final class RocksEngine implements Engine {
 
   /** Flushes if possible. Later calls, on cursors and snapshots too, throw an exception. */
   void close() {
+    restoreArea.cancelImport();
     synchronized (lifecycleLock) {
       runFlush();
       synchronized (this) {
@@ -327,6 +345,18 @@ final class RocksEngine implements Engine {
       provider.addDirtyBytes(batch.byteCount());
     }
     return true;
+  }
+
+  private boolean tryReplace(RocksDirectory.DatabaseWriter writer) {
+    synchronized (lifecycleLock) {
+      try {
+        replaceDatabase(openGeneration(directory.createGeneration(writer), /* replay= */ false));
+        return true;
+      } catch (UncheckedIOException exception) {
+        recordFailure(exception);
+        return false;
+      }
+    }
   }
 
   /** With {@code retainCopy}, the files remain until an import has proved another copy intact. */
@@ -434,6 +464,10 @@ final class RocksEngine implements Engine {
 
   /** Opens {@code generation} and makes the redo log durable in it; deletes it if that fails. */
   private RocksDatabase openGeneration(Path generation) {
+    return openGeneration(generation, /* replay= */ true);
+  }
+
+  private RocksDatabase openGeneration(Path generation, boolean replay) {
     RocksDatabase opened = null;
     try {
       // The next compaction would fail on the same damage.
@@ -443,7 +477,9 @@ final class RocksEngine implements Engine {
               damage == null ? RocksOptions.Mode.NORMAL : RocksOptions.Mode.NO_COMPACTION);
       // RocksDB does not sync the parent of a directory that it creates.
       RocksFiles.runOnDirectory(generation, () -> RocksFiles.syncPath(directory.getPath()));
-      replayBatches(opened);
+      if (replay) {
+        replayBatches(opened);
+      }
       return opened;
     } catch (RuntimeException exception) {
       if (opened != null) {

@@ -1,69 +1,25 @@
 package io.headwater.storage.rocks;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.headwater.binary.ByteReader;
-import io.headwater.binary.ByteWriter;
-import io.headwater.binary.MalformedDataException;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.DatabaseExporter;
 import io.headwater.storage.Engine;
-import io.headwater.storage.RowChecksums;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Reads hard links to the files of a database, and deletes each link once it is read. Each chunk
- * ends with a checksum that also covers the chunk's number.
- *
- * <pre>
- * first chunk   format version | list of {@link FileEntry}
- * other chunks  the next part of one file, for the files that the importer lacks, in that order
- * </pre>
- */
-final class RocksExporter implements DatabaseExporter {
-  /**
-   * A file of the database.
-   *
-   * @param fingerprint the hash of the file's last bytes, which in a table include its unique
-   *     identifier
-   * @param omitted whether the importer has the file from an interrupted import
-   */
-  record FileEntry(String name, long byteCount, long fingerprint, boolean omitted) {
-    FileEntry {
-      if (byteCount <= 0 || !(RocksFiles.isDataFile(name) || RocksFiles.isManifestFile(name))) {
-        throw new MalformedDataException(
-            "partition export lists a file that is empty or not a database's");
-      }
-    }
-
-    static FileEntry readFrom(ByteReader reader) {
-      return new FileEntry(
-          reader.readString(), reader.readVarint(), reader.readLong(), reader.readBoolean());
-    }
-
-    void writeTo(ByteWriter writer) {
-      writer.writeString(name).writeVarint(byteCount).writeLong(fingerprint).writeBoolean(omitted);
-    }
-  }
-
-  static final int FORMAT_VERSION = 2;
-
+/** Reads hard links to the files of a database, and deletes each link once it is read. */
+final class RocksExporter extends RocksFileExporter implements DatabaseExporter {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksExporter.class);
 
   private static final int CHUNK_BYTES = 1 << 20;
@@ -72,37 +28,13 @@ final class RocksExporter implements DatabaseExporter {
   private final RocksEngineProvider provider;
   private final Path directory;
   private final List<String> fileNames;
-  private final Set<Long> importedFingerprints = new HashSet<>();
-  private final Queue<FileEntry> remainingFiles = new ArrayDeque<>();
-  private long chunkCount;
-  private long fileOffset;
 
   /** Takes ownership of {@code directory}, whose live files are {@code fileNames}. */
   RocksExporter(RocksEngineProvider provider, Path directory, List<String> fileNames) {
+    super(CHUNK_BYTES);
     this.provider = provider;
     this.directory = directory;
     this.fileNames = fileNames;
-  }
-
-  /** Returns what stands for the row key in the checksum of chunk {@code chunkNumber}. */
-  static byte[] encodeChecksumKey(long chunkNumber) {
-    return new ByteWriter(Long.BYTES).writeLong(chunkNumber).getBuffer();
-  }
-
-  @Override
-  public void resumeFrom(byte[] resumeToken) {
-    for (ByteReader reader = new ByteReader(resumeToken); reader.getRemaining() > 0; ) {
-      importedFingerprints.add(reader.readLong());
-    }
-  }
-
-  @Override
-  public byte @Nullable [] readChunk() {
-    if (chunkCount > 0 && remainingFiles.isEmpty()) {
-      return null;
-    }
-    ByteWriter chunk = chunkCount == 0 ? encodeFileList() : readFilePart(remainingFiles.element());
-    return RowChecksums.appendChecksum(encodeChecksumKey(chunkCount++), chunk);
   }
 
   @Override
@@ -119,7 +51,8 @@ final class RocksExporter implements DatabaseExporter {
     }
   }
 
-  private ByteWriter encodeFileList() {
+  @Override
+  protected List<FileEntry> listFiles() {
     List<FileEntry> files = new ArrayList<>();
     for (String name : fileNames) {
       long byteCount = directory.resolve(name).toFile().length();
@@ -127,32 +60,21 @@ final class RocksExporter implements DatabaseExporter {
           Hashing.xxh3_64()
               .hashBytesToLong(
                   readBytes(name, Math.max(0, byteCount - FINGERPRINT_BYTES), byteCount));
-      files.add(
-          new FileEntry(
-              name,
-              byteCount,
-              fingerprint,
-              RocksFiles.isDataFile(name) && importedFingerprints.contains(fingerprint)));
+      files.add(new FileEntry(name, byteCount, fingerprint, false));
     }
-    files.stream().filter(file -> !file.omitted).forEach(remainingFiles::add);
-    ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
-    writer.writeList(files, FileEntry::writeTo);
-    return writer;
+    return files;
   }
 
-  private ByteWriter readFilePart(FileEntry file) {
-    byte[] part =
-        readBytes(file.name, fileOffset, Math.min(file.byteCount, fileOffset + CHUNK_BYTES));
-    fileOffset += part.length;
-    if (fileOffset == file.byteCount) {
-      if (RocksFiles.isDataFile(file.name)) {
-        verifyTable(file.name);
+  @Override
+  protected byte[] readFilePart(FileEntry file, long startOffset, long endOffset) {
+    byte[] part = readBytes(file.name(), startOffset, endOffset);
+    if (endOffset == file.byteCount()) {
+      if (RocksFiles.isDataFile(file.name())) {
+        verifyTable(file.name());
       }
-      RocksFiles.runOnDirectory(directory, () -> Files.delete(directory.resolve(file.name)));
-      remainingFiles.remove();
-      fileOffset = 0;
+      RocksFiles.runOnDirectory(directory, () -> Files.delete(directory.resolve(file.name())));
     }
-    return new ByteWriter(part.length + Integer.BYTES).writeBytes(part);
+    return part;
   }
 
   private byte[] readBytes(String name, long startOffset, long endOffset) {

@@ -20,9 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The file operations on a RocksDB directory that RocksDB does not do itself. */
-final class RocksFiles {
+public final class RocksFiles {
   /** A file operation whose failure is an {@link UncheckedIOException}. */
-  interface Operation {
+  public interface Operation {
     void runOperation() throws IOException;
   }
 
@@ -35,7 +35,7 @@ final class RocksFiles {
 
   private RocksFiles() {}
 
-  static void runOnDirectory(Path directory, Operation operation) {
+  public static void runOnDirectory(Path directory, Operation operation) {
     try {
       operation.runOperation();
     } catch (IOException exception) {
@@ -45,7 +45,7 @@ final class RocksFiles {
   }
 
   /** Returns the sorted names in {@code directory}; none if it does not exist. */
-  static List<String> listNames(Path directory) {
+  public static List<String> listNames(Path directory) {
     List<String> names = new ArrayList<>();
     if (!Files.notExists(directory)) {
       runOnDirectory(
@@ -60,7 +60,7 @@ final class RocksFiles {
   }
 
   /** Returns the names in {@code directory} that are numbers, in ascending order. */
-  static List<Integer> listNumbers(Path directory) {
+  public static List<Integer> listNumbers(Path directory) {
     return listNames(directory).stream()
         .filter(name -> name.matches("\\d{1,9}"))
         .map(Integer::valueOf)
@@ -136,18 +136,18 @@ final class RocksFiles {
     syncPath(target);
   }
 
-  static void createDirectory(Path directory) throws IOException {
+  public static void createDirectory(Path directory) throws IOException {
     Files.createDirectories(directory);
     syncParent(directory);
   }
 
-  static void renameDurably(Path source, Path target) throws IOException {
+  public static void renameDurably(Path source, Path target) throws IOException {
     Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
     syncParent(target);
   }
 
   /** Deletes {@code directory}, which has no subdirectories, if it exists. */
-  static void deleteDirectory(Path directory) throws IOException {
+  public static void deleteDirectory(Path directory) throws IOException {
     deleteFiles(directory, listNames(directory));
     Files.deleteIfExists(directory);
   }
@@ -162,7 +162,7 @@ final class RocksFiles {
     }
   }
 
-  static void syncPath(Path path) throws IOException {
+  public static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }

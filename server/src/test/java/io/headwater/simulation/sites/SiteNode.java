@@ -236,7 +236,8 @@ final class SiteNode {
             /* logRetentionMaxBytes= */ Math.floorMod(deployment.simulator.getSeed(), 3) * 32_768L,
             Duration.ofDays(1),
             1,
-            Long.MAX_VALUE),
+            Long.MAX_VALUE,
+            /* backupDirectory= */ null),
         ClientLimits.createDefault(),
         null);
   }

@@ -10,6 +10,7 @@ import io.headwater.record.LeafRange;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.EngineNodeStore;
 import io.headwater.storage.Family;
+import io.headwater.storage.Importer;
 import io.headwater.storage.NodeStore;
 import io.headwater.storage.PartitionStore;
 import java.io.IOException;
@@ -83,6 +84,47 @@ class RocksTransferTest {
     importChunks(remainingChunks);
     target.finishImport();
     verifyTarget();
+  }
+
+  @Test
+  void restoredCopyResumesAndSurvivesRestartsUntilItIsDeleted() {
+    long copyId = 7;
+    Importer interrupted = target.openRestoreImporter(copyId);
+    List<byte[]> chunks = TestStores.readChunks(source.openExport().join(), new byte[0]);
+    chunks.subList(0, chunks.size() - 1).forEach(interrupted::writeChunk);
+    assertThatThrownBy(interrupted::finishImport).isInstanceOf(DamagedDataException.class);
+    assertThatThrownBy(() -> target.installRestoredCopy(copyId, TestStores.HEADER))
+        .isInstanceOf(DamagedDataException.class);
+    target.openRestoreImporter(copyId);
+    assertThatThrownBy(() -> interrupted.writeChunk(chunks.getLast()))
+        .hasMessageContaining("canceled");
+
+    restartStores();
+    Importer resumed = target.openRestoreImporter(copyId);
+    List<byte[]> remainingChunks =
+        TestStores.readChunks(source.openExport().join(), resumed.createResumeToken());
+    assertThat(remainingChunks).hasSizeLessThan(chunks.size() / 2).allSatisfy(resumed::writeChunk);
+    resumed.finishImport();
+
+    // A retried request can put a second installation into the log.
+    for (byte header = 2; header <= 3; header++) {
+      restartStores();
+      target.installRestoredCopy(copyId, new byte[] {header});
+    }
+    target.getRestoreArea().deleteCopies();
+    restartStores();
+    assertThat(target.getHeader()).containsExactly(3);
+    assertThat(targetDirectory.resolve("0")).isDirectoryNotContaining("glob:**/restore-*");
+    verifyTarget();
+  }
+
+  @Test
+  void restoreAreaRefusesTheCopyOfAnotherPartition() {
+    PartitionStore otherPartition = targetNode.openPartition(1);
+    Importer importer = otherPartition.openRestoreImporter(7);
+    TestStores.readChunks(source.openExport().join(), new byte[0]).forEach(importer::writeChunk);
+    assertThatThrownBy(importer::finishImport).hasMessageContaining("partition=1");
+    assertThat(otherPartition.getRestoreArea().containsCopy(7)).isFalse();
   }
 
   @ParameterizedTest

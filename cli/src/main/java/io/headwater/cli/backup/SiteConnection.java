@@ -1,0 +1,102 @@
+package io.headwater.cli.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.headwater.client.AdminClient;
+import io.headwater.cluster.model.Json;
+import io.headwater.cluster.operations.CopyOperations.ReplicaMap;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the requests of a backup or a restore to the nodes of one site. Thread-safe. */
+final class SiteConnection {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+
+  /** How long requests are forwarded after a direct one has failed. */
+  private static final Duration FORWARDING_PERIOD = Duration.ofSeconds(60);
+
+  /** Below the delay of a retry, which therefore sees a newer map. */
+  private static final Duration MAX_REPLICA_MAP_AGE = Duration.ofMillis(400);
+
+  /** Leaves most of the entry node's admin connections to others. */
+  private static final int MAX_ENTRY_REQUESTS = 16;
+
+  private final AdminClient entryClient;
+  private final Transfer transfer;
+  private final Semaphore entryPermits = new Semaphore(MAX_ENTRY_REQUESTS, true);
+  private final Map<String, AdminClient> clients = new ConcurrentHashMap<>();
+  private final Map<String, Long> failureTimesNanos = new ConcurrentHashMap<>();
+  private @Nullable ReplicaMap replicaMap;
+  private long replicaMapNanos;
+
+  /** {@code entryClient} is a client of the node that {@code --admin} names. */
+  SiteConnection(AdminClient entryClient, Transfer transfer) {
+    this.entryClient = entryClient;
+    this.transfer = transfer;
+  }
+
+  synchronized ReplicaMap getReplicaMap() throws IOException {
+    if (replicaMap == null || System.nanoTime() - replicaMapNanos > MAX_REPLICA_MAP_AGE.toNanos()) {
+      JsonNode reply = entryClient.postJson("/v1/backup/replicas", Map.of(), REQUEST_TIMEOUT);
+      replicaMap = Json.MAPPER.treeToValue(reply, ReplicaMap.class);
+      replicaMapNanos = System.nanoTime();
+    }
+    return replicaMap;
+  }
+
+  <T> T callEntryNode(String path, Object request, Class<T> resultType)
+      throws IOException, InterruptedException {
+    return Json.decodeValue(sendRequest("", path, Json.encodeValue(request)), resultType);
+  }
+
+  /**
+   * Sends a request to {@code adminAddress}, and returns the response's body. If the address is
+   * empty or the request fails, as behind a tunnel, the entry node forwards it, which is slower.
+   */
+  byte[] sendRequest(String adminAddress, String path, byte[] body)
+      throws IOException, InterruptedException {
+    if (adminAddress.isEmpty() || hasFailedRecently(adminAddress)) {
+      return sendToEntryNode(path, body);
+    }
+    try {
+      return clients
+          .computeIfAbsent(adminAddress, entryClient::withAddress)
+          .postBytes(path, body, REQUEST_TIMEOUT);
+    } catch (AdminClient.RejectedException rejection) {
+      // Here the address may belong to another site's node. Otherwise the first reply has the
+      // cause.
+      try {
+        byte[] response = sendToEntryNode(path, body);
+        failureTimesNanos.put(adminAddress, System.nanoTime());
+        return response;
+      } catch (AdminClient.RejectedException _) {
+        throw rejection;
+      }
+    } catch (InterruptedIOException e) {
+      throw e;
+    } catch (IOException e) {
+      failureTimesNanos.put(adminAddress, System.nanoTime());
+      transfer.reportRetry(e);
+      return sendToEntryNode(path, body);
+    }
+  }
+
+  private byte[] sendToEntryNode(String path, byte[] body)
+      throws IOException, InterruptedException {
+    entryPermits.acquire();
+    try {
+      return entryClient.postBytes(path, body, REQUEST_TIMEOUT);
+    } finally {
+      entryPermits.release();
+    }
+  }
+
+  private boolean hasFailedRecently(String adminAddress) {
+    Long failureNanos = failureTimesNanos.get(adminAddress);
+    return failureNanos != null && System.nanoTime() - failureNanos < FORWARDING_PERIOD.toNanos();
+  }
+}

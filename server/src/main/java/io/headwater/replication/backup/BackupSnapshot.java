@@ -1,0 +1,50 @@
+package io.headwater.replication.backup;
+
+import io.headwater.partition.PartitionState;
+import io.headwater.partition.Replica;
+import io.headwater.partition.ReplicaExport;
+import io.headwater.partition.Role;
+import io.headwater.record.Version;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.RequestRefusedException;
+import io.headwater.storage.Exporter;
+import java.util.concurrent.CompletableFuture;
+
+/** One replica's files for a backup. The caller closes {@code exporter}. */
+public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
+  /**
+   * Opens a snapshot that has every write that the site has shown. {@code replica} may be a
+   * follower. Thread-safe.
+   */
+  public static CompletableFuture<BackupSnapshot> openSnapshot(Replica replica) {
+    long startMillis = replica.getContext().clock().getWallTimeMillis();
+    return ReplicaExport.openExport(replica)
+        .thenApply(export -> describeExport(export, startMillis));
+  }
+
+  private static BackupSnapshot describeExport(ReplicaExport export, long startMillis) {
+    PartitionState partition = export.state();
+    ReplicationState state = ReplicationState.decodeState(export.replicationState());
+    // A restore drops the tables, so no visible change may be waiting in one.
+    if (state.coverage.hasGap()
+        || !state.hasData()
+        || partition.role() == Role.REJOINING
+        || partition.publishingLeaves() != null
+        || state.takeover.exclusiveAdoption != null
+        || state.epoch != state.history.getLastEpoch()) {
+      export.exporter().close();
+      throw new RequestRefusedException(
+          "its data is incomplete until a fullsync has finished; wait, or back up another site");
+    }
+    return new BackupSnapshot(
+        new BackupDescriptor(
+            state.sourceSite,
+            state.history,
+            partition.position(),
+            Version.max(state.inheritedHorizon, partition.purgedThrough()),
+            export.tree().hash(),
+            export.tree().keyCount(),
+            partition.role() == Role.SOURCE ? startMillis : state.sink.completeThroughMillis),
+        export.exporter());
+  }
+}

@@ -1,0 +1,148 @@
+package io.headwater.storage.rocks;
+
+import io.headwater.storage.EngineView;
+import io.headwater.storage.Importer;
+import io.headwater.storage.Mutation;
+import io.headwater.storage.RestoreArea;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.WriteBatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link RestoreArea} in a {@link RocksDirectory}. Files arrive in {@code restore-import}, and
+ * a complete copy is a database of hard links to them in {@code restore-<copyId>}.
+ */
+final class RocksRestoreArea implements RestoreArea {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RocksRestoreArea.class);
+  private static final String NAME_PREFIX = "restore-";
+  private static final String IMPORT_NAME = NAME_PREFIX + "import";
+  private static final String UNVERIFIED_NAME = NAME_PREFIX + "unverified";
+
+  private final RocksEngineProvider provider;
+  private final RocksDirectory directory;
+  private final AtomicBoolean hasFiles;
+  private @Nullable Importer currentImporter;
+
+  RocksRestoreArea(RocksEngineProvider provider, RocksDirectory directory) {
+    this.provider = provider;
+    this.directory = directory;
+    hasFiles = new AtomicBoolean(!listSubdirectories().isEmpty());
+  }
+
+  @Override
+  public synchronized Importer openImporter(long copyId, Consumer<EngineView> verifier) {
+    Path path = directory.getPath();
+    RocksFiles.runOnDirectory(path, () -> RocksFiles.createDirectory(path));
+    listSubdirectories().stream()
+        .filter(subdirectory -> !subdirectory.endsWith(IMPORT_NAME))
+        .forEach(directory::deleteGeneration);
+    hasFiles.set(true);
+    currentImporter = new CopyImporter(getCopyDirectory(copyId), verifier);
+    return currentImporter;
+  }
+
+  @Override
+  public boolean containsCopy(long copyId) {
+    return RocksFiles.containsDatabase(getCopyDirectory(copyId));
+  }
+
+  @Override
+  public void deleteCopies() {
+    if (hasFiles.getAndSet(false)) {
+      provider.runInBackground(this::deleteSubdirectories);
+    }
+  }
+
+  /** Creates the database {@code target} from a copy and the mutations of {@code editor}. */
+  void writeEditedCopy(long copyId, Function<EngineView, List<Mutation>> editor, Path target)
+      throws IOException {
+    RocksFiles.linkDatabase(getCopyDirectory(copyId), target);
+    try (RocksDatabase copy = provider.openDatabase(target, RocksOptions.Mode.NO_COMPACTION);
+        WriteBatch batch = RocksRedoLog.encodeBatch(editor.apply(copy)).nativeBatch()) {
+      // RocksDB stalls writes for a compaction backlog only if compactions are enabled.
+      if (!copy.tryWrite(batch)) {
+        throw new IOException("the database in %s stalled its first write".formatted(target));
+      }
+      copy.flushMemtables();
+    }
+  }
+
+  private Path getCopyDirectory(long copyId) {
+    return directory.getPath().resolve(NAME_PREFIX + copyId);
+  }
+
+  /** Waits for the importer's running call, and makes its later calls fail. */
+  synchronized void cancelImport() {
+    currentImporter = null;
+  }
+
+  private synchronized void deleteSubdirectories() {
+    cancelImport();
+    try {
+      listSubdirectories().forEach(directory::deleteGeneration);
+    } catch (UncheckedIOException exception) {
+      hasFiles.set(true);
+      LOGGER.warn("Cannot delete the files of a restore: {}", exception.getMessage());
+    }
+  }
+
+  private List<Path> listSubdirectories() {
+    return RocksFiles.listNames(directory.getPath()).stream()
+        .filter(name -> name.startsWith(NAME_PREFIX))
+        .map(directory.getPath()::resolve)
+        .toList();
+  }
+
+  private final class CopyImporter implements Importer {
+    private final RocksImporter files = new RocksImporter(directory.getPath().resolve(IMPORT_NAME));
+    private final Path copyDirectory;
+    private final Consumer<EngineView> verifier;
+
+    CopyImporter(Path copyDirectory, Consumer<EngineView> verifier) {
+      this.copyDirectory = copyDirectory;
+      this.verifier = verifier;
+    }
+
+    @Override
+    public byte[] createResumeToken() {
+      return files.createResumeToken();
+    }
+
+    @Override
+    public void writeChunk(byte[] chunk) {
+      runIfCurrent(() -> files.writeChunk(chunk));
+    }
+
+    @Override
+    public void finishImport() {
+      runIfCurrent(
+          () -> {
+            Path unverified = directory.getPath().resolve(UNVERIFIED_NAME);
+            files.linkDatabase(unverified);
+            try (RocksDatabase copy =
+                provider.openDatabase(unverified, RocksOptions.Mode.READ_ONLY)) {
+              verifier.accept(copy);
+            }
+            RocksFiles.renameDurably(unverified, copyDirectory);
+          });
+    }
+
+    private void runIfCurrent(RocksFiles.Operation operation) {
+      synchronized (RocksRestoreArea.this) {
+        if (!equals(currentImporter)) {
+          throw new IllegalStateException(
+              "the copy was canceled, because another restore has begun or the partition has received data");
+        }
+        RocksFiles.runOnDirectory(directory.getPath(), operation);
+      }
+    }
+  }
+}
