@@ -28,6 +28,9 @@ final class AtomicTransactions {
   /** Reads of entries that no replica had applied, so that their sums were not known yet. */
   private final List<ClientOperation> earlyReads = new ArrayList<>();
 
+  /** By bank, the writes that the adopting site held before the current batch. */
+  final Map<Bank, List<SourceWrite>> writesBeforeAdoption = new HashMap<>();
+
   AtomicTransactions(CommitHistory history) {
     this.history = history;
   }
@@ -97,13 +100,16 @@ final class AtomicTransactions {
     bank.validSums.add(sum);
   }
 
-  private static boolean hasConcurrentWrite(Site site, Bank bank, SourceWrite adopted) {
+  private boolean hasConcurrentWrite(Site site, Bank bank, SourceWrite adopted) {
+    // The site that wrote `adopted` may have received one of these and rolled it back by a rejoin.
+    List<SourceWrite> heldWrites = writesBeforeAdoption.get(bank);
     return bank.writes.stream()
         .anyMatch(
             write ->
                 write.version.epoch() != adopted.version.epoch()
                     && write.getReceivedNanos(site) != Long.MAX_VALUE
-                    && write.getReceivedNanos(adopted.site) > adopted.committedNanos);
+                    && (write.getReceivedNanos(adopted.site) > adopted.committedNanos
+                        || (heldWrites.contains(write) && adopted.isBasedOnOlderState(write))));
   }
 
   void checkRead(ClientOperation operation) {

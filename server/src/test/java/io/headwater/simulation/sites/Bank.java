@@ -2,6 +2,7 @@ package io.headwater.simulation.sites;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -21,6 +22,14 @@ final class Bank {
 
   long computeSum(Site site) {
     return accounts.stream().mapToLong(key -> Values.getBalance(key.getRecord(site))).sum();
+  }
+
+  /** Returns the write behind each account's state at {@code site}, except for unknown deletes. */
+  List<SourceWrite> listCurrentWrites(Site site) {
+    return accounts.stream()
+        .map(key -> key.getTimeline(site).currentWrite)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   String describeAccounts(Site site) {

@@ -261,7 +261,7 @@ final class CommitHistory {
         }
       } else {
         Optional.ofNullable(partition.writes.get(next.metadata().origin()))
-            .ifPresent(adoptedWrites::add);
+            .ifPresent(origin -> recordAdoption(partitionLog.site, origin, next));
         log.countEvent(next.record() == null ? "adopted deletes" : "adopted records");
       }
     }
@@ -280,6 +280,7 @@ final class CommitHistory {
     List<KeyHistory.State> states = key.getTimeline(partitionLog.site).states;
     KeyHistory.State previous = states.getLast();
     KeyHistory.Timeline timeline = key.getTimeline(partitionLog.site);
+    timeline.currentWrite = write;
     if (write != null) {
       timeline.maxReceivedVersion = Version.max(timeline.maxReceivedVersion, write.version);
     }
@@ -298,6 +299,16 @@ final class CommitHistory {
     if (!state.hidden) {
       monotonicReads.checkShownState(partitionLog, key, previous.record != null, state);
     }
+  }
+
+  private void recordAdoption(Site site, SourceWrite origin, KeyState next) {
+    if (origin.key.bank != null) {
+      transactions.writesBeforeAdoption.computeIfAbsent(
+          origin.key.bank, bank -> bank.listCurrentWrites(site));
+    }
+    // A delete that was adopted by absence has the origin of the record that it removed.
+    boolean adoptedByAbsence = next.record() == null && origin.record != null;
+    adoptedWrites.addAll(adoptedByAbsence ? origin.key.listDeletesAfter(origin) : List.of(origin));
   }
 
   private static String describeState(KeyState state) {

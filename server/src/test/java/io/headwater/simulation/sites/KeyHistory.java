@@ -47,6 +47,9 @@ final class KeyHistory {
     /** The original version of the newest write that the site has made readable. */
     Version shownVersion = Version.ZERO;
 
+    /** The write behind the last stored record or tombstone; null if that has no known origin. */
+    SourceWrite currentWrite;
+
     /** The highest original version that the site has ever held. */
     Version maxReceivedVersion = Version.ZERO;
 
@@ -62,6 +65,7 @@ final class KeyHistory {
       states.getLast().hidden = true;
       observedIndex = states.size() - 1;
       lastEarlyRead = null;
+      currentWrite = null;
       maxReceivedVersion = Version.ZERO;
       lastAbsentPosition = Version.ZERO;
     }
@@ -101,6 +105,15 @@ final class KeyHistory {
 
   byte[] getRecord(Site site) {
     return getTimeline(site).states.getLast().record;
+  }
+
+  /**
+   * Returns the deletes that an absence may stand for if it replaces the record of {@code write}.
+   */
+  List<SourceWrite> listDeletesAfter(SourceWrite write) {
+    return writes.stream()
+        .filter(later -> later.record == null && later.version.isAfter(write.version))
+        .toList();
   }
 
   /** Returns whether {@code site} has held {@code write} or a state that supersedes it. */

@@ -2,6 +2,7 @@ package io.headwater.simulation.sites;
 
 import io.headwater.record.Version;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** A put or delete that a source committed for a client. Adopted changes refer to one. */
@@ -22,6 +23,9 @@ final class SourceWrite {
   /** Whether {@code lost-writes apply} made this write. */
   boolean repeated;
 
+  /** The writes of the key's bank that {@link #site} held when it made this one. */
+  private final List<SourceWrite> baseWrites;
+
   /** When each site first held this write. */
   private final Map<Site, Long> receivedNanos = new HashMap<>();
 
@@ -31,6 +35,13 @@ final class SourceWrite {
     this.version = version;
     this.key = key;
     this.record = record;
+    baseWrites = key.bank == null ? List.of() : key.bank.listCurrentWrites(site);
+  }
+
+  /** Returns whether this write was made without {@code other} or a later write of that account. */
+  boolean isBasedOnOlderState(SourceWrite other) {
+    return baseWrites.stream()
+        .noneMatch(base -> base.key.equals(other.key) && !other.version.isAfter(base.version));
   }
 
   void recordReceipt(Site receiver, long nowNanos) {
