@@ -119,8 +119,14 @@ public final class Leader {
         record == null || previous == null || previous.record() == null
             ? null
             : Deltas.encodeDelta(previous.record(), record);
+    KeyMetadata replaced = getKeyMetadata(key);
+    // A change of a deleted key has no base version that tells a sink whether it has that delete.
+    boolean followsTransaction =
+        replaced != null
+            && replaced.isTombstone()
+            && !replaced.lastTransaction().equals(Version.ZERO);
     Version lastTransaction =
-        KeyMetadata.computeLastTransaction(getKeyMetadata(key), version, transactional);
+        KeyMetadata.computeLastTransaction(replaced, version, transactional || followsTransaction);
     changeKey(
         key,
         KeyState.createState(

@@ -200,7 +200,10 @@ public final class StreamSender {
       for (Change change : row.changes()) {
         boolean withheld = hasGap && gaps.withholdChange(change);
         if (!withheld) {
-          statements.add(createStatement(change, hasGap).withTransactional(change.transactional()));
+          statements.add(
+              createStatement(change, hasGap)
+                  .withTransactional(
+                      change.transactional() || (hasGap && mayFollowPurgedDelete(change))));
           recordBytes += change.recordBytes();
           checksum = SourceMessage.Stream.extendChecksum(checksum, change.key(), change.checksum());
         }
@@ -219,6 +222,16 @@ public final class StreamSender {
     window.announceRecords(recordBytes);
     window.sendPacket(message, statements, SiteLink.Traffic.STREAM);
     buffer.releaseRemovedRows();
+  }
+
+  /** Returns whether the sink may lack a transaction that deleted the key before {@code change}. */
+  private boolean mayFollowPurgedDelete(Change change) {
+    int leaf = change.key().getLeaf();
+    return change.baseVersion() == null
+        && gaps.getCoverage().hasGap(leaf)
+        && context
+            .getTombstoneHorizon()
+            .isAfter(gaps.getCoverage().getCompletePosition(leaf, sentPosition));
   }
 
   /** With a gap, the sink must be able to accept or reject each statement by itself. */

@@ -97,9 +97,12 @@ record AdoptionRule(OfferBasis basis) {
     if (!local.isTombstone() && basis.tombstoneHorizon().isAfter(local.origin())) {
       return Decision.UNDECIDABLE;
     }
-    return basis.includesChange(key, getFirstVersion(local))
+    boolean sameEpoch =
+        getFirstVersion(local).epoch() == version.epoch()
+            && basis.tombstoneHorizon().epoch() <= version.epoch();
+    return (sameEpoch || basis.includesChange(key, getFirstVersion(local)))
         ? Decision.KNOWN
-        : keepLocalChange(local, Version.max(version, basis.tombstoneHorizon()));
+        : Decision.SUPERSEDED;
   }
 
   private static Decision keepLocalChange(KeyMetadata local, Version offeredVersion) {

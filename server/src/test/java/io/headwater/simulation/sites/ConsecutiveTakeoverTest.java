@@ -6,6 +6,8 @@ import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions stay whole when the source of epoch 3 lacks changes of epochs 1 and 2. */
 final class ConsecutiveTakeoverTest {
@@ -71,6 +73,31 @@ final class ConsecutiveTakeoverTest {
     assertThat(sites.readKey(sites.siteA, sites.getAccount(0))).isEqualTo(merge);
     assertThat(sites.readKey(sites.siteA, sites.getAccount(1))).isEqualTo(ABSENT);
     sites.checkConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, RunParameters.LARGE_BOUND})
+  void offersNoCreationThatFollowsTheDeleteOfASkippedTransaction(long tombstoneMaxBytes) {
+    sites =
+        ScriptedSites.startSites(
+            RunParameters.createDefault(1, 1, 12).withBounds(1024, tombstoneMaxBytes));
+    sites.isolateSite(sites.siteB);
+    int transfer = transferBalance();
+    sites.runForSeconds(1);
+    sites.isolateAllSites();
+    mergeAccounts(sites.siteA, 1, 0);
+    overflowQueue();
+    // The latency lets the stream deliver the creation before the first repair.
+    sites.deployment.setLatency(sites.siteA, sites.siteB, 200);
+    dropMessages(SourceMessage.Repair.class);
+    sites.connectOnly(sites.siteA, sites.siteB);
+    sites.waitUntil(() -> !sites.getLog(sites.siteB).isStreaming());
+    sites.writeKey(sites.siteA, sites.getAccount(0));
+
+    promoteIsolatedSite(sites.siteC, 1);
+    rejoinSite(sites.siteB, sites.siteC);
+
+    assertThat(sites.readKey(sites.siteC, sites.getAccount(0))).isEqualTo(transfer);
   }
 
   @Test
@@ -141,10 +168,7 @@ final class ConsecutiveTakeoverTest {
     KeyHistory key = sites.getKey(0);
     sites.isolateSite(sites.siteB);
     int olderWrite = sites.writeKey(sites.siteA, key);
-    // These overflow the queue, so site B receives olderWrite by a repair that leaves a gap.
-    for (int index = 0; index < 50; index++) {
-      sites.writeKey(sites.siteA, sites.getKey(1));
-    }
+    overflowQueue();
     sites.deployment.packets.filter =
         (_, toSite, _, message) ->
             !toSite.equals(sites.siteC) && message instanceof SourceMessage.Check;
@@ -167,6 +191,13 @@ final class ConsecutiveTakeoverTest {
   /** Writes a transaction of the accounts 0 and 1 at site A. */
   private int transferBalance() {
     return sites.transferBalance(sites.siteA, sites.getAccount(0), sites.getAccount(1));
+  }
+
+  /** Makes site A drop the backlog of a cut-off sink from a queue of 1 KiB. */
+  private void overflowQueue() {
+    for (int index = 0; index < 50; index++) {
+      sites.writeKey(sites.siteA, sites.getKey(1));
+    }
   }
 
   private int mergeAccounts(Site site, int targetIndex, int deletedIndex) {

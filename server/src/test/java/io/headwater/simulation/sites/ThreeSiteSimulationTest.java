@@ -46,6 +46,21 @@ final class ThreeSiteSimulationTest {
             "power losses during a sync");
   }
 
+  @Test
+  void keepsAllPromisesDuringInterruptedTakeovers() {
+    long conflictCount =
+        LongStream.range(0, 8)
+            .parallel()
+            .map(
+                index ->
+                    runSeed(SimulationRun.FIRST_TAKEOVER_SEED + index)
+                        .log
+                        .getCount("adoptions with a conflict"))
+            .sum();
+
+    assertThat(conflictCount).isPositive();
+  }
+
   /** Every seed above the fixed ones that has ever failed. */
   @ParameterizedTest
   @ValueSource(
