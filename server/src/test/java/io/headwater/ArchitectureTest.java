@@ -59,6 +59,15 @@ class ArchitectureTest {
       slices().matching("io.headwater.(**)").should().beFreeOfCycles();
 
   @ArchTest
+  static final ArchRule CONFIG_USES_ONLY_BASIC_PACKAGES =
+      noClasses()
+          .that()
+          .resideInAPackage("io.headwater.config")
+          .should()
+          .dependOnClassesThat()
+          .haveNameMatching("io\\.headwater\\.(?!config|record|runtime|security).*");
+
+  @ArchTest
   static final ArchRule TIME_AND_RANDOMNESS_ARE_INJECTED =
       noClasses()
           .that(DETERMINISTIC)

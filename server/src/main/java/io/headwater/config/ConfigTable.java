@@ -80,8 +80,12 @@ final class ConfigTable {
 
   /** Returns an absolute path; a relative one starts at the directory of the file. */
   Path getPath(String key, String expected) {
-    if (parseString(key, expected, text -> text).isBlank()) {
+    String path = parseString(key, expected, text -> text);
+    if (path.isBlank()) {
       throw createError(key, expected);
+    }
+    if (path.startsWith("~")) {
+      throw createError(key, expected + " that does not begin with ~, which is not expanded");
     }
     return parseString(key, expected, file.toAbsolutePath()::resolveSibling).normalize();
   }

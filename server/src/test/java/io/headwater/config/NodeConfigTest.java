@@ -84,6 +84,7 @@ class NodeConfigTest {
           127.0.0.1:7013       | 127.0.0.1:7003          | nodes[1].link_address = "127.0.0.1:7003"
           127.0.0.1:7603       | 127.0.0.1:76030         | replication.sites[0].link_addresses
           127.0.0.1:7010       | 0.0.0.0:7010            | headwater init
+          "data"               | "~/data"                | does not begin with ~
           """)
   void errorNamesFileAndKey(String original, String replacement, String expectedMessage) {
     assertThatThrownBy(() -> NodeConfig.parse(TEXT.replace(original, replacement), FILE))
