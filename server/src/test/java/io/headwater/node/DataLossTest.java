@@ -111,6 +111,31 @@ class DataLossTest {
   }
 
   @Test
+  void siteThatWasCutOffLearnsThatASinkHasReturnedToAFormerAddress() {
+    deployment = new CoreDeployment(1, List.of("a", "b", "c"), 1, 1);
+    deployment.waitUntilReady();
+    deployment.addNode("b-1", "b-2", "b-1");
+    deployment.startNode("b-2");
+    deployment.awaitResult(deployment.getCore("b-1").getRemoval());
+    deployment.simulator.runFor(SETTLING_TIME);
+    deployment.crashNode("b-2");
+    deployment.siteMarkers.clear();
+    deployment.cutSite("c");
+    wipeNodes("b-1");
+    deployment.waitUntilReady();
+    deployment.simulator.runFor(SETTLING_TIME);
+    deployment.network.healAll();
+    deployment.waitUntilStreaming("a-1");
+
+    promoteSite("b-1");
+    deployment.writeKey("b-1", "new");
+
+    deployment.waitUntilStreaming("b-1");
+    deployment.simulator.runFor(SETTLING_TIME);
+    assertThat(deployment.hasKey("c-1", "new")).isTrue();
+  }
+
+  @Test
   void formerSourceDoesNotFillALostPartitionOfItsSuccessor() {
     startWithOneReplica();
     deployment.cutSite("a");

@@ -11,7 +11,6 @@ import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.rpc.SiteMessageType;
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
-import io.headwater.record.Epochs;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -22,8 +21,7 @@ import java.util.stream.Stream;
 
 /**
  * Tells the other sites which sites exist and which link addresses this one has. The leaders of
- * partition 0 exchange the messages. A deployment that has never changed sends none once its sites
- * have an epoch.
+ * partition 0 exchange the messages.
  *
  * <p>After its header, a message holds the sender's own {@link SiteEntry}, and the list of its
  * other ones.
@@ -75,10 +73,7 @@ public final class SiteGossip {
   public void handleTick() {
     SiteMetadata document = metadata.getDocument();
     pendingMessages.values().removeIf(message -> mergeMessage(document, message).equals(document));
-    if (directory.findLeader(0) != context.getLocalNodeId()
-        || (document.epoch() != Epochs.NONE
-            && document.layout().hasInitialMembers()
-            && document.sites().stream().allMatch(site -> site.version() == 0))) {
+    if (directory.findLeader(0) != context.getLocalNodeId()) {
       return;
     }
     var message =
