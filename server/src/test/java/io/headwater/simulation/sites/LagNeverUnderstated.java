@@ -10,7 +10,8 @@ import java.util.concurrent.TimeUnit;
  * acknowledged at the reported {@code complete_through}, and at the time of the report minus the
  * reported lag. A time that survives a restart is a wall-clock time, so jumps of some clocks are
  * tolerated; see {@link CommitHistory.Partition#getClockToleranceNanos}. Offsets between sites get
- * no tolerance. A source cannot know that a sink has lost its disks before it has reconnected.
+ * no tolerance. A source cannot know that a sink has lost its disks before it has reconnected;
+ * until then its report may advance to the first write after the loss.
  */
 final class LagNeverUnderstated {
   private LagNeverUnderstated() {}
@@ -53,7 +54,13 @@ final class LagNeverUnderstated {
         PartitionLog sinkLog = partition.logs.get(sink.index);
         if (!reporter.equals(sink)
             && sink.dataLossNanos >= 0
-            && timeNanos < sink.dataLossNanos + toleranceNanos
+            && (timeNanos < sink.dataLossNanos + toleranceNanos
+                || (progress.state() == ReplicationStatus.State.DISCONNECTED
+                    && partition.keys.stream()
+                        .map(key -> epoch.findAcknowledgedWrite(key, timeNanos - toleranceNanos))
+                        .allMatch(
+                            write ->
+                                write == null || write.acknowledgedNanos < sink.dataLossNanos)))
             && (progress.state() != ReplicationStatus.State.FULLSYNC
                 || sinkLog.position.epoch() != epoch.start.epoch())) {
           continue;
