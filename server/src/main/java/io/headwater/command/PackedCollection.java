@@ -59,6 +59,10 @@ final class PackedCollection {
     return count;
   }
 
+  int getRecordBytes() {
+    return record.length;
+  }
+
   byte[] getMember(int index) {
     return createReader(getOffset(index)).readSizedBytes();
   }

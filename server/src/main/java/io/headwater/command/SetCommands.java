@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Commands on sets. */
 final class SetCommands {
@@ -126,13 +127,7 @@ final class SetCommands {
 
   /** Returns a temporary set, without the expiry time of any input. */
   private static PackedCollection combineSets(Call call, SetOperation operation, List<Key> keys) {
-    PackedCollection result = call.getCollection(keys.getFirst(), SET);
-    if (keys.size() == 1) {
-      return new CollectionBuilder(result).copyRange(0, result.getCount()).createCollection();
-    }
-    for (Key key : keys.subList(1, keys.size())) {
-      result = operation.mergeSets(result, call.getCollection(key, SET));
-    }
-    return result;
+    Stream<Key> inputKeys = Stream.concat(keys.stream().limit(1), keys.stream().skip(1).distinct());
+    return operation.combineSets(inputKeys.toList(), key -> call.getCollection(key, SET));
   }
 }

@@ -1,8 +1,14 @@
 package io.headwater.command;
 
+import io.headwater.record.Key;
 import io.headwater.runtime.LargeAllocations;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.function.DoubleBinaryOperator;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** Union, intersection and difference of sets and sorted sets. */
@@ -61,29 +67,80 @@ enum SetOperation {
     return result;
   }
 
-  /** Merges two sets, with one search per member of the smaller or the subtracted one. */
-  PackedCollection mergeSets(PackedCollection first, PackedCollection second) {
-    if (this != DIFFERENCE && second.getCount() > first.getCount()) {
-      return mergeSets(/* first= */ second, /* second= */ first);
+  /** Returns a temporary set, in time that is nearly linear in the total size of the inputs. */
+  PackedCollection combineSets(List<Key> keys, Function<Key, PackedCollection> inputs) {
+    PackedCollection first = inputs.apply(keys.getFirst());
+    List<Key> otherKeys = keys.subList(1, keys.size());
+    if (this == UNION && !otherKeys.isEmpty()) {
+      return uniteSets(first, otherKeys, inputs);
     }
-    CollectionBuilder result = new CollectionBuilder(first);
+    BitSet removedIndexes = new BitSet();
+    for (Key key : otherKeys) {
+      if (this == DIFFERENCE) {
+        markCommonMembers(first, inputs.apply(key), removedIndexes);
+      } else {
+        first = intersectSets(first, inputs.apply(key));
+      }
+    }
+    return CollectionBuilder.removeEntries(first, removedIndexes).createCollection();
+  }
+
+  /**
+   * Merges partial unions of similar size, so that a member is copied a logarithmic number of
+   * times.
+   */
+  private static PackedCollection uniteSets(
+      PackedCollection first, List<Key> otherKeys, Function<Key, PackedCollection> inputs) {
+    Deque<PackedCollection> unions = new ArrayDeque<>(List.of(first));
+    for (Key key : otherKeys) {
+      PackedCollection union = inputs.apply(key);
+      while (!unions.isEmpty()
+          && unions.element().getRecordBytes() <= 2L * union.getRecordBytes()) {
+        union = mergeSets(unions.pop(), union);
+      }
+      unions.push(union);
+    }
+    return unions.stream().reduce(SetOperation::mergeSets).orElseThrow();
+  }
+
+  private static PackedCollection mergeSets(PackedCollection first, PackedCollection second) {
+    PackedCollection larger = first.getCount() >= second.getCount() ? first : second;
+    PackedCollection smaller = first.getCount() >= second.getCount() ? second : first;
+    CollectionBuilder result = new CollectionBuilder(larger);
     int nextIndex = 0;
-    for (int secondIndex = 0; secondIndex < second.getCount(); secondIndex++) {
-      byte[] member = second.getMember(secondIndex);
-      int found = first.searchMember(member, nextIndex);
-      int index = found >= 0 ? found : -found - 1;
-      if (this != INTERSECTION) {
-        result.copyRange(nextIndex, index);
-      }
-      if (this == UNION || (this == INTERSECTION && found >= 0)) {
-        result.addMember(member);
-      }
-      nextIndex = found >= 0 ? index + 1 : index;
+    for (int index = 0; index < smaller.getCount(); index++) {
+      byte[] member = smaller.getMember(index);
+      int found = larger.searchMember(member, nextIndex);
+      result.copyRange(nextIndex, found >= 0 ? found : -found - 1).addMember(member);
+      nextIndex = Math.abs(found + 1);
     }
-    if (this != INTERSECTION) {
-      result.copyRange(nextIndex, first.getCount());
+    return result.copyRange(nextIndex, larger.getCount()).createCollection();
+  }
+
+  private static PackedCollection intersectSets(PackedCollection first, PackedCollection second) {
+    BitSet indexes = new BitSet();
+    markCommonMembers(first, second, indexes);
+    indexes.flip(0, first.getCount());
+    return CollectionBuilder.removeEntries(first, indexes).createCollection();
+  }
+
+  /**
+   * Sets the indexes in {@code first} of the common members, with one search per member of the
+   * smaller set.
+   */
+  private static void markCommonMembers(
+      PackedCollection first, PackedCollection second, BitSet indexes) {
+    boolean firstSmaller = first.getCount() < second.getCount();
+    PackedCollection smaller = firstSmaller ? first : second;
+    PackedCollection larger = firstSmaller ? second : first;
+    int nextIndex = 0;
+    for (int index = 0; index < smaller.getCount(); index++) {
+      int found = larger.searchMember(smaller.getMember(index), nextIndex);
+      if (found >= 0) {
+        indexes.set(firstSmaller ? index : found);
+      }
+      nextIndex = Math.abs(found + 1);
     }
-    return result.createCollection();
   }
 
   static void requireWorkingSetSize(long byteCount) {

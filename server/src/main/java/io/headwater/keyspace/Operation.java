@@ -34,6 +34,11 @@ public interface Operation {
     return true;
   }
 
+  /** Returns the size of the arguments. */
+  default long getArgumentBytes() {
+    return 0;
+  }
+
   /** Returns false if the operation only deletes keys, so that their records need not be loaded. */
   default boolean readsRecords() {
     return true;

@@ -21,6 +21,7 @@ import io.headwater.link.LinkStatistics;
 import io.headwater.link.Packet;
 import io.headwater.link.SiteLink;
 import io.headwater.link.gateway.LinkHub;
+import io.headwater.partition.LeaderPermits;
 import io.headwater.partition.ReplicaContext;
 import io.headwater.raft.Membership;
 import io.headwater.raft.RaftHost;
@@ -150,6 +151,7 @@ public final class NodeCore implements KeyValueService {
                 resources.readExecutor(),
                 resources.backgroundExecutor(),
                 new HeapBudget(poolBytes, shareBytes),
+                new LeaderPermits(),
                 this::shouldRefuseWrites),
             new ReplicationContext(
                 () -> replicationConfig,

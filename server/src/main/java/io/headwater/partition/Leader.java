@@ -1,6 +1,5 @@
 package io.headwater.partition;
 
-import io.headwater.delta.Deltas;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Nothing evaluated may leave the node before it is applied. A caller that changes anything calls
  * {@link #commitEntry} in the same task.
  */
-public final class Leader {
+public final class Leader implements KeyStates {
   /** An entry of this leader that is not applied yet. */
   record Proposal(
       LogEntry entry,
@@ -79,13 +78,13 @@ public final class Leader {
     replicationState = encodedState;
   }
 
-  /** Returns the evaluated record or tombstone of {@code key}, or null. */
+  @Override
   public @Nullable KeyState getKeyState(Key key) {
     Mutation mutation = unappliedChanges.findNewestMutation(key);
     return mutation != null ? mutation.next() : loadedStates.getState(key);
   }
 
-  /** Returns the metadata of {@link #getKeyState} without reading a record. */
+  @Override
   public @Nullable KeyMetadata getKeyMetadata(Key key) {
     Mutation mutation = unappliedChanges.findNewestMutation(key);
     if (mutation == null) {
@@ -113,12 +112,18 @@ public final class Leader {
    */
   public void writeRecord(
       Key key, byte @Nullable [] record, @Nullable Version origin, boolean transactional) {
+    writeRecord(key, record, encodeDelta(key, record), origin, transactional);
+  }
+
+  /** {@code delta} is the result of {@link #encodeDelta} for the key's evaluated state. */
+  void writeRecord(
+      Key key,
+      byte @Nullable [] record,
+      byte @Nullable [] delta,
+      @Nullable Version origin,
+      boolean transactional) {
     Version version = state.position().getNext();
-    KeyState previous = record == null ? null : getKeyState(key);
-    byte[] delta =
-        record == null || previous == null || previous.record() == null
-            ? null
-            : Deltas.encodeDelta(previous.record(), record);
+
     KeyMetadata replaced = getKeyMetadata(key);
     // A change of a deleted key has no base version that tells a sink whether it has that delete.
     boolean followsTransaction =
@@ -332,5 +337,8 @@ public final class Leader {
   void stopLeading() {
     stopped = true;
     memory.closeAccount();
+    LeaderPermits permits = replica.getContext().permits();
+    permits.expiryBacklog.releasePermit(this);
+    permits.purgeBacklog.releasePermit(this);
   }
 }

@@ -23,4 +23,5 @@ public record ReplicaContext(
     Executor readExecutor,
     BackgroundExecutor backgroundExecutor,
     HeapBudget proposalBudget,
+    LeaderPermits permits,
     BooleanSupplier diskFull) {}

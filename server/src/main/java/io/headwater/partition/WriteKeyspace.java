@@ -8,7 +8,10 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -20,13 +23,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteKeyspace implements Keyspace {
   private final Leader leader;
-  private final LeaderListener listener;
+  private final KeyStates states;
   private final long timeMillis;
   private final Map<Key, byte @Nullable []> stagedRecords = new LinkedHashMap<>();
+  private final List<Key> missedRemovals = new ArrayList<>();
+  private @Nullable Map<Key, byte @Nullable []> deltas;
+  private int expiringRecordCount;
 
-  WriteKeyspace(Leader leader, LeaderListener listener, long timeMillis) {
+  WriteKeyspace(Leader leader, KeyStates states, long timeMillis) {
     this.leader = leader;
-    this.listener = listener;
+    this.states = states;
     this.timeMillis = timeMillis;
   }
 
@@ -35,7 +41,7 @@ final class WriteKeyspace implements Keyspace {
     if (stagedRecords.containsKey(key)) {
       return stagedRecords.get(key);
     }
-    KeyState state = leader.getKeyState(key);
+    KeyState state = states.getKeyState(key);
     return state == null || deleteIfExpired(key, state.metadata()) ? null : state.record();
   }
 
@@ -44,13 +50,13 @@ final class WriteKeyspace implements Keyspace {
     if (stagedRecords.containsKey(key)) {
       return stagedRecords.get(key) != null;
     }
-    KeyMetadata metadata = leader.getKeyMetadata(key);
+    KeyMetadata metadata = states.getKeyMetadata(key);
     return metadata != null && !metadata.isTombstone() && !deleteIfExpired(key, metadata);
   }
 
   @Override
   public Version getChangeToken(Key key) {
-    KeyMetadata metadata = leader.getKeyMetadata(key);
+    KeyMetadata metadata = states.getKeyMetadata(key);
     if (metadata == null) {
       return leader.getState().position();
     }
@@ -60,7 +66,7 @@ final class WriteKeyspace implements Keyspace {
 
   @Override
   public boolean hasChangedSince(Key key, Version token) {
-    KeyMetadata metadata = leader.getKeyMetadata(key);
+    KeyMetadata metadata = states.getKeyMetadata(key);
     if (metadata != null) {
       // The token of a sink that has purged the tombstone is a later position.
       return metadata.isTombstone()
@@ -76,9 +82,11 @@ final class WriteKeyspace implements Keyspace {
 
   @Override
   public void putRecord(Key key, byte[] record) {
-    if (Records.getExpiryMillis(record) <= timeMillis) {
+    long expiryMillis = Records.getExpiryMillis(record);
+    if (expiryMillis <= timeMillis) {
       deleteRecord(key);
     } else {
+      expiringRecordCount += expiryMillis == Records.NO_EXPIRY ? 0 : 1;
       stagedRecords.put(key, record);
     }
   }
@@ -93,7 +101,7 @@ final class WriteKeyspace implements Keyspace {
 
   @Override
   public void recordMissedRemoval(Key key) {
-    listener.onMissedRemoval(key);
+    missedRemovals.add(key);
   }
 
   @Override
@@ -109,6 +117,10 @@ final class WriteKeyspace implements Keyspace {
   @Override
   public long getTimeMillis() {
     return timeMillis;
+  }
+
+  int getExpiringRecordCount() {
+    return expiringRecordCount;
   }
 
   int getChangeCount() {
@@ -137,15 +149,30 @@ final class WriteKeyspace implements Keyspace {
         : null;
   }
 
+  /** Computes the deltas that {@link #writeChanges} would otherwise compute. */
+  void encodeChanges() {
+    Map<Key, byte @Nullable []> encoded = new HashMap<>();
+    stagedRecords.forEach((key, record) -> encoded.put(key, states.encodeDelta(key, record)));
+    deltas = encoded;
+  }
+
   /** Adds the staged changes to the leader's entry. */
-  void writeChanges(boolean everyDeleteRecorded, boolean atomic) {
-    if (!everyDeleteRecorded) {
+  void writeChanges(LeaderListener listener, boolean atomic) {
+    missedRemovals.forEach(listener::onMissedRemoval);
+    if (!listener.isEveryDeleteRecorded()) {
       stagedRecords
           .entrySet()
           .removeIf(staged -> staged.getValue() == null && !hasStoredRecord(staged.getKey()));
     }
     boolean transactional = atomic && stagedRecords.size() > 1;
-    stagedRecords.forEach((key, record) -> leader.writeRecord(key, record, null, transactional));
+    stagedRecords.forEach(
+        (key, record) ->
+            leader.writeRecord(
+                key,
+                record,
+                deltas != null ? deltas.get(key) : leader.encodeDelta(key, record),
+                null,
+                transactional));
   }
 
   /** The delete is committed before the answer, so a slower clock cannot revive the key. */
@@ -158,7 +185,7 @@ final class WriteKeyspace implements Keyspace {
   }
 
   private boolean hasStoredRecord(Key key) {
-    KeyMetadata metadata = leader.getKeyMetadata(key);
+    KeyMetadata metadata = states.getKeyMetadata(key);
     return metadata != null && !metadata.isTombstone();
   }
 }

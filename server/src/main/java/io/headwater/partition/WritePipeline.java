@@ -1,13 +1,10 @@
 package io.headwater.partition;
 
 import io.headwater.keyspace.Failure;
-import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
-import io.headwater.record.Key;
 import io.headwater.runtime.Clock;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.KeyReads;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Turns the write operations of one Raft term into log entries, and deletes expired keys. */
+/** Turns the write operations of one Raft term into log entries. */
 final class WritePipeline {
   private static final Logger LOGGER = LoggerFactory.getLogger(WritePipeline.class);
 
@@ -32,16 +29,17 @@ final class WritePipeline {
   private static final int MAX_ENTRY_OPERATIONS = 64;
   private static final long MAX_ENTRY_HEAP_BYTES = 3 << 20;
   private static final int MAX_WAITING_OPERATIONS = 1 << 15;
-  private static final Duration EXPIRY_INTERVAL = Duration.ofMillis(100);
 
   private final Leader leader;
   private final LeaderListener listener;
   private final EntryReservation memory;
+  private final KeyExpirer expirer;
+  private final LargeOperations largeOperations;
   private final Deque<Operation> waitingOperations = new ArrayDeque<>();
   private final Deque<List<Operation>> proposedOperations = new ArrayDeque<>();
   private boolean proposalScheduled;
   private boolean waitingForMemory;
-  private boolean expiring;
+
   private boolean closing;
   private @Nullable Runnable onDrained;
 
@@ -49,7 +47,14 @@ final class WritePipeline {
     this.leader = leader;
     this.listener = listener;
     this.memory = new EntryReservation(leader, this::resumeProposals);
-    leader.scheduleRepeatedly(EXPIRY_INTERVAL, this::deleteExpiredKeys);
+    this.expirer = new KeyExpirer(leader, listener, batch -> submitOperations(List.of(batch)));
+    this.largeOperations =
+        new LargeOperations(
+            leader,
+            operations -> {
+              operations.reversed().forEach(waitingOperations::addFirst);
+              scheduleProposal();
+            });
   }
 
   void submitOperations(List<? extends Operation> operations) {
@@ -73,6 +78,7 @@ final class WritePipeline {
     memory.closeReservation();
     proposedOperations.forEach(operations -> failOperations(operations, Failure.UNKNOWN_OUTCOME));
     proposedOperations.clear();
+    largeOperations.abortOperations();
     failOperations(waitingOperations, Failure.NOT_LEADER);
     waitingOperations.clear();
   }
@@ -98,6 +104,7 @@ final class WritePipeline {
     if (refusal != null) {
       failOperations(waitingOperations, refusal);
       waitingOperations.clear();
+      largeOperations.releaseResult();
       memory.cancelReservation();
     }
     int maxEntryCount =
@@ -110,7 +117,7 @@ final class WritePipeline {
     if (!waitingOperations.isEmpty() && proposedOperations.size() < maxEntryCount) {
       proposeEntry();
       scheduleProposal();
-    } else if (onDrained != null && proposedOperations.isEmpty()) {
+    } else if (onDrained != null && proposedOperations.isEmpty() && largeOperations.isIdle()) {
       onDrained.run();
       onDrained = null;
     }
@@ -139,29 +146,42 @@ final class WritePipeline {
         && accepted.size() < MAX_ENTRY_OPERATIONS
         && leader.getEntryHeapBytes() < MAX_ENTRY_HEAP_BYTES) {
       Operation operation = waitingOperations.element();
-      WriteKeyspace keyspace = new WriteKeyspace(leader, listener, timeMillis);
-      Failure failure = executeOperation(operation, keyspace);
+      if (largeOperations.tryDefer(operation)) {
+        waitingOperations.remove();
+        continue;
+      }
+      WriteKeyspace executed = largeOperations.findResult(operation);
+      WriteKeyspace keyspace =
+          executed != null ? executed : new WriteKeyspace(leader, leader, timeMillis);
+      Failure failure =
+          executed != null ? executed.checkLimits() : executeOperation(operation, keyspace);
       if (failure != null) {
         waitingOperations.remove().onFailure(failure);
       } else if (memory.tryReserve(keyspace.getChangeCount(), keyspace.countBytes())) {
-        keyspace.writeChanges(listener.isEveryDeleteRecorded(), operation.isAtomic());
+        keyspace.writeChanges(listener, operation.isAtomic());
+        expirer.addExpiringRecords(keyspace.getExpiringRecordCount());
         accepted.add(waitingOperations.remove());
       } else {
         // The result is dropped, and the operation runs again.
         waitingForMemory = true;
         break;
       }
+      largeOperations.releaseResult();
       if (operation.containsScript()
           && clock.getWallTimeMillis() - timeMillis > Operation.SCRIPT_TIME_SLICE.toMillis()) {
         break;
       }
     }
-    // An entry without changes still proves that this replica led when the operations read.
-    leader.commitEntry(
-        () -> {
-          proposedOperations.remove().forEach(Operation::onSuccess);
-          scheduleProposal();
-        });
+    if (accepted.isEmpty()) {
+      proposedOperations.removeLast();
+    } else {
+      // An entry without changes still proves that this replica led when the operations read.
+      leader.commitEntry(
+          () -> {
+            proposedOperations.remove().forEach(Operation::onSuccess);
+            scheduleProposal();
+          });
+    }
     if (!waitingForMemory) {
       memory.cancelReservation();
     }
@@ -178,63 +198,5 @@ final class WritePipeline {
       return Failure.UNAVAILABLE;
     }
     return keyspace.checkLimits();
-  }
-
-  private void deleteExpiredKeys() {
-    if (expiring || closing || listener.getWriteFailure() != null) {
-      return;
-    }
-    Replica replica = leader.getReplica();
-    List<Key> keys =
-        replica
-            .getStore()
-            .findExpiredKeys(
-                replica.getContext().clock().getWallTimeMillis(), MAX_ENTRY_OPERATIONS);
-    if (!keys.isEmpty()) {
-      expiring = true;
-      submitOperations(List.of(new ExpiryOperation(keys)));
-    }
-  }
-
-  /** Reads keys, which deletes those that have expired. */
-  private final class ExpiryOperation implements Operation {
-    private final List<Key> keys;
-
-    ExpiryOperation(List<Key> keys) {
-      this.keys = keys;
-    }
-
-    @Override
-    public List<Key> getKeys() {
-      return keys;
-    }
-
-    @Override
-    public boolean isAtomic() {
-      return false;
-    }
-
-    @Override
-    public void execute(Keyspace keyspace) {
-      keys.forEach(keyspace::hasRecord);
-    }
-
-    @Override
-    public boolean readsRecords() {
-      return false;
-    }
-
-    @Override
-    public void onSuccess() {
-      expiring = false;
-      if (keys.size() == MAX_ENTRY_OPERATIONS) {
-        leader.execute(WritePipeline.this::deleteExpiredKeys);
-      }
-    }
-
-    @Override
-    public void onFailure(Failure failure) {
-      expiring = false;
-    }
   }
 }

@@ -81,6 +81,15 @@ final class RequestBatch implements Operation, TaskBatch {
   }
 
   @Override
+  public long getArgumentBytes() {
+    long byteCount = 0;
+    for (RoutedTask routed : tasks) {
+      byteCount += routed.request.argumentBytes;
+    }
+    return byteCount;
+  }
+
+  @Override
   public boolean readsRecords() {
     for (RoutedTask routed : tasks) {
       if (routed.task.readsRecords()) {

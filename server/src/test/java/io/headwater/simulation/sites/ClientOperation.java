@@ -102,6 +102,12 @@ final class ClientOperation implements Operation {
     return keys.stream().map(key -> key.key).toList();
   }
 
+  /** Some writes claim to be large, so that the read pool executes them. */
+  @Override
+  public long getArgumentBytes() {
+    return writeId % 16 == 0 ? Records.MAX_PAYLOAD_BYTES : 0;
+  }
+
   @Override
   public void execute(Keyspace keyspace) {
     timeMillis = keyspace.getTimeMillis();
