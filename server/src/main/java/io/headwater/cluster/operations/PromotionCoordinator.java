@@ -159,7 +159,16 @@ final class PromotionCoordinator {
   private CompletableFuture<PromotionReport> commitEpoch(
       long knownEpoch, UnaryOperator<SiteMetadata> change, @Nullable DrainResult drain) {
     return metadata
-        .updateDocument(current -> current.epoch() > knownEpoch ? current : change.apply(current))
+        .updateDocument(
+            current -> {
+              // The source may have raised its epoch before it drained.
+              boolean drainedSource =
+                  drain == DrainResult.DRAINED
+                      && Epochs.hasSameIdentifier(current.epoch(), knownEpoch);
+              return current.epoch() <= knownEpoch || drainedSource
+                  ? change.apply(current)
+                  : current;
+            })
         .thenCompose(
             committed -> {
               if (!isLocalSource(committed)) {

@@ -86,7 +86,10 @@ public final class SwitchoverCoordinator {
                     context.getElapsedMillis(startNanos) / 1000.0));
   }
 
-  /** Serves the promotion of {@code target}, which follows this site in {@code epoch}. */
+  /**
+   * Serves the promotion of {@code target}, which follows this site in {@code epoch}. This site may
+   * have raised it since.
+   */
   CompletableFuture<Reply> handOverEpoch(long epoch, String target) {
     return metadata
         .readDocument()
@@ -95,13 +98,14 @@ public final class SwitchoverCoordinator {
               if (document.sourceSite().equals(context.getSiteName())
                   && document.epoch() >= epoch
                   && Epochs.hasSameIdentifier(document.epoch(), epoch)) {
-                requireEpoch(epoch, document.epoch(), document.sourceSite());
-                return drainForPromotion(epoch, target)
+                return drainForPromotion(document.epoch(), target)
                     .exceptionallyCompose(failure -> awaitOtherDrain(target, failure));
               }
-              EpochClaim handover = EpochClaim.createHandover(document.epoch(), target, epoch);
+              EpochClaim claim = document.getClaim();
               return CompletableFuture.completedFuture(
-                  document.getClaim().equals(handover)
+                  claim.isHandover()
+                          && claim.sourceSite().equals(target)
+                          && Epochs.hasSameIdentifier(claim.baseEpoch(), epoch)
                       ? new Reply(DrainResult.DRAINED, document.epoch(), null)
                       : Reply.createUndrained(DrainResult.NOT_SOURCE));
             });

@@ -105,11 +105,7 @@ final class SourceDrainTest {
 
   @Test
   void drainFailsAtOnceIfTheSourceRaisesItsEpoch() {
-    sites.isolateSite(sites.siteC);
-    sites.promoteSite(sites.siteC, 0);
-    sites.deployment.packets.filter = (fromSite, _, _, _) -> fromSite.equals(sites.siteC.name);
-    sites.deployment.network.healAll();
-    sites.runForSeconds(4);
+    startUnannouncedRival();
     // Partition 0 keeps its established stream, so site A rejects the epoch of site C.
     PacketFaults.Filter secondPartitionAcknowledgements =
         (_, _, partition, message) -> partition == 1 && message instanceof SinkMessage.Ack;
@@ -122,6 +118,21 @@ final class SourceDrainTest {
 
     assertThat(awaitCommand(switchover, 1).exceptionNow())
         .hasMessageContainingAll("the epoch changed", "whose source is site-a");
+    sites.checkConvergence();
+  }
+
+  @Test
+  void promotionDrainsASourceThatHasJustRaisedItsEpoch() {
+    startUnannouncedRival();
+    sites.deployment.packets.filter =
+        (_, toSite, _, message) ->
+            toSite.equals(sites.siteB) && !(message instanceof SourceMessage.Stream);
+    sites.waitUntilEpochEntered(sites.siteA, 3);
+    var promotion = operator.promoteSite(sites.siteB, 0);
+    sites.runForSeconds(0.3);
+    sites.deployment.packets.filter = (_, _, _, _) -> false;
+
+    assertThat(awaitCommand(promotion, 8).resultNow().drain()).isEqualTo(DrainResult.DRAINED);
     sites.checkConvergence();
   }
 
@@ -251,6 +262,15 @@ final class SourceDrainTest {
     sites.waitUntilStreaming();
 
     assertThat(operator.awaitResult(operator.switchSource(sites.siteB, sites.siteA))).isPresent();
+  }
+
+  /** Promotes site C. Site A raises its epoch once the packet filter is replaced. */
+  private void startUnannouncedRival() {
+    sites.isolateSite(sites.siteC);
+    sites.promoteSite(sites.siteC, 0);
+    sites.deployment.packets.filter = (fromSite, _, _, _) -> fromSite.equals(sites.siteC.name);
+    sites.deployment.network.healAll();
+    sites.runForSeconds(4);
   }
 
   private void dropAcknowledgements() {
