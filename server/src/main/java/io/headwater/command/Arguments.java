@@ -95,7 +95,7 @@ public class Arguments {
   }
 
   /** Fails with a syntax error if there are more than {@code maximumCount} arguments. */
-  final void requireAtMost(int maximumCount) {
+  public final void requireAtMost(int maximumCount) {
     if (values.length > maximumCount) {
       throw CommandException.createSyntaxError();
     }

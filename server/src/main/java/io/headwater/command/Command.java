@@ -33,7 +33,7 @@ public record Command(
   public record KeyPositions(int first, int last, int step, int countIndex) {
     public static final KeyPositions NONE = new KeyPositions(0, 0, 0, 0);
     public static final KeyPositions ALL = new KeyPositions(1, -1, 1, 0);
-    static final KeyPositions FIRST = new KeyPositions(1, 1, 1, 0);
+    public static final KeyPositions FIRST = new KeyPositions(1, 1, 1, 0);
     static final KeyPositions FIRST_TWO = new KeyPositions(1, 2, 1, 0);
     static final KeyPositions PAIRS = new KeyPositions(1, -1, 2, 0);
     static final KeyPositions COUNTED = new KeyPositions(0, 0, 0, 1);

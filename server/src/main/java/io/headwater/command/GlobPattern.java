@@ -10,10 +10,14 @@ public final class GlobPattern {
   private final byte[] pattern;
 
   public GlobPattern(byte[] pattern) {
+    requireValidSize(pattern);
+    this.pattern = pattern;
+  }
+
+  public static void requireValidSize(byte[] pattern) {
     if (pattern.length > MAX_PATTERN_BYTES) {
       throw CommandException.createSizeError("pattern", pattern.length, MAX_PATTERN_BYTES);
     }
-    this.pattern = pattern;
   }
 
   public boolean matchesText(byte[] text) {

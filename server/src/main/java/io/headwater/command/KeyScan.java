@@ -30,6 +30,10 @@ public final class KeyScan {
       ReplyWriter reply, List<byte[]> keys, int partition, long partitionCursor) {
     reply.writeArrayHeader(2);
     reply.writeBulk(Long.toString((long) partition << Integer.SIZE | partitionCursor));
+    writeKeys(reply, keys);
+  }
+
+  public static void writeKeys(ReplyWriter reply, List<byte[]> keys) {
     reply.writeArrayHeader(keys.size());
     keys.forEach(reply::writeBulk);
   }

@@ -1,11 +1,14 @@
 package io.headwater.command;
 
+import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,11 +17,16 @@ import org.jspecify.annotations.Nullable;
  * @param cursor see {@link Keyspace#scanKeys}
  * @param pattern null matches every key
  * @param typeCode null matches every type
+ * @param deletesKeys whether {@link #runOnLeader} deletes the keys instead of returning them
  */
 public record PartitionScan(
-    long cursor, int count, byte @Nullable [] pattern, @Nullable Integer typeCode) {
+    long cursor,
+    int count,
+    byte @Nullable [] pattern,
+    @Nullable Integer typeCode,
+    boolean deletesKeys) {
   /** The largest {@code count} that takes effect. */
-  private static final int MAX_COUNT = 10_000;
+  public static final int MAX_COUNT = 10_000;
 
   /** The number of keys between checks of the page's size in bytes. */
   private static final int STEP_KEY_COUNT = 256;
@@ -32,6 +40,35 @@ public record PartitionScan(
   @FunctionalInterface
   public interface Forwarder {
     CompletableFuture<Page> forwardScan(int partition, PartitionScan scan);
+  }
+
+  public PartitionScan(
+      long cursor, int count, byte @Nullable [] pattern, @Nullable Integer typeCode) {
+    this(cursor, count, pattern, typeCode, false);
+  }
+
+  /** Runs the scan on this node, which must lead {@code partition}. It may be repeated. */
+  public CompletableFuture<Page> runOnLeader(
+      KeyValueService service, int partition, Function<Failure, Exception> exceptionFactory) {
+    var read = new FunctionOperation<>(List.of(), this::readPage, exceptionFactory);
+    service.submitReads(partition, false, List.of(read));
+    return read.result.thenCompose(
+        page -> {
+          if (!deletesKeys || page.keys.isEmpty()) {
+            return CompletableFuture.completedFuture(page);
+          }
+          List<Key> keys = page.keys.stream().map(Key::new).toList();
+          var deletion =
+              new FunctionOperation<>(
+                  keys,
+                  keyspace -> {
+                    keys.forEach(keyspace::deleteRecord);
+                    return new Page(List.of(), page.nextCursor);
+                  },
+                  exceptionFactory);
+          service.submitWrites(partition, List.of(deletion));
+          return deletion.result;
+        });
   }
 
   public Page readPage(Keyspace keyspace) {

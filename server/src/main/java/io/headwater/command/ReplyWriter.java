@@ -3,6 +3,7 @@ package io.headwater.command;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.runtime.LargeAllocations;
 import java.util.ArrayList;
@@ -18,6 +19,8 @@ public final class ReplyWriter {
 
   private static final int INITIAL_BYTES = 24;
   private static final int MIN_REFERENCED_BYTES = 256;
+  private static final int MAX_PUBLICATION_BYTES = 4 << 20;
+  private static final int PUBLICATION_OVERHEAD_BYTES = 32;
 
   /** Receives the encoded reply in pieces. */
   @FunctionalInterface
@@ -32,6 +35,8 @@ public final class ReplyWriter {
   private ByteWriter buffer = new ByteWriter(INITIAL_BYTES);
   private @Nullable List<Reference> references;
   private int referencedBytes;
+  private List<byte[]> publications = List.of();
+  private int publicationBytes;
 
   public ReplyWriter(boolean resp3) {
     this.resp3 = resp3;
@@ -45,13 +50,19 @@ public final class ReplyWriter {
     return buffer.getLength() + referencedBytes;
   }
 
-  /** Returns the length plus the unused capacity. */
+  /** Returns the length plus the unused capacity and the publications. */
   public int getHeapBytes() {
-    return buffer.getBuffer().length + referencedBytes;
+    return buffer.getBuffer().length + referencedBytes + publicationBytes;
   }
 
   public boolean isError() {
     return buffer.getLength() > 0 && buffer.getBuffer()[0] == '-';
+  }
+
+  /** Returns whether the reply is a null string or a null array. */
+  public boolean isNull() {
+    byte[] bytes = buffer.getBuffer();
+    return bytes[0] == '_' || ((bytes[0] == '$' || bytes[0] == '*') && bytes[1] == '-');
   }
 
   public void clear() {
@@ -60,6 +71,32 @@ public final class ReplyWriter {
     }
     references = null;
     referencedBytes = 0;
+    publications = List.of();
+    publicationBytes = 0;
+  }
+
+  /**
+   * Attaches an encoded message for subscribers. It is published only if this reply reaches its
+   * connection, and so only once the command's changes are durable.
+   */
+  public void addPublication(byte[] message) {
+    long totalBytes = (long) publicationBytes + message.length + PUBLICATION_OVERHEAD_BYTES;
+    if (totalBytes > MAX_PUBLICATION_BYTES) {
+      throw CommandException.createSizeError("message total", totalBytes, MAX_PUBLICATION_BYTES);
+    }
+    if (publications.isEmpty()) {
+      publications = new ArrayList<>();
+    }
+    publications.add(message);
+    publicationBytes = (int) totalBytes;
+  }
+
+  public List<byte[]> getPublications() {
+    return publications;
+  }
+
+  public int getPublicationBytes() {
+    return publicationBytes;
   }
 
   public void copyTo(Output output) {
@@ -78,19 +115,34 @@ public final class ReplyWriter {
   public void writeReply(ReplyWriter reply) {
     requireCapacity(reply.getLength());
     reply.copyTo(this::copyBytes);
+    reply.publications.forEach(this::addPublication);
   }
 
   /** Returns a copy of the encoded reply. */
   public byte[] toByteArray() {
+    return copyWithPrefix(new byte[0]);
+  }
+
+  /** Returns the list of publications followed by the reply, for another node. */
+  public byte[] encodeReply() {
+    return copyWithPrefix(
+        new ByteWriter(1)
+            .writeList(publications, (message, writer) -> writer.writeSizedBytes(message))
+            .toByteArray());
+  }
+
+  private byte[] copyWithPrefix(byte[] prefix) {
     LargeAllocations.announceBytes(getLength());
-    var copy = new ByteWriter(getLength());
+    var copy = new ByteWriter(prefix.length + getLength()).writeBytes(prefix);
     copyTo(copy::writeBytes);
     return copy.getBuffer();
   }
 
-  /** Appends a result of {@link #toByteArray}. */
-  public void writeEncodedReply(byte[] reply) {
-    copyBytes(reply, 0, reply.length);
+  /** Appends a result of {@link #encodeReply}. */
+  public void writeEncodedReply(byte[] encoded) {
+    var reader = new ByteReader(encoded);
+    reader.readList(ByteReader::readSizedBytes).forEach(this::addPublication);
+    copyBytes(encoded, reader.getOffset(), reader.getRemaining());
   }
 
   public void writeOk() {
@@ -188,6 +240,11 @@ public final class ReplyWriter {
 
   public void writeArrayHeader(long elementCount) {
     writeHeader('*', elementCount);
+  }
+
+  /** Starts a message that answers no request, or confirms a subscription. */
+  public void writePushHeader(int elementCount) {
+    writeHeader(resp3 ? '>' : '*', elementCount);
   }
 
   public void writeSetHeader(int elementCount) {

@@ -50,7 +50,7 @@ public final class TaskCodec {
               .writeList(
                   transaction.getSteps(), (step, _) -> writeTask(step, writer, argumentEncoder));
       case Transaction.ConstantStep step ->
-          writer.writeEnum(Kind.CONSTANT).writeSizedBytes(step.result().toByteArray());
+          writer.writeEnum(Kind.CONSTANT).writeSizedBytes(step.result().encodeReply());
       default ->
           writer
               .writeEnum(Kind.COMMAND)

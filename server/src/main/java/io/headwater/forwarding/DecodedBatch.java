@@ -83,9 +83,10 @@ final class DecodedBatch implements TaskBatch {
 
   @Override
   public boolean tryChargeReply(int index) {
-    replyBytes += getReply(index).getLength();
+    int byteCount = getReply(index).getLength() + getReply(index).getPublicationBytes();
+    replyBytes += byteCount;
     if (replyBytes > request.maxReplyBytes()) {
-      requiredReplyBytes = getReply(index).getLength();
+      requiredReplyBytes = byteCount;
     }
     return requiredReplyBytes == 0;
   }

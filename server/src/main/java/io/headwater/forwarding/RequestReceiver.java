@@ -165,7 +165,7 @@ final class RequestReceiver {
       if (batch != null) {
         encodedReplies =
             IntStream.range(0, batch.executeTasks(keyspace))
-                .mapToObj(index -> batch.getReply(index).toByteArray())
+                .mapToObj(index -> batch.getReply(index).encodeReply())
                 .toList();
         requiredReplyBytes = batch.getRequiredReplyBytes();
       }

@@ -22,6 +22,9 @@ public interface KeyValueService {
    */
   void submitWrites(int partition, List<? extends Operation> operations);
 
+  /** Returns the number of keys in the local replica, which may be stale; 0 without one. */
+  long getKeyCount(int partition);
+
   /** Returns whether some partition of the site is known to lack its data. */
   default boolean isLoading() {
     return false;

@@ -45,7 +45,7 @@ public interface Keyspace {
    * Visits at least {@code minimumCount} keys, if there are that many, from {@code cursor} on. Only
    * an operation submitted as a read may call this.
    *
-   * @param cursor 0, or a value below 2^32 that this method returned on any replica
+   * @param cursor a position below 2^32, which is the same on every replica; 0 for the first key
    * @return the next cursor, or 0 after the last key
    */
   long scanKeys(long cursor, int minimumCount, Consumer<Key> visitor);

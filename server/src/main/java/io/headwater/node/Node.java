@@ -101,6 +101,7 @@ public final class Node implements AutoCloseable {
             started,
             started.getCrossSiteService(),
             started.createScanForwarder(),
+            started.getPeerNetwork(),
             started::getTopology);
     stopSteps.push(clientServer::close);
     stopSteps.push(

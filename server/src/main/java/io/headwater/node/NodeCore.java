@@ -35,6 +35,7 @@ import io.headwater.runtime.Clock;
 import io.headwater.runtime.HeapBudget;
 import io.headwater.storage.StoreStatus;
 import io.headwater.transport.PeerMesh;
+import io.headwater.transport.PeerNetwork;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +58,7 @@ public final class NodeCore implements KeyValueService {
   private final LongAdder operationCount = new LongAdder();
   private final NodeConfig config;
   private final NodeResources resources;
+  private final PeerMesh mesh;
   private final RaftHost raftHost;
   private final ControlPlane controlPlane;
   private final LinkHub links;
@@ -81,7 +83,7 @@ public final class NodeCore implements KeyValueService {
     stallMonitor = new StallMonitor(resources);
     Clock clock = resources.logEnvironment().clock();
     StoredMetadata stored = StoredMetadata.loadFrom(resources.store());
-    var mesh =
+    mesh =
         new PeerMesh(
             config.cluster().site(),
             stored == null ? config.getNodeId() : stored.nodeId(),
@@ -189,6 +191,16 @@ public final class NodeCore implements KeyValueService {
   @Override
   public boolean isLoading() {
     return controlPlane.isLoading();
+  }
+
+  @Override
+  public long getKeyCount(int partition) {
+    ReplicatedPartition hosted = findPartition(partition);
+    return hosted == null ? 0 : hosted.getReplica().getStore().getKeyCount();
+  }
+
+  public PeerNetwork getPeerNetwork() {
+    return mesh;
   }
 
   public Topology getTopology() {

@@ -44,6 +44,12 @@ final class Authentication {
     return security == null || user != null;
   }
 
+  /** Returns whether the connection's user has been changed or removed. */
+  boolean isRevoked() {
+    User current = user;
+    return security != null && current != null && !security.getUsers().containsUser(current);
+  }
+
   String getUserName() {
     User current = user;
     return current == null ? DEFAULT_USER : current.name();
@@ -105,12 +111,16 @@ final class Authentication {
   /** Throws {@link CommandException} if the user's role does not permit {@code command}. */
   void authorizeCommand(Command command) {
     User current = user;
-    if (current != null
-        && command.access() == Command.Access.WRITE
-        && current.role() != Role.READ_WRITE) {
+    if (current != null && !isPermitted(current.role(), command)) {
       throw new CommandException(
           "NOPERM User %s has no permissions to run the '%s' command"
               .formatted(current.name(), command.name()));
     }
+  }
+
+  private static boolean isPermitted(Role role, Command command) {
+    return role == Role.ADMIN
+        || (!command.category().equals(ServerCommands.ADMIN_CATEGORY)
+            && (role == Role.READ_WRITE || command.access() != Command.Access.WRITE));
   }
 }

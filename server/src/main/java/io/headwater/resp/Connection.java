@@ -36,6 +36,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   final Dispatcher dispatcher;
   final ServerState server;
   final MemoryAccount memory;
+  final Session session;
   final WrittenPositions writtenPositions = new WrittenPositions();
 
   /** Whether the connection is in the dispatcher's list for this turn. */
@@ -44,7 +45,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final AdmissionControl.Share admissionShare;
   private final RequestParser parser;
   private final ReplyOutput output;
-  private final Session session;
+
   private final ArrayDeque<Request> pendingRequests = new ArrayDeque<>();
   private final Int2ObjectOpenHashMap<SlotQueue> queuesBySlot = new Int2ObjectOpenHashMap<>();
   private final Future<?> stallCheck;
@@ -119,6 +120,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     closed = true;
     stallCheck.cancel(false);
     server.sessions.remove(session);
+    session.subscriptions.removeAllNames();
     closeAccountIfUnused();
     admissionShare.releaseAllBytes();
     pendingRequests.clear();
@@ -180,9 +182,34 @@ final class Connection extends ChannelInboundHandlerAdapter {
     dispatcher.markChanged(this);
   }
 
-  /** Marks the reply of {@code request} as complete. */
+  /** Finishes {@code request} with {@code action}, once all earlier requests have taken effect. */
+  void runInOrder(Request request, Runnable action) {
+    Runnable finishingAction =
+        () -> {
+          try {
+            action.run();
+          } catch (CommandException error) {
+            request.reply.setError(error.getMessage());
+          }
+          finishRequest(request);
+        };
+    // A subscriber's earlier replies must also have been written, because messages follow them.
+    if (queuesBySlot.isEmpty() && !session.subscriptions.isSubscribed()) {
+      finishingAction.run();
+    } else {
+      runAlone(request, finishingAction);
+    }
+  }
+
+  /** Marks the reply of {@code request} as complete, and publishes its messages. */
   void finishRequest(Request request) {
     request.finished = true;
+    if (request.reply.getPublicationBytes() > 0) {
+      request
+          .reply
+          .getPublications()
+          .forEach(message -> server.broker.publishMessage(Publication.decodeMessage(message)));
+    }
     if (!closed) {
       admissionShare.chargeBytes(-request.admittedBytes);
       request.admittedBytes = 0;
@@ -209,7 +236,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void onOutputSent() {
-    if (paused || closing || inputEnded) {
+    if (paused || closing || inputEnded || session.subscriptions.hasBacklog()) {
       dispatcher.markChanged(this);
     }
   }
@@ -219,6 +246,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     try {
       if (!closed) {
         writeReplies();
+        if (session.subscriptions.hasBacklog() && output.getUnsentBytes() == 0) {
+          writeMessages();
+        }
         startBarrier();
         parseRequests();
         closeIfFinished();
@@ -226,6 +256,26 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } catch (RuntimeException | OutOfMemoryError failure) {
       channel.pipeline().fireExceptionCaught(failure);
     }
+  }
+
+  /** Sends the backlog of published messages. */
+  void writeMessages() {
+    ReplyWriter messages = session.subscriptions.takeBacklog();
+    if (messages != null && !closing) {
+      memory.chargeBytes(messages.getLength());
+      output.startReplies(messages.getLength());
+      messages.copyTo(output);
+      output.flushReplies();
+    }
+  }
+
+  void closeSlowSubscriber() {
+    server.metrics.addCount(Counter.CONNECTIONS_STALLED, 1);
+    LOGGER.warn(
+        "closing the connection of client {}: its unread messages exceed {} bytes or the memory for clients",
+        channel.remoteAddress(),
+        Subscriptions.MAX_BACKLOG_BYTES);
+    channel.close();
   }
 
   private void startBarrier() {
@@ -378,6 +428,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (!authenticated && !authenticatedAtLastCheck) {
       // Not logged, because anyone who can reach the port could fill the log.
       server.metrics.addCount(Counter.CONNECTIONS_STALLED, 1);
+      channel.close();
+    } else if (session.subscriptions.isSubscribed() && session.authentication.isRevoked()) {
       channel.close();
     } else if (output.checkStall() || inputStalled) {
       server.metrics.addCount(Counter.CONNECTIONS_STALLED, 1);

@@ -8,7 +8,6 @@ import io.headwater.command.ReplyWriter;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.Comparator;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +43,12 @@ final class ConnectionCommands {
   }
 
   private static void replyToPing(Session session, Arguments arguments, ReplyWriter reply) {
+    if (session.isInSubscriberMode() && arguments.getCount() <= 2) {
+      reply.writeArrayHeader(2);
+      reply.writeBulk("pong");
+      reply.writeBulk(arguments.getCount() == 1 ? new byte[0] : arguments.getBytes(1));
+      return;
+    }
     switch (arguments.getCount()) {
       case 1 -> reply.writeStatus("PONG");
       case 2 -> reply.writeBulk(arguments.getBytes(1));
@@ -119,6 +124,7 @@ final class ConnectionCommands {
 
   private static void resetSession(Session session, Arguments arguments, ReplyWriter reply) {
     session.transaction.resetState();
+    session.subscriptions.removeAllNames();
     session.authentication.clearUser();
     session.resp3 = false;
     session.readOnly = false;
@@ -178,15 +184,15 @@ final class ConnectionCommands {
             formatAddress(session.connection.channel.remoteAddress()),
             formatAddress(session.connection.channel.localAddress()),
             session.name,
-            TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - session.startNanos),
-            session.readOnly ? "r" : "N",
+            session.getAgeSeconds(),
+            session.subscriptions.isSubscribed() ? "P" : session.readOnly ? "r" : "N",
             session.authentication.getUserName(),
             session.resp3 ? 3 : 2,
             session.libraryName,
             session.libraryVersion);
   }
 
-  private static String formatAddress(@Nullable SocketAddress address) {
+  static String formatAddress(@Nullable SocketAddress address) {
     return address instanceof InetSocketAddress socket
         ? socket.getHostString() + ":" + socket.getPort()
         : "";

@@ -112,12 +112,13 @@ final class Dispatcher {
   }
 
   /** Records a task that ran. Tasks without keys are scans, which would distort the read p99. */
-  void recordLatency(RoutedTask routed) {
+  void recordExecution(Session session, RoutedTask routed) {
     if (!routed.task.getKeys().isEmpty()) {
       boolean write = routed.task.isWrite();
       server.metrics.addCount(write ? Counter.WRITES : Counter.READS, 1);
       (write ? writeLatencies : readLatencies)
           .recordValue(Math.max(0, turnNanos - routed.request.receivedNanos) / 1000);
+      server.slowLog.recordRequest(session, routed.request, turnNanos);
     }
   }
 
@@ -137,11 +138,20 @@ final class Dispatcher {
 
   private void scheduleTurn() {
     if (!turnScheduled.get() && turnScheduled.compareAndSet(false, true)) {
-      try {
-        eventLoop.execute(turnTask);
-      } catch (RejectedExecutionException _) {
-        // The server is closed, and so are the connections that awaited these results.
-      }
+      executeTask(turnTask);
+    }
+  }
+
+  /** Runs {@code task} on the event loop, unless the server is closed. Thread-safe. */
+  void executeTask(Runnable task) {
+    executeTask(eventLoop, task);
+  }
+
+  static void executeTask(EventExecutor eventLoop, Runnable task) {
+    try {
+      eventLoop.execute(task);
+    } catch (RejectedExecutionException _) {
+      // The server is closed, and so are the connections that awaited the task.
     }
   }
 

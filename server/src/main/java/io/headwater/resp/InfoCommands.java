@@ -22,7 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
-/** {@code INFO}, {@code CONFIG GET} and {@code TIME}. */
+/** {@code INFO}, {@code CONFIG GET}, {@code ROLE} and {@code TIME}. */
 final class InfoCommands {
   /** The Redis version whose protocol this server follows. Clients enable features by it. */
   static final String COMPATIBLE_VERSION = "7.2.4";
@@ -34,6 +34,7 @@ final class InfoCommands {
   static void addCommands(ServerCommands table) {
     table.addQuery("info", -1, InfoCommands::getInfo);
     table.addQuery("config|get", -3, InfoCommands::getConfig);
+    table.addQuery("role", 1, (_, _, reply) -> writeRole(reply));
     table.addQuery("time", 1, (_, _, reply) -> writeTime(reply));
   }
 
@@ -48,7 +49,12 @@ final class InfoCommands {
         .forEach(
             (name, lines) -> {
               if (all || requested.contains(name.toLowerCase(Locale.ROOT))) {
-                text.add("# " + name + "\r\n" + String.join("\r\n", lines) + "\r\n");
+                text.add(
+                    "# "
+                        + name
+                        + "\r\n"
+                        + String.join("\r\n", lines)
+                        + (lines.isEmpty() ? "" : "\r\n"));
               }
             });
     reply.writeText(text.toString());
@@ -103,7 +109,25 @@ final class InfoCommands {
     replication.addAll(server.crossSite.getSourceInfo().formatFields(':'));
     sections.put("Replication", replication);
     sections.put("Cluster", List.of("cluster_enabled:1"));
+    long keyCount = countLedKeys(server, topology);
+    sections.put("Keyspace", keyCount == 0 ? List.of() : List.of("db0:keys=" + keyCount));
     return sections;
+  }
+
+  private static long countLedKeys(ServerState server, Topology topology) {
+    return new ClusterLayout(topology)
+        .ranges.stream()
+            .filter(range -> range.served() && Routing.isLocal(topology, range.getOwner()))
+            .mapToLong(range -> server.service.getKeyCount(range.partition()))
+            .sum();
+  }
+
+  /** Describes a primary without replicas, as {@code CLUSTER NODES} does. Its offset is 0. */
+  private static void writeRole(ReplyWriter reply) {
+    reply.writeArrayHeader(3);
+    reply.writeBulk("master");
+    reply.writeInteger(0);
+    reply.writeArrayHeader(0);
   }
 
   private static void getConfig(Session session, Arguments arguments, ReplyWriter reply) {
@@ -118,6 +142,8 @@ final class InfoCommands {
     parameters.put("maxmemory", "0");
     parameters.put("maxmemory-policy", "noeviction");
     parameters.put("proto-max-bulk-len", Integer.toString(Records.MAX_PAYLOAD_BYTES));
+    parameters.put("slowlog-log-slower-than", Long.toString(SlowLog.THRESHOLD_MICROS));
+    parameters.put("slowlog-max-len", Integer.toString(SlowLog.MAX_ENTRY_COUNT));
     parameters.put("timeout", "0");
     List<GlobPattern> patterns =
         IntStream.range(2, arguments.getCount())

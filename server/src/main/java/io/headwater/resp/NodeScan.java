@@ -1,8 +1,10 @@
 package io.headwater.resp;
 
+import io.headwater.command.Arguments;
 import io.headwater.command.Command.Access;
 import io.headwater.command.Command.KeyPositions;
 import io.headwater.command.CommandException;
+import io.headwater.command.GlobPattern;
 import io.headwater.command.KeyScan;
 import io.headwater.command.PartitionScan;
 import io.headwater.command.ReplyWriter;
@@ -16,23 +18,33 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs {@code SCAN} over the partitions of the {@link ScanScope}, or {@code DBSIZE} over those that
- * this node leads. One without a leader fails the command instead of being left out.
+ * Runs {@code SCAN}, {@code KEYS} or {@code RANDOMKEY} over the partitions of the {@link
+ * ScanScope}, or {@code DBSIZE} over those that this node leads. One without a leader fails the
+ * command instead of being left out.
  */
 final class NodeScan {
   /** A {@code SCAN} continues in the next partition while it has fewer keys than this. */
   private static final int MIN_PAGE_KEY_COUNT = 10;
+
+  private static final int RANDOM_SAMPLE_COUNT = 32;
+
+  /** The keys of {@code KEYS} are on the heap twice while its reply is written. */
+  private static final int MAX_LISTED_BYTES = ReplyWriter.MAX_REPLY_BYTES / 2;
+
+  private static final int KEY_OVERHEAD_BYTES = 24;
 
   private final Connection connection;
   private final Request request;
   private final int partitionCount;
   private final Topology topology;
   private final List<byte[]> keys = new ArrayList<>();
+  private long listedBytes;
   private long keyCount;
   private int uncountedPartitionCount;
 
@@ -69,22 +81,109 @@ final class NodeScan {
   }
 
   static void addCommands(ServerCommands table) {
-    table.addAsyncCommand(
-        "dbsize",
-        1,
-        Access.READ,
-        KeyPositions.NONE,
-        (session, _, request) ->
-            session.connection.runAlone(request, () -> new NodeScan(session, request).countKeys()));
-    table.addAsyncCommand(
+    addCommand(table, "dbsize", 1, _ -> NodeScan::countKeys);
+    addCommand(table, "randomkey", 1, _ -> scan -> scan.startInScope(scan::chooseRandomKey));
+    addCommand(
+        table,
         "scan",
         -2,
+        arguments -> {
+          KeyScan options = new KeyScan(arguments);
+          return scan -> scan.startInScope(partitions -> scan.startScan(options, partitions));
+        });
+    addCommand(
+        table,
+        "keys",
+        2,
+        arguments -> {
+          byte[] pattern = arguments.getBytes(1);
+          GlobPattern.requireValidSize(pattern);
+          return scan -> scan.startInScope(partitions -> scan.listKeys(pattern, partitions, 0));
+        });
+  }
+
+  /** {@code parser} checks the arguments and returns the command's first step. */
+  private static void addCommand(
+      ServerCommands table,
+      String name,
+      int arity,
+      Function<Arguments, Consumer<NodeScan>> parser) {
+    table.addAsyncCommand(
+        name,
+        arity,
         Access.READ,
         KeyPositions.NONE,
         (session, arguments, request) -> {
-          KeyScan scan = new KeyScan(arguments);
+          Consumer<NodeScan> firstStep = parser.apply(arguments);
           session.connection.runAlone(
-              request, () -> new NodeScan(session, request).startScan(scan));
+              request, () -> firstStep.accept(new NodeScan(session, request)));
+        });
+  }
+
+  private void startInScope(Consumer<BitSet> firstStep) {
+    BitSet partitions = connection.server.scanScope.getPartitions(topology);
+    if (partitions.isEmpty() && connection.server.service.isLoading()) {
+      failRequest(0);
+    } else {
+      firstStep.accept(partitions);
+    }
+  }
+
+  /**
+   * Adds the matches of {@code pattern}, from {@code cursor} in the first of {@code partitions}.
+   */
+  private void listKeys(byte[] pattern, BitSet partitions, long cursor) {
+    int partition = partitions.nextSetBit(0);
+    if (partition < 0 || !connection.isOpen()) {
+      finishRequest(() -> KeyScan.writeKeys(request.reply, keys));
+      return;
+    }
+    readPage(
+        partition,
+        new PartitionScan(cursor, PartitionScan.MAX_COUNT, pattern, null),
+        page -> {
+          keys.addAll(page.keys());
+          page.keys().forEach(key -> listedBytes += key.length + KEY_OVERHEAD_BYTES);
+          if (listedBytes > MAX_LISTED_BYTES) {
+            finishWithError(
+                "ERR result of KEYS exceeds the limit of " + MAX_LISTED_BYTES + " bytes; use SCAN");
+          } else if (!request.tryChargeReply(connection.memory, 2 * listedBytes, true)) {
+            finishWithError(Routing.MEMORY_ERROR);
+          } else {
+            partitions.set(partition, page.nextCursor() != 0);
+            listKeys(pattern, partitions, page.nextCursor());
+          }
+        });
+  }
+
+  private void chooseRandomKey(BitSet partitions) {
+    if (partitions.isEmpty()) {
+      finishRequest(request.reply::writeNull);
+      return;
+    }
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    int partition = partitions.stream().toArray()[random.nextInt(partitions.cardinality())];
+    partitions.clear(partition);
+    findKey(
+        partition,
+        Integer.toUnsignedLong(random.nextInt()),
+        () -> findKey(partition, 0, () -> chooseRandomKey(partitions)));
+  }
+
+  /** Replies with one of the first keys from {@code cursor} on, or runs {@code fallback}. */
+  private void findKey(int partition, long cursor, Runnable fallback) {
+    readPage(
+        partition,
+        new PartitionScan(cursor, RANDOM_SAMPLE_COUNT, null, null),
+        page -> {
+          if (!page.keys().isEmpty()) {
+            byte[] key = page.keys().get(ThreadLocalRandom.current().nextInt(page.keys().size()));
+            finishRequest(() -> request.reply.writeBulk(key));
+          } else if (page.nextCursor() != 0) {
+            findKey(partition, page.nextCursor(), fallback);
+          } else {
+            fallback.run();
+          }
         });
   }
 
@@ -124,13 +223,8 @@ final class NodeScan {
     }
   }
 
-  private void startScan(KeyScan scan) {
-    BitSet partitions = connection.server.scanScope.getPartitions(topology);
+  private void startScan(KeyScan scan, BitSet partitions) {
     int partition = scan.getPartition();
-    if (partitions.isEmpty() && connection.server.service.isLoading()) {
-      failRequest(partition);
-      return;
-    }
     // A partition that a long scan has begun is finished, even if it has left the scope.
     if (partition < partitionCount && scan.createPartitionScan(partition).cursor() != 0) {
       partitions.set(partition);
@@ -181,16 +275,24 @@ final class NodeScan {
   }
 
   private void failRequest(int partition) {
-    request.reply.setError(
+    finishWithError(
         connection.server.service.isLoading()
             ? "LOADING The site lacks its data; see `headwater status`"
             : "TRYAGAIN Partition " + partition + " is unavailable or has moved to another node");
-    connection.finishRequest(request);
+  }
+
+  private void finishWithError(String message) {
+    finishRequest(() -> request.reply.setError(message));
   }
 
   private void finishScan(int partition, long partitionCursor) {
+    finishRequest(() -> KeyScan.writeReply(request.reply, keys, partition, partitionCursor));
+  }
+
+  private void finishRequest(Runnable replyWriter) {
+    connection.server.slowLog.recordRequest(connection.session, request, System.nanoTime());
     try {
-      KeyScan.writeReply(request.reply, keys, partition, partitionCursor);
+      replyWriter.run();
     } catch (CommandException tooLarge) {
       request.reply.setError(tooLarge.getMessage());
     }
@@ -201,7 +303,7 @@ final class NodeScan {
   private <T> void readPartition(
       int partition, Function<Keyspace, T> reader, Consumer<T> continuation) {
     PartitionTask<T> task = new PartitionTask<>(reader);
-    Request partitionRequest = new Request(request.reply.isResp3(), request.receivedNanos);
+    Request partitionRequest = new Request(request.reply.isResp3(), System.nanoTime());
     Runnable completionHandler =
         () -> {
           if (request.finished) {

@@ -1,6 +1,8 @@
 package io.headwater.resp;
 
+import io.headwater.command.Arguments;
 import io.headwater.command.ReplyWriter;
+import org.jspecify.annotations.Nullable;
 
 /** A request from its parsing until its reply is written. */
 final class Request {
@@ -9,6 +11,9 @@ final class Request {
 
   final long receivedNanos;
   ReplyWriter reply;
+
+  /** Null for a malformed request, and for a step of another request. */
+  @Nullable Arguments arguments;
 
   /** The size of the arguments, which is charged to the connection. */
   long argumentBytes;

@@ -9,6 +9,7 @@ import io.headwater.resp.ClientMetrics.Counter;
 import io.headwater.runtime.DescriptorBudget;
 import io.headwater.security.NodeSecurity;
 import io.headwater.transport.NettyConnectionLimiter;
+import io.headwater.transport.PeerNetwork;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -72,11 +73,16 @@ public final class RespServer implements AutoCloseable {
       KeyValueService service,
       CrossSiteService crossSite,
       PartitionScan.Forwarder scanForwarder,
+      PeerNetwork peers,
       Supplier<Topology> topology) {
+    EventExecutor deliveryLoop = eventLoops.next();
+    var broker =
+        new MessageBroker(peers, topology, task -> Dispatcher.executeTask(deliveryLoop, task));
     return new RespServer(
         address,
         eventLoops,
-        new ServerState(service, crossSite, scanForwarder, topology, limits, security, metrics));
+        new ServerState(
+            service, crossSite, scanForwarder, broker, topology, limits, security, metrics));
   }
 
   private RespServer(InetSocketAddress address, EventLoopGroup eventLoops, ServerState state) {

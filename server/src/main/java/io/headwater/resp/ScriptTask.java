@@ -62,14 +62,17 @@ final class ScriptTask implements Task {
 
   @Override
   public void runTask(Keyspace keyspace, ReplyWriter reply) {
+    var carrier = new ReplyWriter(reply.isResp3());
     server.scriptEngine.runScript(
-        call, (arguments, result) -> runCommand(keyspace, arguments, result), reply);
+        call, (arguments, result) -> runCommand(keyspace, arguments, carrier, result), reply);
+    carrier.getPublications().forEach(reply::addPublication);
   }
 
-  private void runCommand(Keyspace keyspace, Arguments arguments, ReplyWriter reply) {
+  private void runCommand(
+      Keyspace keyspace, Arguments arguments, ReplyWriter carrier, ReplyWriter reply) {
     StagedKeyspace changes = null;
     try {
-      changes = evaluateCommand(keyspace, arguments, reply);
+      changes = evaluateCommand(keyspace, arguments, carrier, reply);
     } catch (CommandException error) {
       reply.setError(error.getMessage());
     }
@@ -80,8 +83,12 @@ final class ScriptTask implements Task {
   }
 
   private @Nullable StagedKeyspace evaluateCommand(
-      Keyspace keyspace, Arguments arguments, ReplyWriter reply) {
+      Keyspace keyspace, Arguments arguments, ReplyWriter carrier, ReplyWriter reply) {
     Command command = server.commands.resolveCommand(arguments);
+    if (PubSubCommands.isPublishCommand(command)) {
+      server.broker.deferMessage(arguments, carrier, reply);
+      return null;
+    }
     if (!command.isDataCommand()) {
       runServerCommand(command.name(), arguments, reply);
       return null;

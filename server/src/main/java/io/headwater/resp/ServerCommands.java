@@ -12,6 +12,9 @@ import java.util.List;
 
 /** The rows of the command table that need a connection or the topology. */
 final class ServerCommands {
+  /** The category of the commands that need the role {@code admin}. */
+  static final String ADMIN_CATEGORY = "admin";
+
   /** A command that replies at once. */
   @FunctionalInterface
   interface SessionHandler extends Command.Handler {
@@ -52,6 +55,11 @@ final class ServerCommands {
     WaitCommand.addCommands(new ServerCommands("connection", commands));
     NodeScan.addCommands(new ServerCommands("keyspace", commands));
     ScriptCommands.addCommands(new ServerCommands("scripting", commands));
+    PubSubCommands.addCommands(new ServerCommands("pubsub", commands));
+    SlowLog.addCommands(
+        new ServerCommands("slow", commands), new ServerCommands(ADMIN_CATEGORY, commands));
+    SiteFlush.addCommands(new ServerCommands(ADMIN_CATEGORY, commands));
+    ClientKillCommand.addCommands(new ServerCommands(ADMIN_CATEGORY, commands));
     return new CommandTable(commands);
   }
 
@@ -61,6 +69,18 @@ final class ServerCommands {
 
   void addSessionCommand(String name, int arity, SessionHandler handler) {
     commands.add(new Command(name, arity, Access.NONE, KeyPositions.NONE, category, handler));
+  }
+
+  /** Adds a command that waits until the connection's earlier commands have taken effect. */
+  void addOrderedCommand(String name, int arity, KeyPositions keys, SessionHandler handler) {
+    addAsyncCommand(
+        name,
+        arity,
+        Access.NONE,
+        keys,
+        (session, arguments, request) ->
+            session.connection.runInOrder(
+                request, () -> handler.runCommand(session, arguments, request.reply)));
   }
 
   void addTaskCommand(

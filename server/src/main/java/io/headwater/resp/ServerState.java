@@ -26,6 +26,8 @@ final class ServerState {
   final Supplier<Topology> topology;
   final PartitionScan.Forwarder scanForwarder;
   final ScanScope scanScope;
+  final MessageBroker broker;
+  final SlowLog slowLog = new SlowLog();
   final ClientLimits limits;
   final @Nullable NodeSecurity security;
   final ClientMetrics metrics;
@@ -41,6 +43,7 @@ final class ServerState {
       KeyValueService service,
       CrossSiteService crossSite,
       PartitionScan.Forwarder scanForwarder,
+      MessageBroker broker,
       Supplier<Topology> topology,
       ClientLimits limits,
       @Nullable NodeSecurity security,
@@ -50,6 +53,7 @@ final class ServerState {
     this.topology = topology;
     this.scanForwarder = scanForwarder;
     this.scanScope = new ScanScope(topology, scanForwarder, System::nanoTime);
+    this.broker = broker;
     this.limits = limits;
     this.security = security;
     this.metrics = metrics;

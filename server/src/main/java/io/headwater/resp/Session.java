@@ -7,12 +7,14 @@ import io.headwater.command.Invocation;
 import io.headwater.command.Task;
 import io.headwater.resp.ServerCommands.AsyncHandler;
 import io.headwater.resp.ServerCommands.SessionHandler;
+import java.util.concurrent.TimeUnit;
 
 /** The protocol state of one connection. It turns each request into a reply or a task. */
 final class Session {
   final Connection connection;
   final ServerState server;
   final TransactionState transaction = new TransactionState(this);
+  final Subscriptions subscriptions = new Subscriptions(this);
   final Authentication authentication;
   final long id;
   final long startNanos = System.nanoTime();
@@ -31,12 +33,20 @@ final class Session {
     id = server.lastSessionId.incrementAndGet();
   }
 
+  long getAgeSeconds() {
+    return TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
+  }
+
   void handleRequest(Request request, Arguments arguments) {
+    request.arguments = arguments;
     Command command;
     try {
       authentication.admitRequest(arguments);
       command = server.commands.resolveCommand(arguments);
       authentication.authorizeCommand(command);
+      if (isInSubscriberMode()) {
+        PubSubCommands.requireSubscriberCommand(command);
+      }
     } catch (CommandException error) {
       boolean endsTransaction = arguments.isKeyword(0, "exec") && authentication.isAuthenticated();
       rejectRequest(request, endsTransaction ? transaction.abortExec(error) : error);
@@ -52,6 +62,11 @@ final class Session {
       request.reply.setError(error.getMessage());
       connection.finishRequest(request);
     }
+  }
+
+  /** In RESP2, messages look like replies, so a subscriber may send only a few commands. */
+  boolean isInSubscriberMode() {
+    return subscriptions.isSubscribed() && !resp3;
   }
 
   /** Answers a request that names no valid command. It aborts an open transaction. */

@@ -254,7 +254,7 @@ final class SlotQueue {
     for (int index = 0; index < batch.tasks.size(); index++) {
       RoutedTask routed = batch.tasks.get(index);
       if (failure == null && index < batch.executedCount) {
-        connection.dispatcher.recordLatency(routed);
+        connection.dispatcher.recordExecution(connection.session, routed);
         routed.completionHandler.run();
       } else if (failure != null && isFinalForWrites(failure) && routed.task.isWrite()) {
         connection.server.metrics.addCount(Counter.UNKNOWN_OUTCOMES, unknown ? 1 : 0);

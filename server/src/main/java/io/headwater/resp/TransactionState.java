@@ -129,7 +129,7 @@ final class TransactionState {
       if (command.handler() instanceof SessionHandler
           || command.handler() instanceof AsyncHandler) {
         ReplyWriter result = evaluateQuery(command, arguments);
-        if (chargeEntry(result.getLength())) {
+        if (chargeEntry((long) result.getLength() + result.getPublicationBytes())) {
           transaction.addConstantStep(result);
         }
       } else {
@@ -151,6 +151,8 @@ final class TransactionState {
     ReplyWriter result = new ReplyWriter(session.resp3);
     if (command.name().equals("unwatch")) {
       result.writeOk();
+    } else if (PubSubCommands.isPublishCommand(command)) {
+      session.server.broker.deferMessage(arguments, result, result);
     } else if (command.handler() instanceof QueryHandler handler) {
       try {
         handler.runCommand(session, arguments, result);

@@ -99,7 +99,7 @@ public final class NodeSecurity {
   /** Returns the user if the password is theirs and their role is valid on the given port. */
   public @Nullable User authenticateUser(String name, byte[] password, boolean clientPort) {
     User user = getUsers().authenticateUser(name, password);
-    if (user == null || user.role().isClientRole() != clientPort) {
+    if (user == null || !user.role().isValidOnPort(clientPort)) {
       authenticationFailureCount.incrementAndGet();
       return null;
     }

@@ -3,15 +3,15 @@ package io.headwater.security;
 import java.util.Arrays;
 import java.util.Locale;
 
-/** What a user may do. Each role is valid on either the client port or the admin port. */
+/** What a user may do. */
 public enum Role {
   /** Client commands that change no data. */
   READ_ONLY,
-  /** All client commands. */
+  /** Client commands, except those that need {@link #ADMIN}. */
   READ_WRITE,
   /** Status, metrics and the dashboard. */
   MONITOR,
-  /** The whole admin API. */
+  /** The whole admin API, and all client commands. */
   ADMIN;
 
   /** Parses the result of {@link #toString}, or throws {@link IllegalArgumentException}. */
@@ -23,8 +23,9 @@ public enum Role {
             () -> new IllegalArgumentException("role must be one of " + Arrays.toString(values())));
   }
 
-  public boolean isClientRole() {
-    return this == READ_ONLY || this == READ_WRITE;
+  /** Returns whether the role is valid on the client port or, otherwise, on the admin port. */
+  public boolean isValidOnPort(boolean clientPort) {
+    return this == ADMIN || clientPort == (this != MONITOR);
   }
 
   /** Returns the name in files and options, such as {@code read-only}. */

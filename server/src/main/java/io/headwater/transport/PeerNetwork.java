@@ -13,7 +13,9 @@ public interface PeerNetwork {
     /** Cross-site packets on their way to a partition's leader. */
     FORWARD,
     /** Leader announcements and admin requests. */
-    CONTROL
+    CONTROL,
+    /** The messages that clients publish. */
+    PUBLISH
   }
 
   /** Receives messages on the consensus scheduler, and must not block. */

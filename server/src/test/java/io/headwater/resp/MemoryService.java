@@ -40,7 +40,7 @@ final class MemoryService implements KeyValueService {
 
   private final class MemoryKeyspace implements Keyspace {
     final NavigableMap<Key, byte[]> records = new TreeMap<>();
-    final Map<Key, Version> versions = new HashMap<>();
+    final Map<Key, Version> versions = new TreeMap<>();
     Set<Key> declaredKeys = Set.of();
     boolean writable;
     boolean containsScript;
@@ -79,8 +79,13 @@ final class MemoryService implements KeyValueService {
     @Override
     public long scanKeys(long cursor, int minimumCount, Consumer<Key> visitor) {
       assertThat(writable).isFalse();
-      records.keySet().stream().skip(cursor).limit(minimumCount).forEach(visitor);
-      return cursor + minimumCount < records.size() ? cursor + minimumCount : 0;
+      // The cursor is a position among all keys ever written, so deletes do not move it.
+      versions.keySet().stream()
+          .skip(cursor)
+          .limit(minimumCount)
+          .filter(records::containsKey)
+          .forEach(visitor);
+      return cursor + minimumCount < versions.size() ? cursor + minimumCount : 0;
     }
 
     @Override
@@ -103,6 +108,11 @@ final class MemoryService implements KeyValueService {
   @Override
   public void submitWrites(int partition, List<? extends Operation> operations) {
     submitOperations(partition, true, false, operations);
+  }
+
+  @Override
+  public synchronized long getKeyCount(int partition) {
+    return keyspaces.containsKey(partition) ? keyspaces.get(partition).getKeyCount() : 0;
   }
 
   private void submitOperations(

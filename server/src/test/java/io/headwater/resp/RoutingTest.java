@@ -242,14 +242,14 @@ class RoutingTest {
                 "GET a",
                 "CONFIG GET save",
                 "CONFIG GET appendon*",
-                "FLUSHALL"))
+                "BGSAVE"))
         .containsExactly(
             "-ERR unknown subcommand 'MAINT_NOTIFICATIONS'. Try COMMAND INFO client.",
             "+OK",
             "_",
             "%[$save, $]",
             "%[$appendonly, $yes]",
-            "-ERR unknown command 'FLUSHALL', with args beginning with: ");
+            "-ERR unknown command 'BGSAVE', with args beginning with: ");
     assertThat(client.callCommand("INFO").text())
         .contains("\r\nloading:0\r\n", "cluster_enabled:1");
     assertThat(client.callCommand("CLUSTER INFO").text()).contains("cluster_state:ok\r\n");
@@ -271,6 +271,7 @@ class RoutingTest {
                     server.service,
                     server.crossSite,
                     TestServer.NO_FORWARDER,
+                    TestServer.NO_PEERS,
                     () -> server.topology))
         .isInstanceOf(UncheckedIOException.class)
         .hasMessageContaining(address.getHostString() + ":" + address.getPort());

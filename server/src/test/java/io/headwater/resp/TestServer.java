@@ -6,6 +6,7 @@ import io.headwater.keyspace.Topology;
 import io.headwater.keyspace.Topology.Node;
 import io.headwater.keyspace.Topology.Partition;
 import io.headwater.transport.NettyNetwork;
+import io.headwater.transport.PeerNetwork;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -23,6 +24,21 @@ final class TestServer implements AutoCloseable {
   static final int PARTITION_COUNT = 6;
   static final int NO_LEADER = -1;
   static final PartitionScan.Forwarder NO_FORWARDER = (_, _) -> new CompletableFuture<>();
+
+  /** Drops every message. */
+  static final PeerNetwork NO_PEERS =
+      new PeerNetwork() {
+        @Override
+        public int getLocalNodeId() {
+          return 0;
+        }
+
+        @Override
+        public void send(int nodeId, Channel channel, byte[] message) {}
+
+        @Override
+        public void setReceiver(Channel channel, Receiver receiver) {}
+      };
 
   final MemoryService service = new MemoryService();
   final ScriptedCrossSiteService crossSite = new ScriptedCrossSiteService();
@@ -48,7 +64,8 @@ final class TestServer implements AutoCloseable {
             metrics,
             service,
             crossSite,
-            NO_FORWARDER,
+            this::forwardScan,
+            NO_PEERS,
             () -> topology);
     setLeaders(false, _ -> 0);
   }
@@ -70,6 +87,13 @@ final class TestServer implements AutoCloseable {
                     new Partition(leader, 1, nodes, leader == null ? nodes.getFirst() : leader, 1))
             .toList();
     topology = new Topology("site-a", sink, nodes.getFirst(), nodes, partitions);
+  }
+
+  private CompletableFuture<PartitionScan.Page> forwardScan(int partition, PartitionScan scan) {
+    Node leader = topology.partitions().get(partition).leader();
+    return leader != null && leader.nodeId() == 0
+        ? scan.runOnLeader(service, partition, failure -> new IOException(failure.name()))
+        : NO_FORWARDER.forwardScan(partition, scan);
   }
 
   WireClient connectClient() throws IOException {

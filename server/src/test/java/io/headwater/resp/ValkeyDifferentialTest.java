@@ -81,6 +81,12 @@ class ValkeyDifferentialTest {
         "MULTI; SET a 1; SET b 1; EXEC; GET a; MULTI; SET a 1; EXEC x; EXEC; GET a",
         "SCAN x; SCAN 0 COUNT 0; SCAN 0 TYPE x; SCAN 0 MATCH; SET a 1; SCAN 0 TYPE string; DBSIZE",
         "COMMAND GETKEYS MSET a 1 b 2; COMMAND GETKEYS ZUNIONSTORE a 2 b c; COMMAND GETKEYS PING",
+        "RANDOMKEY; KEYS *; SET ab 1; RANDOMKEY; SET b 1; KEYS a*; KEYS [b]; KEYS c; KEYS; RANDOMKEY 1",
+        "SET a 1; SET b 1; FLUSHALL x; FLUSHALL SYNC x; FLUSHALL; DBSIZE; SET a 1; FLUSHDB ASYNC; GET a; INFO keyspace",
+        "ROLE; ROLE 1; SLOWLOG RESET; SLOWLOG GET 0; SLOWLOG GET -2; SLOWLOG GET x; SLOWLOG LEN 1; SLOWLOG",
+        "CLIENT KILL 127.0.0.1:1; CLIENT KILL ID 999999; CLIENT KILL ID 0; CLIENT KILL TYPE x; CLIENT KILL TYPE replica; CLIENT KILL SKIPME x; CLIENT KILL MAXAGE 9999; CLIENT KILL MAXAGE 0; CLIENT KILL a b; CLIENT KILL NAME a ADDR",
+        "PUBLISH a 1; SPUBLISH a 1; PUBLISH a; MULTI; PUBLISH a 1; EXEC; PUBSUB NUMSUB; UNSUBSCRIBE; PUNSUBSCRIBE a; SUNSUBSCRIBE; SSUBSCRIBE a b",
+        "SUBSCRIBE a; GET a; PING; PING x; PING x y; PUBLISH a 1; MULTI; UNSUBSCRIBE; PING; SSUBSCRIBE a; CLIENT ID; RESET; PING",
         "SADD s a; SPOP s; SPOP s; HSET h a b; HRANDFIELD h; HRANDFIELD h -3 WITHVALUES",
         "SET a 1 EX 100; TTL a; SET a 2 KEEPTTL; TTL a; GETEX a PX 200000; TTL a; INCR a; TTL a",
       })
@@ -136,6 +142,39 @@ class ValkeyDifferentialTest {
       }
       assertThat(server.service.getStoredRecord("{a}0"))
           .hasSizeGreaterThan(Records.MIN_LARGE_BYTES);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void deliversMessagesAsValkeyDoes(int protocol) throws IOException {
+    try (TestServer server = new TestServer()) {
+      assertThat(exchangeMessages(server.server.getAddress().getPort(), protocol))
+          .isEqualTo(exchangeMessages(valkey.port, protocol));
+    }
+  }
+
+  private static List<String> exchangeMessages(int port, int protocol) throws IOException {
+    try (WireClient subscriber = new WireClient(port);
+        WireClient publisher = new WireClient(port)) {
+      subscriber.callCommand("HELLO " + protocol);
+      publisher.callCommand("HELLO " + protocol);
+      subscriber.sendCommands("SUBSCRIBE a b a", "PSUBSCRIBE a*", "SSUBSCRIBE a");
+      List<String> replies = new ArrayList<>(subscriber.readReplies(5));
+      replies.addAll(
+          publisher.callCommands(
+              ("PUBLISH a 1; PUBLISH ab 2; PUBLISH c 3; SPUBLISH a 4; SPUBLISH ab 5; PUBSUB NUMPAT;"
+                      + " PUBSUB CHANNELS b*; PUBSUB NUMSUB a c; PUBSUB SHARDCHANNELS; PUBSUB SHARDNUMSUB a b;"
+                      + " MULTI; PUBLISH b discarded; DISCARD; WATCH k; SET k 1; MULTI; PUBLISH b aborted; EXEC;"
+                      + " MULTI; SET k 2; PUBLISH b 6; EVAL redis.call('publish','b',7) 1 k; EXEC;"
+                      + " EVAL return(redis.call('publish','b',8)) 0; EVAL return(redis.call('spublish','a',9)) 1 a")
+                  .split("; ")));
+      replies.addAll(subscriber.readReplies(8));
+      replies.addAll(
+          subscriber.callCommands(
+              "UNSUBSCRIBE a", "UNSUBSCRIBE", "PING", "PUNSUBSCRIBE", "SUNSUBSCRIBE", "GET k"));
+      replies.addAll(publisher.callCommands("PUBLISH a 10", "PUBSUB CHANNELS"));
+      return replies;
     }
   }
 

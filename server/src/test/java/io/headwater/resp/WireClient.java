@@ -34,7 +34,7 @@ final class WireClient implements AutoCloseable {
     /** Returns the type byte and the content, such as {@code *[$a, :1]}; a RESP2 null is "$-1". */
     @Override
     public String toString() {
-      return type + (text.isEmpty() && "*%~".indexOf(type) >= 0 ? elements.toString() : text);
+      return type + (text.isEmpty() && "*%~>".indexOf(type) >= 0 ? elements.toString() : text);
     }
   }
 
@@ -99,7 +99,7 @@ final class WireClient implements AutoCloseable {
       line.append((char) next);
     }
     assertThat(readByte()).isEqualTo('\n');
-    if ("$=*%~".indexOf(type) < 0 || line.toString().equals("-1")) {
+    if ("$=*%~>".indexOf(type) < 0 || line.toString().equals("-1")) {
       return new Reply(type, line.toString(), List.of());
     }
     int length = Integer.parseInt(line.toString());

@@ -144,7 +144,7 @@ class SecureDeploymentTest {
   @Test
   void clientWithoutValidCredentialsReadsAndChangesNothing() throws IOException {
     writeValue("guarded", "original");
-    String adminAuth = formatAuth(deployment.loadCredentials("admin"));
+    String monitorAuth = formatAuth(deployment.loadCredentials("monitor"));
 
     try (var client = connectClient(SOURCE)) {
       assertThat(
@@ -152,7 +152,7 @@ class SecureDeploymentTest {
                   "AUTH writer wrong",
                   "AUTH " + writer.password(),
                   "AUTH reader " + writer.password(),
-                  adminAuth,
+                  monitorAuth,
                   "HELLO 2 AUTH writer wrong"))
           .allMatch(reply -> reply.startsWith("-WRONGPASS"));
       assertThat(client.callCommand("HELLO 3")).startsWith("-NOAUTH");
@@ -197,6 +197,26 @@ class SecureDeploymentTest {
           .startsWith("-EXECABORT");
     }
     awaitValue(SOURCE, "read-only", "original");
+  }
+
+  @Test
+  void onlyAnAdminFlushesOrKillsClients() throws IOException {
+    writeValue("flushed", "original");
+
+    try (var client = connectClient(SOURCE)) {
+      assertThat(client.callCommand(formatAuth(writer))).isEqualTo("+OK");
+      assertThat(
+              client.callCommands(
+                  "FLUSHALL", "FLUSHDB", "CLIENT KILL USER reader", "SLOWLOG RESET"))
+          .allMatch(reply -> reply.startsWith("-NOPERM User writer"));
+      assertThat(
+              client.callCommands(
+                  formatAuth(deployment.loadCredentials("admin")),
+                  "EXISTS flushed",
+                  "FLUSHALL",
+                  "EXISTS flushed"))
+          .containsExactly("+OK", ":1", "+OK", ":0");
+    }
   }
 
   @Test

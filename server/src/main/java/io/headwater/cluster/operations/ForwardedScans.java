@@ -5,16 +5,11 @@ import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.CallServer;
 import io.headwater.cluster.rpc.Procedure;
 import io.headwater.command.PartitionScan;
-import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.KeyValueService;
-import io.headwater.keyspace.Keyspace;
-import io.headwater.keyspace.Operation;
-import io.headwater.record.Key;
 import io.headwater.replication.ReplicationControl.NotLeaderException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Scans a partition on its leader, for a node whose own replica cannot. */
 public final class ForwardedScans implements PartitionScan.Forwarder {
@@ -33,11 +28,8 @@ public final class ForwardedScans implements PartitionScan.Forwarder {
   public static void registerHandler(CallServer server, KeyValueService service) {
     server.registerProcedure(
         SCAN_PARTITION,
-        (partition, scan) -> {
-          var operation = new ScanOperation(partition, scan);
-          service.submitReads(partition, false, List.of(operation));
-          return operation.result;
-        });
+        (partition, scan) ->
+            scan.runOnLeader(service, partition, _ -> new NotLeaderException(partition)));
   }
 
   @Override
@@ -45,37 +37,5 @@ public final class ForwardedScans implements PartitionScan.Forwarder {
     return context
         .runOperation(() -> calls.callLeaders(SCAN_PARTITION, scan, List.of(partition), TIMEOUT))
         .thenApply(results -> results.requireAll().getFirst());
-  }
-
-  private static final class ScanOperation implements Operation {
-    private final CompletableFuture<PartitionScan.Page> result = new CompletableFuture<>();
-    private final int partition;
-    private final PartitionScan scan;
-    private PartitionScan.@Nullable Page page;
-
-    ScanOperation(int partition, PartitionScan scan) {
-      this.partition = partition;
-      this.scan = scan;
-    }
-
-    @Override
-    public List<Key> getKeys() {
-      return List.of();
-    }
-
-    @Override
-    public void execute(Keyspace keyspace) {
-      page = scan.readPage(keyspace);
-    }
-
-    @Override
-    public void onSuccess() {
-      result.complete(page);
-    }
-
-    @Override
-    public void onFailure(Failure failure) {
-      result.completeExceptionally(new NotLeaderException(partition));
-    }
   }
 }

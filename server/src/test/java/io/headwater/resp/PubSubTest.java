@@ -1,0 +1,102 @@
+package io.headwater.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.headwater.keyspace.Failure;
+import java.io.IOException;
+import java.util.Collections;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The order of messages relative to writes, and their limits. */
+class PubSubTest {
+  private final TestServer server = new TestServer();
+  private final WireClient publisher = server.connectClient();
+  private final WireClient subscriber = server.connectClient();
+
+  PubSubTest() throws IOException {
+    subscriber.callCommand("SUBSCRIBE news");
+  }
+
+  @AfterEach
+  void closeServer() throws IOException {
+    server.close();
+  }
+
+  @Test
+  void publishesOnlyAfterTheEarlierWritesOfAPipeline() throws IOException {
+    server.service.holding = true;
+    publisher.sendCommands("SET a 1", "PUBLISH news second");
+    MemoryService.Submission write = server.service.takeSubmission();
+    server.connectClient().callCommand("PUBLISH news first");
+    server.service.completeSubmission(write);
+
+    assertThat(subscriber.readReplies(2))
+        .containsExactly("*[$message, $news, $first]", "*[$message, $news, $second]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MULTI; SET a 1; PUBLISH news lost; EXEC",
+        "EVAL redis.call('publish','news','lost') 1 a"
+      })
+  void publishesNothingForAWriteThatFails(String commands) throws IOException {
+    server.service.holding = true;
+    publisher.sendCommands(commands.split("; "));
+    MemoryService.Submission write = server.service.takeSubmission();
+    server.service.executeWithoutEffect(write);
+    write.operation().onFailure(Failure.DISK_FULL);
+    publisher.sendCommands("PUBLISH news next");
+
+    assertThat(subscriber.readReply().getTexts()).endsWith("next");
+  }
+
+  @Test
+  void sendsNoMessageAfterTheLastConfirmation() throws IOException {
+    publisher.sendCommands(Collections.nCopies(3000, "PUBLISH news 1").toArray(String[]::new));
+    subscriber.readReply();
+    subscriber.sendCommands("UNSUBSCRIBE");
+    WireClient.Reply reply = subscriber.readReply();
+    while (reply.getTexts().contains("message")) {
+      reply = subscriber.readReply();
+    }
+    publisher.readReplies(3000);
+
+    assertThat(reply).hasToString("*[$unsubscribe, $news, :0]");
+    assertThat(subscriber.callCommand("PING")).hasToString("+PONG");
+  }
+
+  @Test
+  void closesASubscriberThatDoesNotRead() throws IOException {
+    String command = "PUBLISH news " + "x".repeat(Publication.MAX_PAYLOAD_BYTES);
+    for (int count = 0;
+        count < 4 * Subscriptions.MAX_BACKLOG_BYTES / Publication.MAX_PAYLOAD_BYTES;
+        count++) {
+      publisher.callCommand(command);
+    }
+
+    await()
+        .until(
+            () -> server.metrics.getConnectionCount() == 1 && server.metrics.getMemoryBytes() == 0);
+    await().until(() -> publisher.callCommand("PUBSUB CHANNELS").elements().isEmpty());
+  }
+
+  @Test
+  void refusesOversizedNamesAndMessages() throws IOException {
+    assertThat(
+            publisher.callCommands(
+                "PUBLISH news " + "x".repeat(Publication.MAX_PAYLOAD_BYTES + 1),
+                "SUBSCRIBE a " + "x".repeat(4097),
+                "PSUBSCRIBE " + "x".repeat(1025),
+                "PING"))
+        .containsExactly(
+            "-ERR message of 1048577 bytes exceeds the limit of 1048576 bytes",
+            "-ERR channel of 4097 bytes exceeds the limit of 4096 bytes",
+            "-ERR pattern of 1025 bytes exceeds the limit of 1024 bytes",
+            "+PONG");
+  }
+}
