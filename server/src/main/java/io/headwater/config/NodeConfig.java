@@ -73,9 +73,9 @@ public record NodeConfig(
       Duration deadNodeTimeout, int movesPerNode, long snapshotMaxBytesPerSecond) {
     /**
      * The timeout outlasts a reboot. Two moves keep a node busy while one waits for Raft. The rate
-     * copies 750 GB from four nodes in half an hour, with 8% of a 10 Gbit/s interface each.
+     * is 42% of a 10 Gbit/s interface; below it, request latency steers a transfer.
      */
-    public static final Rebalancing DEFAULT = new Rebalancing(Duration.ofMinutes(30), 2, 100 << 20);
+    public static final Rebalancing DEFAULT = new Rebalancing(Duration.ofMinutes(30), 2, 500 << 20);
   }
 
   /** One {@code [[cluster.nodes]]} table; {@code zone} is empty if the file names none. */

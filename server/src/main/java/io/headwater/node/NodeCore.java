@@ -90,7 +90,12 @@ public final class NodeCore implements KeyValueService {
             resources.network(),
             resources.logEnvironment().consensusScheduler());
     raftHost =
-        new RaftHost(resources.raftConfig(), resources.logEnvironment(), mesh, resources.random());
+        new RaftHost(
+            resources.raftConfig(),
+            resources.logEnvironment(),
+            resources.backgroundExecutor(),
+            mesh,
+            resources.random());
     raftHost.setMaxRetainedBytes(config.storage().logRetentionMaxBytes());
     raftHost.setSnapshotRate(config.cluster().rebalancing().snapshotMaxBytesPerSecond());
     controlPlane =

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates and stops a node's threads. {@code node.cores} sizes the pools. */
 final class NodeThreads implements AutoCloseable {
-  /** One thread reads old entries or snapshots while the other prepares a log segment. */
+  /** One thread reads old entries while the other prepares a log segment. */
   private static final int LOG_IO_THREAD_COUNT = 2;
 
   /** A write p99 of 20 ms slows background work as a read p99 of 4 ms does. */

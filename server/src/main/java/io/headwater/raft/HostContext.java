@@ -1,5 +1,6 @@
 package io.headwater.raft;
 
+import io.headwater.runtime.BackgroundExecutor;
 import io.headwater.runtime.Clock;
 import io.headwater.runtime.HeapBudget;
 import io.headwater.runtime.Scheduler;
@@ -33,6 +34,9 @@ final class HostContext {
   private static final double DOUBLING_NANOS = 3e9;
   private static final long IDLE_NANOS = 10_000_000_000L;
 
+  /** Lets the time in which a chunk is read count toward its delay. */
+  private static final long MAX_BURST_NANOS = 50_000_000;
+
   final RaftConfig config;
   final int localNodeId;
 
@@ -42,6 +46,7 @@ final class HostContext {
   final RandomGenerator random;
   final Scheduler scheduler;
   final Executor ioExecutor;
+  final BackgroundExecutor snapshotExecutor;
   final WriteAheadLog log;
   final RequestQueue requests;
 
@@ -71,8 +76,13 @@ final class HostContext {
   volatile double snapshotBytesPerSecond = Double.POSITIVE_INFINITY;
 
   HostContext(
-      RaftConfig config, LogEnvironment environment, PeerNetwork network, RandomGenerator random) {
+      RaftConfig config,
+      LogEnvironment environment,
+      BackgroundExecutor snapshotExecutor,
+      PeerNetwork network,
+      RandomGenerator random) {
     this.config = config;
+    this.snapshotExecutor = snapshotExecutor;
     this.groupBacklogBytes = config.maxBacklogBytes();
     this.applyBudget = new HeapBudget(config.windowBytes(), 0);
     this.localNodeId = network.getLocalNodeId();
@@ -135,10 +145,10 @@ final class HostContext {
     double bytesPerSecond =
         Math.min(
             snapshotBytesPerSecond, INITIAL_BYTES_PER_SECOND * StrictMath.pow(2, doublingCount));
-    long delayNanos =
-        Math.max(0, snapshotIdleNanos - nowNanos) + (long) (byteCount * 1e9 / bytesPerSecond);
-    snapshotIdleNanos = nowNanos + delayNanos;
-    return Duration.ofNanos(delayNanos);
+    snapshotIdleNanos =
+        Math.max(snapshotIdleNanos, nowNanos - MAX_BURST_NANOS)
+            + (long) (byteCount * 1e9 / bytesPerSecond);
+    return Duration.ofNanos(Math.max(0, snapshotIdleNanos - nowNanos));
   }
 
   void sendMessage(int nodeId, int groupId, long term, Message message) {

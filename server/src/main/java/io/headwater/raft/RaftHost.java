@@ -1,5 +1,6 @@
 package io.headwater.raft;
 
+import io.headwater.runtime.BackgroundExecutor;
 import io.headwater.runtime.Scheduler;
 import io.headwater.transport.PeerNetwork;
 import io.headwater.transport.PeerNetwork.Channel;
@@ -37,11 +38,16 @@ public final class RaftHost implements Consensus {
    * Recovers the log, which blocks, and takes over the channels RAFT and SNAPSHOT of {@code
    * network}.
    *
+   * @param snapshotExecutor reads snapshot chunks, so that a transfer slows down when requests do
    * @param random used on the consensus scheduler; its seed must differ between process starts
    */
   public RaftHost(
-      RaftConfig config, LogEnvironment environment, PeerNetwork network, RandomGenerator random) {
-    context = new HostContext(config, environment, network, random);
+      RaftConfig config,
+      LogEnvironment environment,
+      BackgroundExecutor snapshotExecutor,
+      PeerNetwork network,
+      RandomGenerator random) {
+    context = new HostContext(config, environment, snapshotExecutor, network, random);
     disk = environment.disk();
     freeBytes = disk.getFreeBytes();
     network.setReceiver(

@@ -132,7 +132,7 @@ final class SnapshotSender {
     }
     readerBusy = true;
     boolean firstChunk = sentCount == 0;
-    context.ioExecutor.execute(
+    context.snapshotExecutor.submit(
         () -> {
           try {
             if (firstChunk) {
@@ -140,8 +140,10 @@ final class SnapshotSender {
             }
             byte[] data = source.readChunk();
             context.scheduler.execute(() -> sendChunk(data));
+            return data == null ? 0 : data.length;
           } catch (RuntimeException exception) {
             context.scheduler.execute(() -> handleReadFailure(exception));
+            return 0;
           }
         });
   }

@@ -10,8 +10,8 @@ import java.util.concurrent.Executor;
  * @param disk a directory that holds nothing but the log
  * @param consensusScheduler owns the log and the Raft groups; never blocks
  * @param syncScheduler writes and syncs the log, and should run nothing else
- * @param ioExecutor runs blocking reads of old entries and snapshots, and zero-fills segments; it
- *     may have several threads
+ * @param ioExecutor runs blocking reads of old entries, and zero-fills segments; it may have
+ *     several threads
  */
 public record LogEnvironment(
     Disk disk,

@@ -68,7 +68,12 @@ final class SimulatedNode {
             createSyncScheduler(),
             createIoExecutor());
     host =
-        new RaftHost(site.config, environment, addMessageLoss(mesh), site.simulator.splitRandom());
+        new RaftHost(
+            site.config,
+            environment,
+            process.createBackgroundExecutor(),
+            addMessageLoss(mesh),
+            site.simulator.splitRandom());
     host.setMaxRetainedBytes(site.maxRetainedBytes);
     groups.clear();
     machines.clear();

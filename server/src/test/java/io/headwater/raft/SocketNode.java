@@ -47,7 +47,19 @@ final class SocketNode implements AutoCloseable {
             consensus,
             syncScheduler,
             ioScheduler);
-    host = new RaftHost(config, environment, mesh, new SplittableRandom());
+    host =
+        new RaftHost(
+            config,
+            environment,
+            task ->
+                environment
+                    .ioExecutor()
+                    .execute(
+                        () -> {
+                          var _ = task.getAsLong();
+                        }),
+            mesh,
+            new SplittableRandom());
   }
 
   @Override
