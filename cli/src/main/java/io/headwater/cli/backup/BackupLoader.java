@@ -11,6 +11,8 @@ import io.headwater.replication.backup.BackupDescriptor;
 import io.headwater.replication.backup.RestoreStep;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Loads one backup into an empty site. */
 public final class BackupLoader {
@@ -53,10 +55,7 @@ public final class BackupLoader {
     verifier.verifyLengths(manifest);
     RestorePlan plan = site.callEntryNode("/v1/restore/check", request, RestorePlan.class);
     try {
-      transfer.runCopyPhase(
-          "copying",
-          plan.partitions(),
-          partition -> transfer.runWithRetries(_ -> copyFiles(partition)));
+      transfer.runCopyPhase("copying", plan.partitions(), this::copyFiles);
     } catch (IOException e) {
       throw new IOException(e.getMessage() + "; repeating this command resumes the copy", e);
     }
@@ -92,22 +91,40 @@ public final class BackupLoader {
     }
   }
 
-  /** A replica that is unreachable gets a snapshot from its leader when it returns. */
-  private void copyFiles(int partition) throws IOException, InterruptedException {
+  /**
+   * Returns whether a majority has the files. A replica that is unreachable gets a snapshot from
+   * its leader when it returns.
+   */
+  private boolean copyFiles(int partition) throws IOException, InterruptedException {
     List<ReplicaNode> replicas = site.getReplicaMap().partitions().get(partition);
-    List<ReplicaNode> reachable = replicas.stream().filter(ReplicaNode::reachable).toList();
-    if (2 * reachable.size() <= replicas.size()) {
-      throw new RetryableException(
-          "%d of the %d replicas of partition %d are reachable; expected a majority"
-              .formatted(reachable.size(), replicas.size(), partition));
-    }
+    Set<ReplicaNode> completeReplicas = ConcurrentHashMap.newKeySet();
+    // Each replica has its own retries, so the failure of one node cancels no other node's copy.
     Transfer.runInParallel(
-        reachable, reachable.size(), node -> copier.copyToReplica(node, partition, manifest));
+        replicas,
+        replicas.size(),
+        node ->
+            transfer.runWithRetries(
+                _ -> {
+                  if (isReachableReplica(node.nodeId(), partition)) {
+                    copier.copyToReplica(node, partition, manifest);
+                    completeReplicas.add(node);
+                  }
+                }));
+    return 2 * completeReplicas.size() > replicas.size();
+  }
+
+  private boolean isReachableReplica(int nodeId, int partition) throws IOException {
+    return site.getReplicaMap().partitions().get(partition).stream()
+        .anyMatch(node -> node.nodeId() == nodeId && node.reachable());
   }
 
   private void installFiles(long restoreId, int partition)
       throws IOException, InterruptedException {
-    copyFiles(partition); // Replicas may have returned or moved since the first copy.
+    // Replicas may have returned or moved since the first copy.
+    if (!copyFiles(partition)) {
+      throw new RetryableException(
+          "no majority of the replicas of partition %d is reachable".formatted(partition));
+    }
     var install = new RestoreStep.Install(restoreId, manifest.backupId());
     site.callEntryNode(
         "/v1/restore/install", new InstallRequest(partition, install), StepReport.class);

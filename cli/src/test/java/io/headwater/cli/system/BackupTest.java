@@ -86,7 +86,8 @@ class BackupTest {
     runTransfer(SOURCE, "restore", "--as=source", "--yes").assertError(1, "has held data");
 
     recreateSites(SOURCE);
-    var interrupted = startSlowTransfer("restore", "--as=source", "--yes");
+    var interrupted =
+        startTransfer("restore", "--max-rate=2MiB", "--parallelism=1", "--as=source", "--yes");
     awaitFiles(
         deployment.getLocalDeployment().getDirectory(),
         ".*/restore-import/\\p{XDigit}{16}",
@@ -244,6 +245,30 @@ class BackupTest {
   }
 
   @Test
+  void backupAndRestoreSurviveTheFailureOfANode() throws Exception {
+    String failedNode = "site-a-3";
+    startSites(1, 3, true);
+    var data = new ExpectedData(deployment.getClient(SOURCE));
+    data.writeKeys(createKeys("key", 8000), 1000);
+    Path sitesDirectory = deployment.getLocalDeployment().getDirectory();
+
+    var backup = startTransfer("backup", "--max-rate=1MiB");
+    awaitFiles(sitesDirectory, ".*/" + failedNode + "/.*/export-.*", 0, true);
+    deployment.runLocal("node", "kill", failedNode);
+    backup.join().assertSuccess();
+    deployment.runLocal("node", "start", failedNode);
+    recreateSites(SOURCE);
+    var restore = startTransfer("restore", "--max-rate=3MiB", "--as=source", "--yes");
+    awaitFiles(sitesDirectory, ".*/" + failedNode + "/.*/restore-import", 0, true);
+    deployment.runLocal("node", "kill", failedNode);
+    restore.join().assertSuccess();
+
+    deployment.runLocal("node", "start", failedNode);
+    data.assertMatches(deployment.getClient(SOURCE).readAllData());
+    awaitFiles(sitesDirectory, ".*/(restore|export)-.*", 0, false);
+  }
+
+  @Test
   void interruptedBackupResumesAndLeavesTheEarlierOneIntact() throws Exception {
     startSites(1, 1, true);
     SiteClient client = deployment.getClient(SOURCE);
@@ -253,7 +278,7 @@ class BackupTest {
     runTransfer(SOURCE, "backup").assertSuccess();
     data.writeKeys(createKeys("key", 12_000), 1000);
 
-    var interrupted = startSlowTransfer("backup");
+    var interrupted = startTransfer("backup", "--max-rate=512KiB", "--parallelism=1");
     awaitFiles(getBackupDirectory(), ".*-\\p{XDigit}{64}", LARGE_FILE_BYTES, true);
     runTransfer(SOURCE, "backup").assertError(1, "is in use");
     runOnDirectory("delete", "--keep=1", "--yes").assertError(1, "is in use");
@@ -357,16 +382,9 @@ class BackupTest {
     return "--set=storage.backup_directory=" + getBackupDirectory();
   }
 
-  private CompletableFuture<CommandResult> startSlowTransfer(String... arguments)
-      throws IOException {
+  private CompletableFuture<CommandResult> startTransfer(String... arguments) throws IOException {
     List<String> command = new ArrayList<>(List.of(arguments));
-    command.addAll(
-        List.of(
-            getBackupDirectory().toString(),
-            "--max-rate=512KiB",
-            "--parallelism=1",
-            "--admin",
-            getAdminAddress(SOURCE)));
+    command.addAll(List.of(getBackupDirectory().toString(), "--admin", getAdminAddress(SOURCE)));
     return CompletableFuture.supplyAsync(
         () -> CommandResult.runCommand(command), Thread::startVirtualThread);
   }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -82,6 +83,30 @@ class FixtureTest {
         .assertSuccess();
 
     awaitData(SOURCE, fixture.readExpectedData());
+  }
+
+  @Test
+  void backupOfFormat1IsVerifiedAndNeverChanged() throws IOException {
+    Path directory = deployment.getScratchDirectory().resolve("backup");
+    try (var fixture = new Fixture(Fixture.DIRECTORY.resolve("0.1.0.zip"))) {
+      fixture.extractDirectory("backup", directory);
+    }
+    String unusedAdminOption = "--admin=127.0.0.1:" + deployment.reservePorts(1, 1);
+    CommandResult.runCommand(List.of("backup", directory.toString(), unusedAdminOption))
+        .assertError(1, "is not empty");
+    CommandResult.runCommand(
+            List.of("backup", "delete", directory.toString(), "--backup=1", "--yes"))
+        .assertError(1, "delete its directory");
+    List<String> verifyCommand = List.of("backup", "verify", directory.toString());
+    CommandResult.runCommand(verifyCommand).assertSuccess();
+
+    Path chunks = directory.resolve("partition-00001.chunks");
+    Files.write(chunks, new byte[(int) Files.size(chunks)]);
+
+    CommandResult.runCommand(verifyCommand).assertError(1, chunks.toString(), "has SHA-256");
+    CommandResult.runCommand(
+            List.of("restore", directory.toString(), "--as=sink", unusedAdminOption))
+        .assertError(1, "has SHA-256");
   }
 
   private void awaitData(String site, Map<String, List<String>> expectedData) {
