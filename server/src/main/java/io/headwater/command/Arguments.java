@@ -66,6 +66,16 @@ public class Arguments {
     return true;
   }
 
+  /**
+   * Returns whether an argument is the keyword {@code first}. Otherwise it must be {@code second}.
+   */
+  final boolean parseChoice(int index, String first, String second) {
+    if (!isKeyword(index, first) && !isKeyword(index, second)) {
+      throw CommandException.createSyntaxError();
+    }
+    return isKeyword(index, first);
+  }
+
   public final long parseLong(int index) {
     return parseLong(index, Long.MIN_VALUE, Numbers.NOT_AN_INTEGER);
   }

@@ -55,6 +55,14 @@ final class Call extends Arguments {
     }
   }
 
+  /**
+   * Replaces the first key with the temporary collection {@code result}, and replies with its size.
+   */
+  void storeResult(PackedCollection result) {
+    putCollection(getKey(), new CollectionBuilder(result).copyRange(0, result.getCount()));
+    reply.writeInteger(result.getCount());
+  }
+
   /** Gives {@code record}, the first key's, a new expiry time. One in the past deletes the key. */
   void setExpiry(byte[] record, long expiryMillis) {
     if (expiryMillis <= keyspace.getTimeMillis()) {

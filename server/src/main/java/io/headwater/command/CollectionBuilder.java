@@ -115,10 +115,16 @@ final class CollectionBuilder {
     return new PackedCollection(source.type, null, encodeRecord(Records.NO_EXPIRY));
   }
 
-  /** Returns the record to store at {@code key}, or fails if it exceeds the value limit. */
-  byte[] createRecord(Key key) {
+  /** Returns the record, or fails if it exceeds the value limit. */
+  byte[] createRecord() {
     byte[] record = encodeRecord(source.expiryMillis);
     ValueType.requireValueSize(record.length - Records.getPayloadOffset(record));
+    return record;
+  }
+
+  /** Like {@link #createRecord()}, and caches the offsets of a large record under {@code key}. */
+  byte[] createRecord(Key key) {
+    byte[] record = createRecord();
     if (!copies.isEmpty() && OffsetCache.isCacheable(record)) {
       int[] offsets = computeOffsets(record);
       OffsetCache.putEntry(key, record, offsets, deriveFingerprints(record, offsets));

@@ -24,6 +24,18 @@ final class CollectionCommands {
     call.reply.writeInteger(call.getCollection(call.getKey(), type).getCount());
   }
 
+  /** Returns the {@code LIMIT} of {@code SINTERCARD} or {@code ZINTERCARD}. */
+  static long parseCardinalityLimit(Call call) {
+    long limit = 0;
+    for (int index = 2 + call.keys.size(); index < call.getCount(); index += 2) {
+      if (!call.isKeyword(index, "limit")) {
+        throw CommandException.createSyntaxError();
+      }
+      limit = call.parseLong(index + 1, 0, "ERR LIMIT can't be negative");
+    }
+    return limit == 0 ? Long.MAX_VALUE : limit;
+  }
+
   /** Removes the members named from argument 2 on from a hash or set. */
   static void removeMembers(Call call, ValueType type) {
     PackedCollection collection = call.getCollection(call.getKey(), type);

@@ -35,6 +35,10 @@ public record Command(
     public static final KeyPositions ALL = new KeyPositions(1, -1, 1, 0);
     public static final KeyPositions FIRST = new KeyPositions(1, 1, 1, 0);
     static final KeyPositions FIRST_TWO = new KeyPositions(1, 2, 1, 0);
+    static final KeyPositions SECOND = new KeyPositions(2, 2, 1, 0);
+    static final KeyPositions ALL_BUT_FIRST = new KeyPositions(2, -1, 1, 0);
+    static final KeyPositions ALL_BUT_LAST = new KeyPositions(1, -2, 1, 0);
+    static final KeyPositions COUNTED_AFTER_TIMEOUT = new KeyPositions(0, 0, 0, 2);
     static final KeyPositions PAIRS = new KeyPositions(1, -1, 2, 0);
     static final KeyPositions COUNTED = new KeyPositions(0, 0, 0, 1);
     static final KeyPositions FIRST_AND_COUNTED = new KeyPositions(1, 1, 1, 2);

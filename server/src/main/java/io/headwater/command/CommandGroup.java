@@ -21,4 +21,14 @@ record CommandGroup(String category, List<Command> commands) {
   void addWrite(String name, int arity, KeyPositions keys, DataHandler handler) {
     commands.add(new Command(name, arity, Access.WRITE, keys, category, handler));
   }
+
+  /** Adds a blocking command whose last argument is its timeout. */
+  void addBlocking(String name, int arity, KeyPositions keys, DataHandler attempt) {
+    boolean hasDestination = keys.equals(KeyPositions.FIRST_TWO);
+    addWrite(
+        name,
+        arity,
+        keys,
+        new BlockingHandler(BlockingHandler.LAST_ARGUMENT, hasDestination, attempt));
+  }
 }

@@ -25,6 +25,8 @@ public final class CommandTable {
   public CommandTable(List<Command> serverCommands) {
     List<Command> commands = new ArrayList<>(serverCommands);
     StringCommands.addCommands(new CommandGroup("string", commands));
+    BitmapCommands.addCommands(new CommandGroup("bitmap", commands));
+    DumpCommands.addCommands(new CommandGroup("keyspace", commands));
     KeyCommands.addCommands(new CommandGroup("keyspace", commands));
     HashCommands.addCommands(new CommandGroup("hash", commands));
     ListCommands.addCommands(new CommandGroup("list", commands));

@@ -28,6 +28,8 @@ final class KeyCommands {
     group.addWrite("pexpire", -3, call -> setExpiry(call, ExpiryUnit.PX));
     group.addWrite("expireat", -3, call -> setExpiry(call, ExpiryUnit.EXAT));
     group.addWrite("pexpireat", -3, call -> setExpiry(call, ExpiryUnit.PXAT));
+    group.addRead("memory|usage", -3, KeyPositions.SECOND, KeyCommands::getStoredSize);
+    group.addWrite("copy", -3, KeyPositions.FIRST_TWO, KeyCommands::copyKey);
     group.addWrite("persist", 2, KeyCommands::removeExpiry);
     group.addWrite("rename", 3, KeyPositions.FIRST_TWO, call -> renameKey(call, true));
     group.addWrite("renamenx", 3, KeyPositions.FIRST_TWO, call -> renameKey(call, false));
@@ -126,6 +128,43 @@ final class KeyCommands {
       call.reply.writeOk();
     } else {
       call.reply.writeFlag(accepted);
+    }
+  }
+
+  private static void copyKey(Call call) {
+    boolean overwrites = false;
+    for (int index = 3; index < call.getCount(); index++) {
+      if (call.parseChoice(index, "replace", "db")) {
+        overwrites = true;
+      } else if (call.parseLong(++index) != 0) {
+        throw new CommandException("ERR DB index is out of range");
+      }
+    }
+    Key destination = call.keys.get(1);
+    if (destination.equals(call.getKey())) {
+      throw new CommandException("ERR source and destination objects are the same");
+    }
+    byte[] record = call.keyspace.getRecord(call.getKey());
+    if (record == null || (!overwrites && call.keyspace.hasRecord(destination))) {
+      call.reply.writeFlag(false);
+    } else {
+      call.keyspace.putRecord(destination, record);
+      call.reply.writeFlag(true);
+    }
+  }
+
+  /** Replies with the bytes of the key and its record. They are exact, so samples are ignored. */
+  private static void getStoredSize(Call call) {
+    for (int index = 3; index < call.getCount(); index += 2) {
+      if (!call.isKeyword(index, "samples") || call.parseLong(index + 1) < 0) {
+        throw CommandException.createSyntaxError();
+      }
+    }
+    byte[] record = call.keyspace.getRecord(call.getKey());
+    if (record == null) {
+      call.reply.writeNull();
+    } else {
+      call.reply.writeInteger((long) call.getKey().getBytes().length + record.length);
     }
   }
 }

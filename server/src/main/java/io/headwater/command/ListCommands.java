@@ -28,12 +28,13 @@ final class ListCommands {
     group.addWrite("linsert", 5, ListCommands::insertElement);
     group.addWrite("lrem", 4, ListCommands::removeElements);
     group.addWrite("ltrim", 4, ListCommands::trimList);
-    group.addWrite(
-        "lmove",
-        5,
-        KeyPositions.FIRST_TWO,
-        call -> moveElement(call, parseSide(call, 3), parseSide(call, 4)));
-    group.addWrite("rpoplpush", 3, KeyPositions.FIRST_TWO, call -> moveElement(call, false, true));
+    DataHandler move = call -> moveElement(call, parseSide(call, 3), parseSide(call, 4));
+    DataHandler moveLastToFirst = call -> moveElement(call, false, true);
+    group.addWrite("lmove", 5, KeyPositions.FIRST_TWO, move);
+    group.addWrite("rpoplpush", 3, KeyPositions.FIRST_TWO, moveLastToFirst);
+    group.addBlocking("blmove", 6, KeyPositions.FIRST_TWO, move);
+    group.addBlocking("brpoplpush", 4, KeyPositions.FIRST_TWO, moveLastToFirst);
+    new PopCommands(LIST, "left", "right").addCommands(group, "lmpop", "blpop", "brpop");
   }
 
   private static void getRange(Call call) {
@@ -136,10 +137,7 @@ final class ListCommands {
   }
 
   private static void insertElement(Call call) {
-    boolean after = call.isKeyword(2, "after");
-    if (!after && !call.isKeyword(2, "before")) {
-      throw CommandException.createSyntaxError();
-    }
+    boolean after = call.parseChoice(2, "after", "before");
     PackedCollection list = getList(call);
     int pivotIndex = findMatches(list, call.getBytes(3), false, 0).findFirst().orElse(-1);
     if (pivotIndex < 0) {
@@ -207,10 +205,7 @@ final class ListCommands {
   }
 
   private static boolean parseSide(Call call, int index) {
-    if (!call.isKeyword(index, "left") && !call.isKeyword(index, "right")) {
-      throw CommandException.createSyntaxError();
-    }
-    return call.isKeyword(index, "left");
+    return call.parseChoice(index, "left", "right");
   }
 
   /** Returns the indexes of {@code element} among {@code maximumLength} entries, or all if 0. */

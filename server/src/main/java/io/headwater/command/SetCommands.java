@@ -104,25 +104,16 @@ final class SetCommands {
   }
 
   private static void storeCombination(Call call, SetOperation operation) {
-    PackedCollection result = combineSets(call, operation, call.keys.subList(1, call.keys.size()));
-    call.putCollection(
-        call.getKey(), new CollectionBuilder(result).copyRange(0, result.getCount()));
-    call.reply.writeInteger(result.getCount());
+    call.storeResult(combineSets(call, operation, call.keys.subList(1, call.keys.size())));
   }
 
   private static void countIntersection(Call call) {
     if (call.parseLong(1, 1, "ERR numkeys should be greater than 0") > call.getCount() - 2) {
       throw new CommandException("ERR Number of keys can't be greater than number of args");
     }
-    long limit = 0;
-    for (int index = 2 + call.keys.size(); index < call.getCount(); index += 2) {
-      if (!call.isKeyword(index, "limit")) {
-        throw CommandException.createSyntaxError();
-      }
-      limit = call.parseLong(index + 1, 0, "ERR LIMIT can't be negative");
-    }
-    int count = combineSets(call, SetOperation.INTERSECTION, call.keys).getCount();
-    call.reply.writeInteger(limit == 0 ? count : Math.min(limit, count));
+    long limit = CollectionCommands.parseCardinalityLimit(call);
+    call.reply.writeInteger(
+        Math.min(limit, combineSets(call, SetOperation.INTERSECTION, call.keys).getCount()));
   }
 
   /** Returns a temporary set, without the expiry time of any input. */

@@ -3,13 +3,16 @@ package io.headwater.command;
 import io.headwater.record.Key;
 import io.headwater.runtime.LargeAllocations;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Union, intersection and difference of sets and sorted sets. */
 enum SetOperation {
@@ -18,9 +21,27 @@ enum SetOperation {
   DIFFERENCE("diff");
 
   /** The heap that a member of a result needs beside its bytes. */
-  private static final int MEMBER_OVERHEAD_BYTES = 80;
+  static final int MEMBER_OVERHEAD_BYTES = 80;
 
   final String commandSuffix;
+
+  /** A key of a hash map. It is comparable, so colliding hashes cost only logarithmic time. */
+  private record Member(byte[] bytes) implements Comparable<Member> {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Member member && Arrays.equals(bytes, member.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+      return Arrays.hashCode(bytes);
+    }
+
+    @Override
+    public int compareTo(Member other) {
+      return Arrays.compareUnsigned(bytes, other.bytes);
+    }
+  }
 
   /** Computes the score that input number {@code inputIndex} contributes. */
   @FunctionalInterface
@@ -35,19 +56,18 @@ enum SetOperation {
   /**
    * Returns the result's members and scores. It holds one input at a time; a set's scores are 1.
    */
-  NavigableMap<byte[], Double> combineCollections(
+  List<Map.Entry<byte[], Double>> combineCollections(
       int inputCount,
       IntFunction<PackedCollection> inputs,
       Weighting weighting,
       DoubleBinaryOperator aggregate) {
-    NavigableMap<byte[], Double> result = CollectionBuilder.createMemberMap();
+    Map<Member, Double> result = new HashMap<>();
     long resultBytes = 0;
     for (int inputIndex = 0; inputIndex < inputCount; inputIndex++) {
       PackedCollection input = inputs.apply(inputIndex);
-      NavigableMap<byte[], Double> next =
-          this == INTERSECTION ? CollectionBuilder.createMemberMap() : result;
+      Map<Member, Double> next = this == INTERSECTION ? new HashMap<>() : result;
       for (int index = 0; index < input.getCount(); index++) {
-        byte[] member = input.getMember(index);
+        Member member = new Member(input.getMember(index));
         double score =
             weighting.weightScore(
                 inputIndex, input.type == ValueType.SET ? 1 : input.getScore(index));
@@ -58,13 +78,15 @@ enum SetOperation {
           next.put(member, aggregate.applyAsDouble(previous, score));
         } else if (this == UNION || inputIndex == 0) {
           next.put(member, score);
-          resultBytes += member.length + MEMBER_OVERHEAD_BYTES;
+          resultBytes += member.bytes.length + MEMBER_OVERHEAD_BYTES;
         }
         requireWorkingSetSize(resultBytes);
       }
       result = next;
     }
-    return result;
+    return result.entrySet().stream()
+        .map(entry -> Map.entry(entry.getKey().bytes, entry.getValue()))
+        .toList();
   }
 
   /** Returns a temporary set, in time that is nearly linear in the total size of the inputs. */

@@ -2,9 +2,6 @@ package io.headwater.command;
 
 import static io.headwater.command.ValueType.SORTED_SET;
 
-import io.headwater.command.Command.KeyPositions;
-import io.headwater.record.Key;
-import io.headwater.record.Records;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -16,7 +13,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.DoubleBinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class SortedSetCommands {
   private static final List<String> ADD_OPTIONS = List.of("nx", "xx", "gt", "lt", "ch", "incr");
 
-  /** The order of a sorted set, given that members with equal scores are already in order. */
+  /** The order of a sorted set. */
   private static final Comparator<Map.Entry<byte[], Double>> SCORE_ORDER =
-      Comparator.comparingDouble(entry -> entry.getValue() + 0.0);
+      Comparator.<Map.Entry<byte[], Double>>comparingDouble(entry -> entry.getValue() + 0.0)
+          .thenComparing(Map.Entry::getKey, Arrays::compareUnsigned);
 
   /** For more members, one pass with a look-up per entry is faster than a pass per member. */
   private static final int MAX_SEPARATE_SEARCHES = 16;
@@ -49,13 +46,8 @@ final class SortedSetCommands {
     group.addWrite("zrem", -3, SortedSetCommands::removeMembers);
     group.addWrite("zpopmin", -2, call -> popMembers(call, true));
     group.addWrite("zpopmax", -2, call -> popMembers(call, false));
-    for (SetOperation operation : SetOperation.values()) {
-      group.addWrite(
-          "z" + operation.commandSuffix + "store",
-          -4,
-          KeyPositions.FIRST_AND_COUNTED,
-          call -> storeCombination(call, operation));
-    }
+    new PopCommands(SORTED_SET, "min", "max").addCommands(group, "zmpop", "bzpopmin", "bzpopmax");
+    SortedSetCombinations.addCommands(group);
     SortedSetRanges.addCommands(group);
   }
 
@@ -125,7 +117,8 @@ final class SortedSetCommands {
       }
     }
     if (changedCount > 0) {
-      call.putCollection(call.getKey(), mergeScores(set, toBitSet(indexes.values()), scores));
+      call.putCollection(
+          call.getKey(), mergeScores(set, toBitSet(indexes.values()), scores.entrySet()));
     }
     if (!options.contains("incr")) {
       call.reply.writeInteger(
@@ -197,62 +190,9 @@ final class SortedSetCommands {
     CollectionCommands.removeEntries(call, set, range.toBitSet());
   }
 
-  private static void storeCombination(Call call, SetOperation operation) {
-    long inputCount = call.parseLong(2);
-    if (inputCount < 1) {
-      throw new CommandException(
-          "ERR at least 1 input key is needed for '" + call.commandName + "' command");
-    } else if (inputCount > call.getCount() - 3) {
-      throw CommandException.createSyntaxError();
-    }
-    double[] weights = new double[(int) inputCount];
-    for (int index = 0; index < weights.length; index++) {
-      weights[index] = 1;
-      getInput(call, index); // A wrong type is reported before a wrong option.
-    }
-    DoubleBinaryOperator aggregate = SortedSetCommands::addScores;
-    for (int index = 3 + weights.length; index < call.getCount(); index++) {
-      String option = operation == SetOperation.DIFFERENCE ? "" : call.getKeyword(index);
-      if (option.equals("weights") && index + weights.length < call.getCount()) {
-        for (int input = 0; input < weights.length; input++) {
-          weights[input] =
-              Numbers.parseDouble(call.getBytes(++index), "ERR weight value is not a float");
-        }
-      } else {
-        aggregate =
-            switch (option.equals("aggregate") ? call.getKeyword(++index) : "") {
-              case "sum" -> SortedSetCommands::addScores;
-              case "min" -> Math::min;
-              case "max" -> Math::max;
-              default -> throw CommandException.createSyntaxError();
-            };
-      }
-    }
-    NavigableMap<byte[], Double> scores =
-        operation.combineCollections(
-            weights.length,
-            index -> getInput(call, index),
-            (index, score) -> replaceNaN(weights[index] * score),
-            aggregate);
-    call.putCollection(
-        call.getKey(),
-        mergeScores(new PackedCollection(SORTED_SET, null, null), new BitSet(), scores));
-    call.reply.writeInteger(scores.size());
-  }
-
-  private static PackedCollection getInput(Call call, int inputIndex) {
-    Key key = call.keys.get(1 + inputIndex);
-    byte[] record = call.keyspace.getRecord(key);
-    boolean isSet = record != null && Records.getType(record) == ValueType.SET.code;
-    return call.getCollection(key, isSet ? ValueType.SET : SORTED_SET);
-  }
-
-  private static double addScores(double first, double second) {
-    return replaceNaN(first + second);
-  }
-
-  private static double replaceNaN(double score) {
-    return Double.isNaN(score) ? 0 : score;
+  /** Returns a new sorted set of {@code scores}, whose members are distinct. */
+  static CollectionBuilder buildSortedSet(Collection<Map.Entry<byte[], Double>> scores) {
+    return mergeScores(new PackedCollection(SORTED_SET, null, null), new BitSet(), scores);
   }
 
   /** Returns the indexes of those {@code members} that are in {@code set}. */
@@ -276,11 +216,10 @@ final class SortedSetCommands {
 
   /** Returns {@code set} without {@code removedIndexes} and with {@code scores}, in one pass. */
   private static CollectionBuilder mergeScores(
-      PackedCollection set, BitSet removedIndexes, NavigableMap<byte[], Double> scores) {
+      PackedCollection set, BitSet removedIndexes, Collection<Map.Entry<byte[], Double>> scores) {
     CollectionBuilder builder = new CollectionBuilder(set);
     int nextIndex = 0;
-    for (Map.Entry<byte[], Double> entry :
-        scores.entrySet().stream().sorted(SCORE_ORDER).toList()) {
+    for (Map.Entry<byte[], Double> entry : scores.stream().sorted(SCORE_ORDER).toList()) {
       double score = entry.getValue();
       int insertionIndex =
           set.findFirstIndex(

@@ -1,5 +1,6 @@
 package io.headwater.command;
 
+import io.headwater.command.Command.KeyPositions;
 import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,20 +32,25 @@ final class SortedSetRanges {
     group.addRead("zrevrangebylex", -4, call -> getRange(call, RangeKind.MEMBER, true));
     group.addRead("zcount", 4, call -> countRange(call, RangeKind.SCORE));
     group.addRead("zlexcount", 4, call -> countRange(call, RangeKind.MEMBER));
+    group.addWrite("zrangestore", -5, KeyPositions.FIRST_TWO, call -> getRange(call, null, false));
     group.addWrite("zremrangebyrank", 4, call -> removeRange(call, RangeKind.RANK));
     group.addWrite("zremrangebyscore", 4, call -> removeRange(call, RangeKind.SCORE));
     group.addWrite("zremrangebylex", 4, call -> removeRange(call, RangeKind.MEMBER));
   }
 
-  /** Replies with a range. If {@code fixedKind} is null, options give the kind and direction. */
+  /**
+   * Replies with a range of the last key, or stores it if the command has two keys. If {@code
+   * fixedKind} is null, options give the kind and direction.
+   */
   private static void getRange(Call call, @Nullable RangeKind fixedKind, boolean reversed) {
     RangeKind kind = fixedKind == null ? RangeKind.RANK : fixedKind;
     boolean withScores = false;
     long offset = 0;
     long limit = -1;
-    for (int index = 4; index < call.getCount(); index++) {
+    boolean stores = call.keys.size() == 2;
+    for (int index = 3 + call.keys.size(); index < call.getCount(); index++) {
       String option = call.getKeyword(index);
-      if (option.equals("withscores")) {
+      if (!stores && option.equals("withscores")) {
         withScores = true;
       } else if (option.equals("limit") && index + 2 < call.getCount()) {
         offset = call.parseLong(++index);
@@ -65,14 +71,19 @@ final class SortedSetRanges {
           "ERR syntax error, WITHSCORES not supported in combination with BYLEX");
     }
     Function<PackedCollection, IndexRange> selector = parseRange(call, kind, reversed);
-    PackedCollection set = SortedSetCommands.getSortedSet(call);
+    PackedCollection set = call.getCollection(call.keys.getLast(), ValueType.SORTED_SET);
     IndexRange range = selector.apply(set);
     if (kind != RangeKind.RANK) {
       range =
           range.limitRange(
               offset < 0 ? Long.MAX_VALUE : offset, limit < 0 ? Long.MAX_VALUE : limit, reversed);
     }
-    CollectionCommands.writeRange(call.reply, set, range, reversed, withScores);
+    if (stores) {
+      call.storeResult(
+          new CollectionBuilder(set).copyRange(range.start(), range.end()).createCollection());
+    } else {
+      CollectionCommands.writeRange(call.reply, set, range, reversed, withScores);
+    }
   }
 
   private static void countRange(Call call, RangeKind kind) {
@@ -87,20 +98,24 @@ final class SortedSetRanges {
         CollectionCommands.removeSelectedEntries(call, set, selector.apply(set).toBitSet()));
   }
 
-  /** Parses arguments 2 and 3. With {@code reversed} they count, or are given, from the top. */
+  /**
+   * Parses the two arguments after the keys. With {@code reversed} they count, or are given, from
+   * the top.
+   */
   private static Function<PackedCollection, IndexRange> parseRange(
       Call call, RangeKind kind, boolean reversed) {
+    int firstIndex = 1 + call.keys.size();
     if (kind == RangeKind.RANK) {
-      long first = call.parseLong(2);
-      long last = call.parseLong(3);
+      long first = call.parseLong(firstIndex);
+      long last = call.parseLong(firstIndex + 1);
       return set -> {
         IndexRange ranks = IndexRange.resolveIndexes(first, last, set.getCount());
         return new IndexRange(0, set.getCount())
             .limitRange(ranks.start(), ranks.getLength(), reversed);
       };
     }
-    byte[] minimum = call.getBytes(reversed ? 3 : 2);
-    byte[] maximum = call.getBytes(reversed ? 2 : 3);
+    byte[] minimum = call.getBytes(reversed ? firstIndex + 1 : firstIndex);
+    byte[] maximum = call.getBytes(reversed ? firstIndex : firstIndex + 1);
     boolean byScore = kind == RangeKind.SCORE;
     Bound start = byScore ? parseScoreBound(minimum, false) : parseMemberBound(minimum, false);
     Bound end = byScore ? parseScoreBound(maximum, true) : parseMemberBound(maximum, true);

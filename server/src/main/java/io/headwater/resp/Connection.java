@@ -121,6 +121,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     stallCheck.cancel(false);
     server.sessions.remove(session);
     session.subscriptions.removeAllNames();
+    if (session.blockedCommand != null) {
+      session.blockedCommand.removeWaiter();
+    }
     closeAccountIfUnused();
     admissionShare.releaseAllBytes();
     pendingRequests.clear();
@@ -210,16 +213,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
           .getPublications()
           .forEach(message -> server.broker.publishMessage(Publication.decodeMessage(message)));
     }
-    if (!closed) {
-      admissionShare.chargeBytes(-request.admittedBytes);
-      request.admittedBytes = 0;
-    }
+    releaseAdmission(request);
     if (request.reply.getLength() > request.chargedReplyBytes) {
       memory.chargeBytes(request.reply.getLength() - request.chargedReplyBytes);
       request.chargedReplyBytes = request.reply.getLength();
     }
     if (paused || request == pendingRequests.peek()) {
       dispatcher.markChanged(this);
+    }
+  }
+
+  /** Stops counting {@code request} in {@link AdmissionControl}. */
+  void releaseAdmission(Request request) {
+    if (!closed) {
+      admissionShare.chargeBytes(-request.admittedBytes);
+      request.admittedBytes = 0;
     }
   }
 

@@ -119,6 +119,9 @@ final class Dispatcher {
       (write ? writeLatencies : readLatencies)
           .recordValue(Math.max(0, turnNanos - routed.request.receivedNanos) / 1000);
       server.slowLog.recordRequest(session, routed.request, turnNanos);
+      if (write) {
+        server.keyWaiters.signalWrites(routed.task.getKeys());
+      }
     }
   }
 

@@ -9,7 +9,9 @@ final class Request {
   /** Charged in advance, so that most replies need no accounting on a partition's thread. */
   static final int REPLY_ALLOWANCE_BYTES = 4 << 10;
 
-  final long receivedNanos;
+  /** For a blocking command, the start of its current attempt. */
+  long receivedNanos;
+
   ReplyWriter reply;
 
   /** Null for a malformed request, and for a step of another request. */

@@ -27,6 +27,7 @@ final class ServerState {
   final PartitionScan.Forwarder scanForwarder;
   final ScanScope scanScope;
   final MessageBroker broker;
+  final KeyWaiters keyWaiters = new KeyWaiters();
   final SlowLog slowLog = new SlowLog();
   final ClientLimits limits;
   final @Nullable NodeSecurity security;

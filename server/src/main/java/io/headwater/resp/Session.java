@@ -1,6 +1,7 @@
 package io.headwater.resp;
 
 import io.headwater.command.Arguments;
+import io.headwater.command.BlockingHandler;
 import io.headwater.command.Command;
 import io.headwater.command.CommandException;
 import io.headwater.command.Invocation;
@@ -8,6 +9,7 @@ import io.headwater.command.Task;
 import io.headwater.resp.ServerCommands.AsyncHandler;
 import io.headwater.resp.ServerCommands.SessionHandler;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The protocol state of one connection. It turns each request into a reply or a task. */
 final class Session {
@@ -18,6 +20,8 @@ final class Session {
   final Authentication authentication;
   final long id;
   final long startNanos = System.nanoTime();
+
+  @Nullable BlockedCommand blockedCommand;
 
   // Volatile because CLIENT LIST reads them from other event loops.
   volatile boolean resp3;
@@ -96,6 +100,9 @@ final class Session {
         handler.runCommand(this, arguments, request.reply);
         connection.finishRequest(request);
       }
+      case BlockingHandler handler ->
+          BlockedCommand.submitCommand(
+              connection, request, handler, new Invocation(command, arguments));
       case AsyncHandler handler -> handler.startCommand(this, arguments, request);
       default -> submitTask(request, server.createTask(command, arguments));
     }

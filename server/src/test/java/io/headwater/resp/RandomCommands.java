@@ -63,6 +63,19 @@ final class RandomCommands {
               zrevrangebylex LEXKEY LEX LEX; zremrangebylex LEXKEY LEX LEX; zdiffstore Z 2 Z INPUT
               zunionstore Z 2 INPUT INPUT [weights SMALL SMALL] [aggregate AGGREGATE]; zunionstore Z SMALL Z Z
               zinterstore Z 2 INPUT INPUT [weights NONZERO NONZERO] [aggregate AGGREGATE]
+              zunion 2 INPUT INPUT [weights SMALL SMALL] [aggregate AGGREGATE] [withscores]; zunion SMALL Z Z
+              zinter 2 INPUT INPUT [weights NONZERO NONZERO] [aggregate AGGREGATE] [withscores]
+              zdiff 2 Z INPUT [withscores]; zintercard 2 INPUT INPUT [limit INT]; zintercard SMALL Z Z
+              zrangestore Z Z INT INT [rev]; zrangestore Z Z BOUND BOUND byscore [rev] [limit OFFSET INT]
+              zrangestore Z LEXKEY LEX LEX bylex [rev] [withscores]; zmpop 2 Z Z EXTREME [count INT]
+              lmpop 2 L L SIDE [count INT]; lmpop SMALL L SIDE; blmpop 0.001 2 L L SIDE [count INT]
+              bzmpop 0.001 SMALL Z EXTREME; blpop L [L] TIMEOUT; brpop L L TIMEOUT; brpoplpush L L TIMEOUT
+              blmove L L SIDE SIDE 0.001; bzpopmin Z [Z] TIMEOUT; bzpopmax Z TIMEOUT; copy S S [replace] [db SMALL]; copy KEY KEY
+              setbit BITKEY BITINDEX BIT; setbit S BITINDEX BIT; getbit BITKEY BITINDEX; bitcount BITKEY [INT]; bitcount BITKEY INT INT [BITUNIT]
+              bitpos BITKEY BIT [INT]; bitpos BITKEY BIT INT INT [BITUNIT]; bitpos S BIT [INT]; bitop BITOP BITKEY S [BITKEY]
+              bitfield BITKEY [get BITTYPE FIELD] [overflow OVERFLOW] FIELDOP BITTYPE FIELD OPERAND [FIELDOP BITTYPE FIELD OPERAND]
+              bitfield_ro S [get BITTYPE FIELD] [set u8 0 1]; memory usage {k}absent [samples INT]
+              restore KEY INT VALUE [replace] [absttl] [idletime INT] [freq INT]; dump {k}absent
               ping [VALUE]; echo VALUE; select 0; exec; discard; unwatch; nosuchcommand [MEMBER]
               mget S {other}; cluster keyslot VALUE
               """)
@@ -97,6 +110,18 @@ final class RandomCommands {
     SIDE left right LEFT x
     AGGREGATE sum min max x
     INPUT {k}z1 {k}z2 {k}t1
+    EXTREME min max MAX x
+    TIMEOUT 0.001 0.001 1e-4 -1 x 1e30
+    BITKEY {k}b1 {k}b1 {k}b2 {k}s1
+    BITINDEX 0 1 7 8 63 64 200 1000 -1 x 4294967296
+    BIT 0 0 1 1 1 2 x
+    BITUNIT bit byte BIT x
+    BITOP and or xor not x
+    BITTYPE u1 i1 u4 i5 u8 i8 u16 i32 u63 i64 u64 i0 x
+    FIELD 0 3 8 61 #0 #2 -1 #x
+    FIELDOP set incrby incrby
+    OPERAND 0 1 -1 7 -8 100 -100 255 128 -129 4611686018427387904 -4611686018427387904 x
+    OVERFLOW wrap sat sat fail x
     LEXKEY {k}lex
     FLOATKEY {k}float
     FLOATHASH {k}floats

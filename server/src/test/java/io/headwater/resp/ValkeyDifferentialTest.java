@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -53,7 +55,8 @@ class ValkeyDifferentialTest {
     try (TestServer server = new TestServer();
         WireClient reference = new WireClient(valkey.port)) {
       WireClient client = server.connectClient();
-      reference.callCommands("FLUSHALL", "HELLO " + protocol);
+      // Valkey checks the timeouts of blocking commands only hz times per second.
+      reference.callCommands("CONFIG SET hz 500", "FLUSHALL", "HELLO " + protocol);
       client.callCommand("HELLO " + protocol);
       for (int step = 0; step < STEP_COUNT; step++) {
         List<List<String>> commands = generator.createCommands();
@@ -87,6 +90,8 @@ class ValkeyDifferentialTest {
         "CLIENT KILL 127.0.0.1:1; CLIENT KILL ID 999999; CLIENT KILL ID 0; CLIENT KILL TYPE x; CLIENT KILL TYPE replica; CLIENT KILL SKIPME x; CLIENT KILL MAXAGE 9999; CLIENT KILL MAXAGE 0; CLIENT KILL a b; CLIENT KILL NAME a ADDR",
         "PUBLISH a 1; SPUBLISH a 1; PUBLISH a; MULTI; PUBLISH a 1; EXEC; PUBSUB NUMSUB; UNSUBSCRIBE; PUNSUBSCRIBE a; SUNSUBSCRIBE; SSUBSCRIBE a b",
         "SUBSCRIBE a; GET a; PING; PING x; PING x y; PUBLISH a 1; MULTI; UNSUBSCRIBE; PING; SSUBSCRIBE a; CLIENT ID; RESET; PING",
+        "BITFIELD b OVERFLOW SAT SET i64 0 9223372036854775807 INCRBY i64 0 1 SET i64 0 -9223372036854775808 INCRBY i64 0 -1 OVERFLOW WRAP INCRBY i64 0 -1",
+        "RPUSH l a b; EVAL return(redis.call('blpop','l',0)) 1 l; BLMOVE l l LEFT LEFT 0; BLPOP l 0; EVAL return(redis.call('blpop','l',0)) 1 l; BLPOP a b 0",
         "SADD s a; SPOP s; SPOP s; HSET h a b; HRANDFIELD h; HRANDFIELD h -3 WITHVALUES",
         "SET a 1 EX 100; TTL a; SET a 2 KEEPTTL; TTL a; GETEX a PX 200000; TTL a; INCR a; TTL a",
       })
@@ -176,6 +181,80 @@ class ValkeyDifferentialTest {
       replies.addAll(publisher.callCommands("PUBLISH a 10", "PUBSUB CHANNELS"));
       return replies;
     }
+  }
+
+  /** The sizes and elements select each of Valkey's encodings. A {@code #} is a random integer. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "APPEND | @ | get",
+        "RPUSH | @ | lrange 0 -1",
+        "SADD | @ | smembers",
+        "HSET | @ @ | hgetall",
+        "ZADD | # @ | zrange 0 -1 withscores",
+        "ZADD | #.5 @ | zrange 0 -1 withscores",
+        "ZADD | -inf @ | zrange 0 -1 withscores"
+      })
+  void exchangesDumpsWithValkey(String add, String entry, String read) throws IOException {
+    Random random = new Random(1);
+    List<String> readCommand = new ArrayList<>(List.of(read.split(" ")));
+    readCommand.add(1, "k");
+    try (TestServer server = new TestServer();
+        WireClient reference = new WireClient(valkey.port)) {
+      WireClient client = server.connectClient();
+      for (String element :
+          List.of(
+              "7",
+              "70000",
+              "#",
+              "m#",
+              "m".repeat(100) + "#",
+              "ab".repeat(2500) + "#",
+              "abc".repeat(6000) + "#")) {
+        for (int count : new int[] {1, 60, 600}) {
+          reference.callCommand("FLUSHALL");
+          Matcher template =
+              Pattern.compile("#").matcher(add + " k " + entry.replace("@", element));
+          int commandCount = Math.min(count, 2_000_000 / element.length());
+          reference.callCommands(
+              Stream.generate(
+                      () ->
+                          template.replaceAll(_ -> "" + (random.nextLong() >> random.nextInt(64))))
+                  .limit(commandCount)
+                  .toArray(String[]::new));
+          List<String> expected = runCommands(reference, List.of(readCommand));
+
+          copyDump(reference, client);
+          assertThat(runCommands(client, List.of(readCommand))).isEqualTo(expected);
+          copyDump(client, reference);
+          assertThat(runCommands(reference, List.of(readCommand))).isEqualTo(expected);
+        }
+      }
+    }
+  }
+
+  private static void copyDump(WireClient origin, WireClient target) throws IOException {
+    String payload = origin.callCommand("DUMP k").text();
+    assertThat(
+            runCommands(
+                target,
+                List.of(
+                    List.of("restore", "k", "1", payload, "replace", "absttl"),
+                    List.of("exists", "k"),
+                    List.of("restore", "k", "0", payload),
+                    List.of("ttl", "k"),
+                    List.of("restore", "k", "0", payload),
+                    List.of("restore", "k", "900000", payload, "replace"),
+                    List.of("ttl", "k"))))
+        .containsExactly(
+            "+OK",
+            ":0",
+            "+OK",
+            ":-1",
+            "-BUSYKEY Target key name already exists.",
+            "+OK",
+            ":positive");
   }
 
   @Test

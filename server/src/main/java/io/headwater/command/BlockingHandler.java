@@ -1,0 +1,46 @@
+package io.headwater.command;
+
+import io.headwater.record.Key;
+import java.util.List;
+
+/**
+ * One attempt of a blocking command, which replies with a null if its keys are empty. Outside
+ * transactions and scripts, the server repeats it until its timeout.
+ */
+public final class BlockingHandler implements DataHandler {
+  /** The {@code timeoutIndex} of a command whose last argument is its timeout. */
+  static final int LAST_ARGUMENT = -1;
+
+  private final int timeoutIndex;
+  private final boolean hasDestination;
+  private final DataHandler attempt;
+
+  /** {@code hasDestination} says that the last key receives the element, so it is not awaited. */
+  BlockingHandler(int timeoutIndex, boolean hasDestination, DataHandler attempt) {
+    this.timeoutIndex = timeoutIndex;
+    this.hasDestination = hasDestination;
+    this.attempt = attempt;
+  }
+
+  /** Returns the command's timeout, or {@link Long#MAX_VALUE} if it has none. */
+  public long parseTimeoutMillis(Arguments arguments) {
+    byte[] text = arguments.getBytes(Math.floorMod(timeoutIndex, arguments.getCount()));
+    double millis =
+        Math.ceil(1000 * Numbers.parseDouble(text, "ERR timeout is not a float or out of range"));
+    if (millis < 0 || millis > 0x1p63) {
+      throw new CommandException("ERR timeout is " + (millis < 0 ? "negative" : "out of range"));
+    }
+    return millis == 0 ? Long.MAX_VALUE : (long) millis;
+  }
+
+  /** Returns those of the command's {@code keys} whose creation can end the wait. */
+  public List<Key> selectAwaitedKeys(List<Key> keys) {
+    return hasDestination ? keys.subList(0, keys.size() - 1) : keys;
+  }
+
+  @Override
+  public void runCommand(Call call) {
+    var _ = parseTimeoutMillis(call);
+    attempt.runCommand(call);
+  }
+}

@@ -1,0 +1,129 @@
+package io.headwater.command;
+
+import static io.headwater.command.ValueType.SORTED_SET;
+
+import io.headwater.command.Command.KeyPositions;
+import io.headwater.record.Key;
+import io.headwater.record.Records;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.DoubleBinaryOperator;
+import java.util.stream.IntStream;
+
+/** One union, intersection or difference of sorted sets, whose inputs may also be sets. */
+final class SortedSetCombinations {
+  private final Call call;
+  private final SetOperation operation;
+  private final boolean stores;
+  private final List<Key> inputKeys;
+  private final double[] weights;
+  private DoubleBinaryOperator aggregate = SortedSetCombinations::addScores;
+  private boolean withScores;
+
+  /** Checks the key count and the types of the inputs, whose errors precede those of options. */
+  private SortedSetCombinations(Call call, SetOperation operation, boolean stores) {
+    this.call = call;
+    this.operation = operation;
+    this.stores = stores;
+    inputKeys = call.keys.subList(stores ? 1 : 0, call.keys.size());
+    if (call.parseLong(stores ? 2 : 1) < 1) {
+      throw new CommandException(
+          "ERR at least 1 input key is needed for '" + call.commandName + "' command");
+    } else if (inputKeys.isEmpty()) {
+      throw CommandException.createSyntaxError();
+    }
+    weights = new double[inputKeys.size()];
+    Arrays.fill(weights, 1);
+    IntStream.range(0, weights.length).forEach(this::getInput);
+  }
+
+  static void addCommands(CommandGroup group) {
+    for (SetOperation operation : SetOperation.values()) {
+      String name = "z" + operation.commandSuffix;
+      group.addRead(
+          name,
+          -3,
+          KeyPositions.COUNTED,
+          call -> new SortedSetCombinations(call, operation, false).writeResult());
+      group.addWrite(
+          name + "store",
+          -4,
+          KeyPositions.FIRST_AND_COUNTED,
+          call -> new SortedSetCombinations(call, operation, true).storeResult());
+    }
+    group.addRead(
+        "zintercard",
+        -3,
+        KeyPositions.COUNTED,
+        call -> new SortedSetCombinations(call, SetOperation.INTERSECTION, false).countResult());
+  }
+
+  private void writeResult() {
+    parseOptions();
+    PackedCollection result = SortedSetCommands.buildSortedSet(combineInputs()).createCollection();
+    CollectionCommands.writeRange(
+        call.reply, result, new IndexRange(0, result.getCount()), false, withScores);
+  }
+
+  private void storeResult() {
+    parseOptions();
+    CollectionBuilder result = SortedSetCommands.buildSortedSet(combineInputs());
+    call.putCollection(call.getKey(), result);
+    call.reply.writeInteger(result.getCount());
+  }
+
+  private void countResult() {
+    long limit = CollectionCommands.parseCardinalityLimit(call);
+    call.reply.writeInteger(Math.min(limit, combineInputs().size()));
+  }
+
+  private void parseOptions() {
+    boolean acceptsWeights = operation != SetOperation.DIFFERENCE;
+    for (int index = 2 + call.keys.size(); index < call.getCount(); index++) {
+      if (!stores && call.isKeyword(index, "withscores")) {
+        withScores = true;
+      } else if (acceptsWeights
+          && call.isKeyword(index, "weights")
+          && index + weights.length < call.getCount()) {
+        for (int input = 0; input < weights.length; input++) {
+          weights[input] =
+              Numbers.parseDouble(call.getBytes(++index), "ERR weight value is not a float");
+        }
+      } else {
+        aggregate =
+            switch (acceptsWeights && call.isKeyword(index, "aggregate")
+                ? call.getKeyword(++index)
+                : "") {
+              case "sum" -> SortedSetCombinations::addScores;
+              case "min" -> Math::min;
+              case "max" -> Math::max;
+              default -> throw CommandException.createSyntaxError();
+            };
+      }
+    }
+  }
+
+  private List<Map.Entry<byte[], Double>> combineInputs() {
+    return operation.combineCollections(
+        weights.length,
+        this::getInput,
+        (index, score) -> replaceNaN(weights[index] * score),
+        aggregate);
+  }
+
+  private PackedCollection getInput(int inputIndex) {
+    Key key = inputKeys.get(inputIndex);
+    byte[] record = call.keyspace.getRecord(key);
+    boolean isSet = record != null && Records.getType(record) == ValueType.SET.code;
+    return call.getCollection(key, isSet ? ValueType.SET : SORTED_SET);
+  }
+
+  private static double addScores(double first, double second) {
+    return replaceNaN(first + second);
+  }
+
+  private static double replaceNaN(double score) {
+    return Double.isNaN(score) ? 0 : score;
+  }
+}

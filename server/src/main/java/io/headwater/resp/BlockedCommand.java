@@ -1,0 +1,173 @@
+package io.headwater.resp;
+
+import io.headwater.command.BlockingHandler;
+import io.headwater.command.CommandException;
+import io.headwater.command.Invocation;
+import io.headwater.command.ReplyWriter;
+import io.headwater.command.Task;
+import io.headwater.keyspace.Keyspace;
+import io.headwater.record.Key;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A blocking pop on its connection's event loop. After a null reply it waits, reads whether one of
+ * its keys exists, and then runs again. A write through this node starts that read at once.
+ * Periodic reads find replicated or forwarded writes, and leader changes
+ * (journal/client-commands.md).
+ */
+final class BlockedCommand {
+  private static final long MIN_POLL_MILLIS = 10;
+  private static final long MAX_POLL_MILLIS = 500;
+
+  /** Replies with a null if none of {@code keys} exists. */
+  private record ExistenceTask(List<Key> keys) implements Task {
+    @Override
+    public List<Key> getKeys() {
+      return keys;
+    }
+
+    @Override
+    public boolean isWrite() {
+      return false;
+    }
+
+    @Override
+    public void runTask(Keyspace keyspace, ReplyWriter reply) {
+      if (keys.stream().anyMatch(keyspace::hasRecord)) {
+        reply.writeOk();
+      } else {
+        reply.writeNull();
+      }
+    }
+  }
+
+  private final Connection connection;
+  private final Request request;
+  private final Task attempt;
+  private final List<Key> awaitedKeys;
+  private final int slot;
+  private final long timeoutMillis;
+  private final AtomicBoolean signalled = new AtomicBoolean();
+
+  private long startNanos;
+  private long pollMillis = MIN_POLL_MILLIS;
+
+  /** Null while a task is in progress, and after the reply. */
+  private @Nullable Future<?> pollTimer;
+
+  private BlockedCommand(
+      Connection connection, Request request, BlockingHandler handler, Invocation attempt) {
+    this.connection = connection;
+    this.request = request;
+    this.attempt = attempt;
+    awaitedKeys = handler.selectAwaitedKeys(attempt.getKeys());
+    slot = Invocation.computeCommonSlot(attempt.getKeys(), Invocation.NO_SLOT);
+    timeoutMillis = handler.parseTimeoutMillis(attempt.getArguments());
+  }
+
+  static void submitCommand(
+      Connection connection, Request request, BlockingHandler handler, Invocation attempt) {
+    if (attempt.getKeys().isEmpty()) {
+      // The attempt reports the invalid key count.
+      connection.session.submitTask(request, attempt);
+      return;
+    }
+    var command = new BlockedCommand(connection, request, handler, attempt);
+    long waiterBytes = (long) KeyWaiters.BYTES_PER_KEY * command.awaitedKeys.size();
+    if (!connection.memory.tryCharge(waiterBytes, true)) {
+      throw new CommandException(Routing.MEMORY_ERROR);
+    }
+    request.argumentBytes += waiterBytes;
+    connection.runAlone(request, command::startCommand);
+  }
+
+  /** One of the keys may have been created. Thread-safe. */
+  void signalWrite() {
+    if (!signalled.getAndSet(true)) {
+      connection.dispatcher.executeTask(
+          () -> {
+            if (pollTimer != null && pollTimer.cancel(false)) {
+              checkKeys();
+            }
+          });
+    }
+  }
+
+  private void startCommand() {
+    startNanos = System.nanoTime();
+    connection.releaseAdmission(request);
+    connection.session.blockedCommand = this;
+    connection.server.keyWaiters.addWaiter(awaitedKeys, this);
+    submitTask(attempt, this::finishCommand);
+  }
+
+  /** Waits again if {@code task} replies with a null, and otherwise runs {@code continuation}. */
+  private void submitTask(Task task, Runnable continuation) {
+    request.dropReply();
+    request.receivedNanos = System.nanoTime();
+    connection.submitTask(
+        slot,
+        new RoutedTask(
+            request,
+            task,
+            false,
+            () -> {
+              if (request.reply.isError()) {
+                finishCommand();
+              } else if (request.reply.isNull()) {
+                scheduleCheck();
+              } else {
+                continuation.run();
+              }
+            }));
+  }
+
+  private void scheduleCheck() {
+    long delayMillis = signalled.get() ? 0 : Math.min(pollMillis, getRemainingMillis());
+    pollMillis = Math.min(2 * pollMillis, MAX_POLL_MILLIS);
+    pollTimer =
+        connection
+            .channel
+            .eventLoop()
+            .schedule(this::checkKeys, delayMillis, TimeUnit.MILLISECONDS);
+  }
+
+  private void checkKeys() {
+    pollTimer = null;
+    signalled.set(false);
+    submitUnlessEnded(
+        new ExistenceTask(awaitedKeys), () -> submitUnlessEnded(attempt, this::finishCommand));
+  }
+
+  /** An element that is popped for a disconnected client would be lost. */
+  private void submitUnlessEnded(Task task, Runnable continuation) {
+    if (getRemainingMillis() <= 0
+        || connection.isEnding()
+        || connection.session.authentication.isRevoked()) {
+      request.dropReply();
+      request.reply.writeNullArray();
+      finishCommand();
+    } else {
+      submitTask(task, continuation);
+    }
+  }
+
+  private long getRemainingMillis() {
+    return timeoutMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+
+  private void finishCommand() {
+    removeWaiter();
+    connection.finishRequest(request);
+  }
+
+  /** Also called when the connection closes, because its queued tasks then never complete. */
+  void removeWaiter() {
+    connection.session.blockedCommand = null;
+    connection.server.keyWaiters.removeWaiter(awaitedKeys, this);
+  }
+}

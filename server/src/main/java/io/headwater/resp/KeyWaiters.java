@@ -1,0 +1,47 @@
+package io.headwater.resp;
+
+import io.headwater.record.Key;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The blocked commands of this node by key, oldest first. Only the oldest is signalled, and its
+ * removal signals the next, so one element costs one attempt. Thread-safe.
+ */
+final class KeyWaiters {
+  /** The heap that one awaited key of one command needs. */
+  static final int BYTES_PER_KEY = 256;
+
+  private final Map<Key, SequencedSet<BlockedCommand>> waitersByKey = new ConcurrentHashMap<>();
+
+  synchronized void addWaiter(List<Key> keys, BlockedCommand waiter) {
+    keys.forEach(key -> waitersByKey.computeIfAbsent(key, _ -> new LinkedHashSet<>()).add(waiter));
+  }
+
+  synchronized void removeWaiter(List<Key> keys, BlockedCommand waiter) {
+    for (Key key : keys) {
+      waitersByKey.computeIfPresent(
+          key, (_, waiters) -> waiters.remove(waiter) && waiters.isEmpty() ? null : waiters);
+      signalKey(key);
+    }
+  }
+
+  /** Takes no lock unless one of the written {@code keys} has a waiter. */
+  void signalWrites(List<Key> keys) {
+    for (int index = 0; index < keys.size() && !waitersByKey.isEmpty(); index++) {
+      if (waitersByKey.containsKey(keys.get(index))) {
+        signalKey(keys.get(index));
+      }
+    }
+  }
+
+  private synchronized void signalKey(Key key) {
+    SequencedSet<BlockedCommand> waiters = waitersByKey.get(key);
+    if (waiters != null) {
+      waiters.getFirst().signalWrite();
+    }
+  }
+}
