@@ -24,9 +24,21 @@ import java.util.stream.Stream;
 public final class ForwardingBenchmark {
   private static final Duration CASE_DURATION = Duration.ofSeconds(4);
   private static final int CHANGED_BYTES = 8;
+  private static final String SCRIPT =
+      """
+      local count = redis.call('INCR', KEYS[1])
+      if count == 1 then
+        redis.call('PEXPIRE', KEYS[1], 600000)
+      end
+      if count > 1000000 then
+        return redis.error_reply('the rate limit is exceeded')
+      end
+      return count
+      """;
 
   /**
-   * {@code valueBytes} is 0 for INCR. A value is new, or else has {@link #CHANGED_BYTES} changed.
+   * {@code valueBytes} is 0 for a counter. A value is new, or else has {@link #CHANGED_BYTES}
+   * changed.
    */
   private record Case(String name, int valueBytes, boolean newValues, int writerCount) {}
 
@@ -34,6 +46,8 @@ public final class ForwardingBenchmark {
       List.of(
           new Case("INCR", 0, false, 256),
           new Case("INCR", 0, false, 1),
+          new Case("EVAL", 0, false, 256),
+          new Case("EVAL", 0, false, 1),
           new Case("SET 2 KiB, changed", 2 << 10, false, 256),
           new Case("SET 2 KiB, changed", 2 << 10, false, 1),
           new Case("SET 2 KiB, new", 2 << 10, true, 1),
@@ -82,7 +96,9 @@ public final class ForwardingBenchmark {
 
     private byte[][] createCommand() {
       if (value.length == 0) {
-        return new byte[][] {encodeText("INCR"), key};
+        return testCase.name.equals("EVAL")
+            ? new byte[][] {encodeText("EVAL"), encodeText(SCRIPT), encodeText("1"), key}
+            : new byte[][] {encodeText("INCR"), key};
       }
       byte[] change =
           new byte[testCase.newValues || writeCount == 0 ? value.length : CHANGED_BYTES];

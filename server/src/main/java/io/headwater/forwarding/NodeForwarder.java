@@ -129,11 +129,7 @@ public final class NodeForwarder implements CrossSiteService {
    * forwarded batch awaits a reply. Replies reach only the leader.
    */
   public void drainPartition(int partition, Runnable transfer) {
-    if (forwarders.get(partition) == null) {
-      transfer.run();
-    } else {
-      runOnLeader(partition, forwarder -> forwarder.drainRequests(transfer), transfer);
-    }
+    runOnLeader(partition, forwarder -> forwarder.drainRequests(transfer), transfer);
   }
 
   /** Handles {@code packet} from {@code site}, or returns false if it belongs to replication. */

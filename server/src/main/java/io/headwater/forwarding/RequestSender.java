@@ -88,6 +88,10 @@ final class RequestSender {
       }
       case ForwardMessage.BaseChanged _ ->
           submitRequest(sent.batch, RequestEncoder.encodeRequest(sent.batch, null));
+      case ForwardMessage.Failed(Failure failure)
+          when failure == Failure.SINK_BEHIND
+              && view.getLagMillis() > context.timeout().toMillis() ->
+          sent.batch.onFailure(Failure.SINK_FAR_BEHIND);
       case ForwardMessage.Failed failed -> sent.batch.onFailure(failed.failure());
       default -> sent.batch.onFailure(Failure.UNANSWERED);
     }

@@ -26,6 +26,8 @@ public enum Failure {
   SOURCE_UNREACHABLE,
   /** The source refused a forwarded write, because the sink would not apply it in time. */
   SINK_BEHIND,
+  /** Like {@link #SINK_BEHIND}, with so much lag that a prompt retry would be refused too. */
+  SINK_FAR_BEHIND,
   /** The source did not answer a forwarded write in time. */
   UNANSWERED,
   /** The source answered a forwarded write, but the sink did not apply it in time. */

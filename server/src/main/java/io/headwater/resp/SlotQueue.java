@@ -271,7 +271,13 @@ final class SlotQueue {
     return switch (failure) {
       case NOT_LEADER, UNAVAILABLE, OVERLOADED, LOADING, SOURCE_UNAVAILABLE, SINK_BEHIND -> false;
       case READ_ONLY -> !connection.server.limits.forwardWrites();
-      case DISK_FULL, TOO_LARGE, SOURCE_UNREACHABLE, UNKNOWN_OUTCOME, UNANSWERED, UNREPLICATED ->
+      case DISK_FULL,
+          TOO_LARGE,
+          SOURCE_UNREACHABLE,
+          SINK_FAR_BEHIND,
+          UNKNOWN_OUTCOME,
+          UNANSWERED,
+          UNREPLICATED ->
           true;
     };
   }

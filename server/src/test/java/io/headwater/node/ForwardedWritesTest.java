@@ -163,13 +163,30 @@ class ForwardedWritesTest {
     assertThat(forwardCommands("b", "INCR {t}n")).isEqualTo(":1");
     assertThat(readStoredValue("b", "{t}n")).isEqualTo("1");
     assertThat(forwardCommands("b", "DEL {t}absent")).isEqualTo(":0");
-    assertThat(forwardCommands("b", "APPEND {t}changed x")).isEqualTo("SINK_BEHIND");
-    assertThat(forwardCommands("b", "MSET {t}n 5 {t}m 5")).isEqualTo("SINK_BEHIND");
+    assertThat(forwardCommands("b", "APPEND {t}changed x")).isEqualTo("SINK_FAR_BEHIND");
+    assertThat(forwardCommands("b", "MSET {t}n 5 {t}m 5")).isEqualTo("SINK_FAR_BEHIND");
     var script = new ForwardedCommands("INCR {t}n");
     script.containsScript = true;
-    assertThat(sites.awaitResult(submitBatch("b", script))).isEqualTo("SINK_BEHIND");
+    assertThat(sites.awaitResult(submitBatch("b", script))).isEqualTo("SINK_FAR_BEHIND");
     assertThat(readStoredValue("a", "{t}changed")).isEqualTo("{t}changed");
     assertThat(readStoredValue("a", "{t}n")).isEqualTo("1");
+  }
+
+  @Test
+  void backlogMakesAWriteUnknownUntilTheSourceRefusesFurtherOnes() {
+    startSites(11, 1);
+    var link = new SimulatedBottleneck(sites.simulator, 200_000);
+    sites.network.setBottleneck("a-1", "b-1", link);
+    for (int index = 0; index < 300; index++) {
+      var _ =
+          sites.submitRecord(
+              "a-1", "key" + index, ("\0" + createRandomText(20_000)).getBytes(ISO_8859_1));
+      sites.simulator.runFor(Duration.ofMillis(3));
+    }
+    assertThat(forwardCommands("b", "INCR n")).isEqualTo("UNREPLICATED");
+    assertThat(forwardCommands("b", "INCR n")).isEqualTo("SINK_FAR_BEHIND");
+    sites.waitUntilStreaming("a-1");
+    assertThat(forwardCommands("b", "INCR n")).isEqualTo(":2");
   }
 
   @Test

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.checker.history.Event;
+import io.headwater.checker.history.History;
+import io.headwater.checker.history.Operation;
 import io.headwater.checker.history.Recorder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,6 +42,26 @@ class CheckCommandTest {
     assertThat(runCheck("--history=" + directory.resolve("history.jsonl.gz")).parseJson())
         .isEqualTo(report);
     assertThat(directory.resolve("sites")).doesNotExist();
+  }
+
+  @Test
+  void shortRunWithForwardedWritesKeepsAllPromises() throws IOException {
+    runCheck(
+            "--dir=" + directory,
+            "--faults=kill,switchover,promote",
+            "--duration=1s",
+            "--fault-duration=2s",
+            "--rate=100",
+            "--set=cluster.partition_count=6",
+            "--set=clients.forward_writes=true")
+        .assertSuccess();
+
+    History history = History.readFile(directory.resolve("history.jsonl.gz"));
+    assertThat(history.listEvents(Event.Forwarding.class)).hasSize(3);
+    assertThat(history.listEvents(Operation.class))
+        .filteredOn(Operation::hasAcknowledgedWrite)
+        .map(Operation::site)
+        .containsAll(history.header().sites());
   }
 
   @Test
