@@ -109,7 +109,13 @@ final class AtomicTransactions {
                 write.version.epoch() != adopted.version.epoch()
                     && write.getReceivedNanos(site) != Long.MAX_VALUE
                     && (write.getReceivedNanos(adopted.site) > adopted.committedNanos
-                        || (heldWrites.contains(write) && adopted.isBasedOnOlderState(write))));
+                        || (heldWrites.contains(write)
+                            && !isBasedOn(adopted, write)
+                            && !isBasedOn(write, adopted))));
+  }
+
+  private static boolean isBasedOn(SourceWrite write, SourceWrite ancestor) {
+    return SourceWrite.collectAncestors(List.of(write)).contains(ancestor);
   }
 
   void checkRead(ClientOperation operation) {

@@ -1,9 +1,13 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.record.Version;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** A put or delete that a source committed for a client. Adopted changes refer to one. */
 final class SourceWrite {
@@ -38,10 +42,14 @@ final class SourceWrite {
     baseWrites = key.bank == null ? List.of() : key.bank.listCurrentWrites(site);
   }
 
-  /** Returns whether this write was made without {@code other} or a later write of that account. */
-  boolean isBasedOnOlderState(SourceWrite other) {
-    return baseWrites.stream()
-        .noneMatch(base -> base.key.equals(other.key) && !other.version.isAfter(base.version));
+  /** Returns {@code writes} and all writes of their bank on which they are based, transitively. */
+  static Set<SourceWrite> collectAncestors(List<SourceWrite> writes) {
+    Set<SourceWrite> ancestors = new HashSet<>(writes);
+    Deque<SourceWrite> pending = new ArrayDeque<>(writes);
+    while (!pending.isEmpty()) {
+      pending.remove().baseWrites.stream().filter(ancestors::add).forEach(pending::add);
+    }
+    return ancestors;
   }
 
   void recordReceipt(Site receiver, long nowNanos) {
