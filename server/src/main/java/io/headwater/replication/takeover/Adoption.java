@@ -112,7 +112,7 @@ public final class Adoption {
         ? decision.outcome() != Outcome.KNOWN
         : decision.isAdopted() && decision.concurrent()) {
       table.addChange(change);
-    } else if (decision.isAdopted()) {
+    } else if (decision.isAdopted() && !change.lost()) {
       AdoptedKeys.writeChange(context, change, decision.origin(), false);
     }
   }

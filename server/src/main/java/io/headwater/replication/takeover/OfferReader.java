@@ -10,6 +10,7 @@ import io.headwater.replication.protocol.History;
 import io.headwater.replication.protocol.Reply;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.Statements;
+import io.headwater.replication.state.ExportProgress;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.storage.DamagedDataException;
@@ -48,6 +49,7 @@ public final class OfferReader {
         !state.history.isEmpty()
             && (state.seeded || context.getReplica().isServing())
             && !state.restorePending
+            && !hasOnlyHiddenChanges()
             && state.history.getLastEpoch() != sourceHistory.getLastEpoch();
     PartitionState applied = context.getAppliedState();
     Version purged =
@@ -79,6 +81,18 @@ public final class OfferReader {
                   .maxVersion()
                   .isAfter(getThreshold(leaf)));
     }
+  }
+
+  /**
+   * Returns whether this is a former source in mid-rejoin whose readers have seen no change of
+   * another site that the source lacks. What it has received since is hidden from readers, and
+   * offering it would make the source adopt lost writes.
+   */
+  private boolean hasOnlyHiddenChanges() {
+    ExportProgress export = state.incidents.export;
+    return export != null
+        && !state.takeover.lastForeignPosition.isAfter(
+            export.ownHistory.findCommonPrefix(sourceHistory));
   }
 
   /** Returns the position through which an offered absence may stand for a purged delete. */
@@ -124,8 +138,7 @@ public final class OfferReader {
         sourceHistory.containsVersion(metadata.isTombstone() ? metadata.version() : origin);
     return metadata.version().isAfter(getThreshold(key.getLeaf()))
         && !known
-        && (!state.takeover.isLostWrite(metadata, sourceHistory)
-            || (isMarked(key, metadata) && offersLostWrites));
+        && (!state.takeover.isLostWrite(metadata, sourceHistory) || offersLostWrites);
   }
 
   /** Returns whether {@code key} may be part of a transaction that the source lacks. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,14 +34,12 @@ final class ConsecutiveTakeoverTest {
   }
 
   @Test
-  void adoptsTheLostTransactionOnWhichAChangeOfAnUnfinishedRejoinIsBased() {
+  void offersNothingThatAnUnfinishedRejoinHasHiddenFromReaders() {
     sites = ScriptedSites.startSites(1);
     sites.isolateSite(sites.siteC);
     int transfer = transferBalance();
-    sites.runForSeconds(1);
-    sites.isolateAllSites();
-    sites.writeKey(sites.siteA, sites.getKey(0));
     promoteIsolatedSite(sites.siteB, 1);
+    sites.writeKey(sites.siteA, sites.getKey(0));
     int update = sites.writeKey(sites.siteB, sites.getAccount(0));
     dropMessages(SourceMessage.Check.class);
     sites.connectOnly(sites.siteA, sites.siteB);
@@ -49,8 +48,32 @@ final class ConsecutiveTakeoverTest {
     promoteIsolatedSite(sites.siteC, 2);
     rejoinSite(sites.siteA, sites.siteC);
 
-    assertThat(sites.readKey(sites.siteC, sites.getAccount(0))).isEqualTo(update);
-    assertThat(sites.readKey(sites.siteC, sites.getAccount(1))).isEqualTo(transfer);
+    assertThat(sites.readKey(sites.siteC, sites.getAccount(0))).isEqualTo(ABSENT);
+    assertThat(sites.listLostWrites(sites.siteA)).contains(transfer);
+    assertThat(applyLostWrites(sites.siteA).conflictCount()).isEqualTo(1);
+    sites.checkConvergence();
+  }
+
+  @Test
+  void reportsAConflictAgainIfTheWriteThatWonItIsLost() {
+    sites = ScriptedSites.startSites(1);
+    sites.isolateSite(sites.siteB);
+    transferBalance();
+    sites.runForSeconds(1);
+    sites.isolateSite(sites.siteA);
+    promoteIsolatedSite(sites.siteC, 1);
+    int transfer = sites.transferBalance(sites.siteC, sites.getAccount(0), sites.getAccount(2));
+    promoteIsolatedSite(sites.siteB, 2);
+    sites.writeKey(sites.siteB, sites.getAccount(0));
+    sites.connectOnly(sites.siteB, sites.siteC);
+    waitUntilStored(sites.siteB, sites.getAccount(2), transfer);
+
+    promoteIsolatedSite(sites.siteA, 3);
+    rejoinSite(sites.siteB, sites.siteA);
+
+    assertThat(sites.readKey(sites.siteA, sites.getAccount(2))).isEqualTo(transfer);
+    assertThat(sites.deployment.operator.listWrites(sites.siteA, UnresolvedWrite.Kind.CONFLICT))
+        .isNotEmpty();
     sites.checkConvergence();
   }
 
