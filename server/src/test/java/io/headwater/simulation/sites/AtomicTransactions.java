@@ -14,9 +14,9 @@ import java.util.Set;
 /**
  * A transaction is atomic at every site: each readable state of a {@link Bank}, and each read of
  * one, has the sum 0. Only a source can create another sum, in two ways: by {@code lost-writes
- * apply --overwrite}, and by adopting a write that is concurrent with one that it holds, which it
- * must report as a conflict. A sink in a state that it reports as streaming also equals the source
- * at its position.
+ * apply --overwrite}, and by adopting a write that is concurrent with one that it holds or that was
+ * adopted in a conflict before, which it must report as a conflict. A sink in a state that it
+ * reports as streaming also equals the source at its position.
  */
 final class AtomicTransactions {
   /** An adoption of {@code keys} at {@code site} that changed the sum of their bank. */
@@ -24,6 +24,9 @@ final class AtomicTransactions {
 
   private final CommitHistory history;
   private final List<Conflict> unreportedConflicts = new ArrayList<>();
+
+  /** The adopted writes of all conflicts so far. */
+  private final Set<SourceWrite> conflictingWrites = new HashSet<>();
 
   /** Reads of entries that no replica had applied, so that their sums were not known yet. */
   private final List<ClientOperation> earlyReads = new ArrayList<>();
@@ -82,7 +85,9 @@ final class AtomicTransactions {
         bank.writes.stream()
             .filter(write -> write.repeated && write.committedNanos == history.log.getNanoTime())
             .toList();
-    if (adoptedWrites.stream().anyMatch(adopted -> hasConcurrentWrite(log.site, bank, adopted))) {
+    if (adoptedWrites.stream().anyMatch(adopted -> hasConcurrentWrite(log.site, bank, adopted))
+        || (!adoptedWrites.isEmpty() && inheritsConflict(bank, adoptedWrites))) {
+      conflictingWrites.addAll(adoptedWrites);
       history.log.countEvent("adoptions with a conflict");
       unreportedConflicts.add(
           new Conflict(
@@ -116,6 +121,16 @@ final class AtomicTransactions {
 
   private static boolean isBasedOn(SourceWrite write, SourceWrite ancestor) {
     return SourceWrite.collectAncestors(List.of(write)).contains(ancestor);
+  }
+
+  /**
+   * Returns whether {@code adoptedWrites} bring the result of another site's conflict to this site.
+   * Its sum can differ here, because this site may have other writes of that conflict.
+   */
+  private boolean inheritsConflict(Bank bank, List<SourceWrite> adoptedWrites) {
+    Set<SourceWrite> newWrites = SourceWrite.collectAncestors(adoptedWrites);
+    newWrites.removeAll(SourceWrite.collectAncestors(writesBeforeAdoption.get(bank)));
+    return newWrites.stream().anyMatch(conflictingWrites::contains);
   }
 
   void checkRead(ClientOperation operation) {
