@@ -174,6 +174,7 @@ final class CommitHistory {
     boolean equalledSource =
         claimsData && NoAnswerWithoutData.equalsSource(partitionLog, partition);
     adoptedWrites.clear();
+    transactions.writesBeforeAdoption.clear();
     List<KeyHistory> changedKeys = new ArrayList<>();
     for (KeyChange change : changes.subList(recordedCount, changes.size())) {
       partitionLog.changeHashes.add(DurableLinearizableSource.hashChange(change));
