@@ -94,6 +94,7 @@ public final class LostWriteExporter {
       }
     } else if (state.seeded
         && isRevival(metadata, replacement)
+        && (progress == null || !isAfterCompletePosition(context, key, metadata))
         && !isMarked(metadata, state.history)) {
       // The source had no record to delete when this site rejoined, and has adopted one since.
       Version version = metadata.version();
@@ -109,6 +110,17 @@ public final class LostWriteExporter {
               false,
               replacement.metadata().version()));
     }
+  }
+
+  /**
+   * At a rejoining site, such a change may come from an earlier source, and no reader has seen it.
+   */
+  private static boolean isAfterCompletePosition(
+      LeaderContext context, Key key, KeyMetadata metadata) {
+    Version position = context.leader().getState().position();
+    return metadata
+        .version()
+        .isAfter(context.state().coverage.getCompletePosition(key.getLeaf(), position));
   }
 
   /** Call this in the entry that closes a sink's last gap. */

@@ -103,7 +103,7 @@ public final class DivergentTombstones {
   }
 
   private void stagePlaceholder(Key key, KeyMetadata tombstone) {
-    if (mayBelongToTransaction(key, tombstone)
+    if (isDivergent(key, tombstone)
         && tombstone.equals(context.leader().getKeyMetadata(key))
         && staging.findChange(key) == null) {
       staging.stageChange(
@@ -114,13 +114,19 @@ public final class DivergentTombstones {
     }
   }
 
-  /** Returns whether a transaction that the source's history lacks may have changed {@code key}. */
-  private boolean mayBelongToTransaction(Key key, KeyMetadata tombstone) {
+  /**
+   * The exception is a lost delete outside any transaction. It changes nothing at a source that
+   * lacks the key, and its tombstone stays so that it is exported if that source adopts an older
+   * record.
+   */
+  private boolean isDivergent(Key key, KeyMetadata tombstone) {
     ReplicationState state = context.state();
     Version completePosition =
         state.coverage.getCompletePosition(key.getLeaf(), context.leader().getState().position());
     return tombstone.version().isAfter(completePosition)
         && !state.history.containsVersion(tombstone.version())
-        && (!state.seeded || staging.isStagingRequired(key, tombstone, false));
+        && (!state.seeded
+            || !state.takeover.isLostWrite(tombstone, state.history)
+            || staging.isStagingRequired(key, tombstone, false));
   }
 }

@@ -52,19 +52,16 @@ record AdoptionRule(OfferBasis basis) {
     if (change.lost() && local != null && basis.isUnknownToLostWrites(local.origin())) {
       return Decision.SUPERSEDED;
     }
+    boolean delete = change.record() == null;
+    boolean localLive = local != null && !local.isTombstone();
     if (origin.equals(Version.ZERO)) {
       return decideAbsence(context, change.key(), local, change.version());
     }
-    boolean delete = change.record() == null;
-    boolean localLive = local != null && !local.isTombstone();
     if (local != null && !isOlder(context, local, origin, delete)) {
-      // An adopted delete may stand for a purged one, which is newer than its origin says.
-      boolean undecidable =
-          localLive
-              && delete
-              && !origin.equals(change.version())
-              && basis.tombstoneHorizon().isAfter(local.origin());
-      return undecidable ? Decision.UNDECIDABLE : keepLocalChange(local, origin);
+      // A tombstone may stand for a purged delete, which is newer than its origin says.
+      return (delete && localLive && basis.tombstoneHorizon().isAfter(local.origin()))
+          ? decideAbsence(context, change.key(), local, basis.getCompletePosition(change.key()))
+          : keepLocalChange(local, origin);
     }
     if (!delete
         && !localLive
@@ -91,7 +88,9 @@ record AdoptionRule(OfferBasis basis) {
     if (local == null) {
       return hasPurgedUnknownDelete(context) ? Decision.SUPERSEDED : Decision.KNOWN;
     }
-    if (!local.isTombstone() && basis.history().isSupersededByAbsence(local.origin(), version)) {
+    if (!local.isTombstone()
+        && (basis.history().isSupersededByAbsence(local.origin(), version)
+            || basis.includesChange(key, local.origin()))) {
       return new Decision(Outcome.ADOPTED, local.origin(), false);
     }
     if (!local.isTombstone() && basis.tombstoneHorizon().isAfter(local.origin())) {

@@ -153,6 +153,8 @@ public final class OfferReader {
     private final LongList keyHashes = new LongArrayList();
     private final BitSet lostWrites = new BitSet();
     private long byteCount;
+    private int keyCount;
+    private long lastHash;
     private long nextHash;
 
     Scan(PartitionView view, long firstHash) {
@@ -165,14 +167,20 @@ public final class OfferReader {
       if (Long.compareUnsigned(key.getHash(), firstHash) < 0) {
         return true;
       }
-      if ((byteCount >= MAX_OFFER_BYTES || keyHashes.size() >= MAX_SCANNED_KEYS)
-          && key.getHash() != keyHashes.getLong(keyHashes.size() - 1)) {
+      if ((byteCount >= MAX_OFFER_BYTES || keyCount >= MAX_SCANNED_KEYS)
+          && key.getHash() != lastHash) {
         nextHash = key.getHash();
         return false;
       }
-      keyHashes.add(key.getHash());
+      keyCount++;
+      lastHash = key.getHash();
+      boolean offered = isOffered(key, metadata);
+      // A tombstone can be older than a purged delete of its key, so it counts as an absence.
+      if (offered || !metadata.isTombstone()) {
+        keyHashes.add(lastHash);
+      }
       byteCount += listsKeys ? 8 * Long.BYTES : 0;
-      if (isOffered(key, metadata)) {
+      if (offered) {
         byte[] record = view.getRecord(key);
         if ((record == null) != metadata.isTombstone()) {
           throw new DamagedDataException("the record of key=" + key + " contradicts its metadata");

@@ -3,6 +3,7 @@ package io.headwater.simulation.sites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.simulation.sites.ClientOperation.Kind;
@@ -124,6 +125,32 @@ final class ConsecutiveTakeoverTest {
   }
 
   @Test
+  void adoptsAPurgedDeleteOfAKeyForWhichTheSinkHasAnOlderTombstone() {
+    startSitesWithFewTombstones();
+    transferBalance();
+    // Site B keeps this tombstone, because site C never confirms it.
+    sites.deployment.packets.filter =
+        (fromSite, _, _, message) ->
+            fromSite.equals(sites.siteC.name) && message instanceof SinkMessage.Ack;
+    int firstMerge = mergeAccounts(sites.siteA, 1, 0);
+    waitUntilStored(sites.siteB, sites.getAccount(1), firstMerge);
+    sites.isolateSite(sites.siteB);
+    waitUntilStored(sites.siteC, sites.getAccount(0), transferBalance());
+    sites.isolateAllSites();
+    int merge = mergeAccounts(sites.siteA, 1, 0);
+    overflowTombstones();
+    // A new epoch has no change index, so fullsync does not mention the deleted key.
+    promoteIsolatedSite(sites.siteA, 1);
+    rejoinSite(sites.siteB, sites.siteA);
+
+    promoteIsolatedSite(sites.siteC, 2);
+    rejoinSite(sites.siteB, sites.siteC);
+
+    assertThat(sites.readKey(sites.siteC, sites.getAccount(0))).isEqualTo(ABSENT);
+    assertThat(sites.readKey(sites.siteC, sites.getAccount(1))).isEqualTo(merge);
+  }
+
+  @Test
   void keepsALostWriteThatIsBasedOnAnUnadoptedTransaction() {
     sites = ScriptedSites.startSites(1);
     sites.isolateSite(sites.siteC);
@@ -161,18 +188,12 @@ final class ConsecutiveTakeoverTest {
 
   @Test
   void keepsALostDeleteIfTheSourceMayHavePurgedAConcurrentOne() {
-    sites =
-        ScriptedSites.startSites(
-            RunParameters.createDefault(1, 1, KeyLayout.PERIOD)
-                .withBounds(RunParameters.LARGE_BOUND, 256));
+    startSitesWithFewTombstones();
     transferBalance();
     sites.runForSeconds(1);
     sites.isolateSite(sites.siteB);
     mergeAccounts(sites.siteA, 2, 0);
-    for (int index = 0; index < KeyLayout.PERIOD - KeyLayout.BANK_SIZE; index++) {
-      sites.writeKey(sites.siteA, sites.getKey(index));
-      sites.deleteKey(sites.siteA, sites.getKey(index));
-    }
+    overflowTombstones();
     promoteIsolatedSite(sites.siteB, 1);
     mergeAccounts(sites.siteB, 3, 0);
     promoteIsolatedSite(sites.siteC, 2);
@@ -220,6 +241,25 @@ final class ConsecutiveTakeoverTest {
   private void overflowQueue() {
     for (int index = 0; index < 50; index++) {
       sites.writeKey(sites.siteA, sites.getKey(1));
+    }
+  }
+
+  private void startSitesWithFewTombstones() {
+    sites =
+        ScriptedSites.startSites(
+            RunParameters.createDefault(1, 1, KeyLayout.PERIOD)
+                .withBounds(RunParameters.LARGE_BOUND, 256));
+  }
+
+  /** Makes site A and its connected sinks purge their earlier tombstones, and leaves no new one. */
+  private void overflowTombstones() {
+    for (int index = 0; index < KeyLayout.PERIOD - KeyLayout.BANK_SIZE; index++) {
+      sites.writeKey(sites.siteA, sites.getKey(index));
+      sites.deleteKey(sites.siteA, sites.getKey(index));
+    }
+    sites.runForSeconds(1);
+    for (int index = 0; index < KeyLayout.PERIOD - KeyLayout.BANK_SIZE; index++) {
+      sites.writeKey(sites.siteA, sites.getKey(index));
     }
   }
 
