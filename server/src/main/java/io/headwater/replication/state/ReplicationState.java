@@ -9,6 +9,7 @@ import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.History;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable replication state of one partition. Its leader changes the fields and then commits
@@ -118,6 +119,9 @@ public final class ReplicationState {
       state.takeover.exclusiveAdoption = reader.readNullable(AdoptionProgress::readFrom);
       state.takeover.unreachedSites.addAll(reader.readList(ByteReader::readString));
       state.takeover.handedOver = reader.readBoolean();
+      reader
+          .readList(input -> Map.entry(input.readString(), Version.readFrom(input)))
+          .forEach(offer -> state.takeover.offerHorizons.put(offer.getKey(), offer.getValue()));
     }
     return state;
   }
@@ -153,6 +157,9 @@ public final class ReplicationState {
     writer
         .writeList(takeover.unreachedSites, (site, output) -> output.writeString(site))
         .writeBoolean(takeover.handedOver);
+    writer.writeList(
+        takeover.offerHorizons.entrySet(),
+        (offer, output) -> offer.getValue().writeTo(output.writeString(offer.getKey())));
     return writer.toByteArray();
   }
 
@@ -162,6 +169,28 @@ public final class ReplicationState {
    */
   public boolean isPromotable() {
     return seeded || sink.resetId != 0;
+  }
+
+  /**
+   * Returns the maximum of {@link #inheritedHorizon} and the {@link TakeoverState#offerHorizons},
+   * except that of {@code excludedSink}.
+   */
+  public Version getForeignHorizon(@Nullable String excludedSink) {
+    Version horizon = inheritedHorizon;
+    for (Map.Entry<String, Version> offer : takeover.offerHorizons.entrySet()) {
+      horizon =
+          offer.getKey().equals(excludedSink) ? horizon : Version.max(horizon, offer.getValue());
+    }
+    return horizon;
+  }
+
+  /** Records that the whole offer of {@code sinkName}, which has {@code horizon}, is adopted. */
+  public void completeOffer(String sinkName, Version horizon) {
+    Version earlierHorizon = takeover.offerHorizons.remove(sinkName);
+    inheritedHorizon =
+        Version.max(
+            inheritedHorizon,
+            earlierHorizon == null ? horizon : Version.max(earlierHorizon, horizon));
   }
 
   /** Returns whether nothing shows that the partition lacks data that clients have seen. */

@@ -5,7 +5,9 @@ import io.headwater.record.Version;
 import io.headwater.replication.protocol.History;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,12 @@ public final class TakeoverState {
 
   /** At the source, set until an {@link ExclusiveAdoption} has finished. */
   public @Nullable AdoptionProgress exclusiveAdoption;
+
+  /**
+   * At the source, by sink, the tombstone horizon of an offer of which only a part is adopted. It
+   * applies to everything but the rest of that offer.
+   */
+  public final Map<String, Version> offerHorizons = new TreeMap<>();
 
   /** At the source, the sites that may have had an epoch that it has not heard of. */
   public final Set<String> unreachedSites = new TreeSet<>();

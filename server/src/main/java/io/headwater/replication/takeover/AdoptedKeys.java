@@ -19,8 +19,15 @@ public final class AdoptedKeys {
 
   /** The caller commits the replication state. */
   static void writeChange(
-      LeaderContext context, OfferedChange change, Version origin, boolean transactional) {
+      LeaderContext context,
+      AdoptionRule rule,
+      OfferedChange change,
+      Version origin,
+      boolean transactional) {
     ReplicationState state = context.state();
+    // The transaction of the change may have deleted a key for which neither site has a tombstone.
+    state.takeover.offerHorizons.merge(
+        rule.sinkName(), rule.basis().tombstoneHorizon(), Version::max);
     context.leader().writeRecord(change.key(), change.record(), origin, transactional);
     ByteWriter rowKey = new ByteWriter().writeLong(state.epoch).writeBytes(change.key().getBytes());
     ByteWriter value = new ByteWriter();

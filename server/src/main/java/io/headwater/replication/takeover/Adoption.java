@@ -41,7 +41,6 @@ public final class Adoption {
   private final OfferTable table;
   private @Nullable OfferPublisher publisher;
   private long firstHash;
-  private boolean absenceAccepted;
   private @Nullable Key undecidableKey;
 
   public Adoption(
@@ -65,7 +64,7 @@ public final class Adoption {
     }
     List<Key> keys = Statements.getKeys(statements);
     statements.forEach(Statements::getWholeRecord);
-    var rule = new AdoptionRule(new OfferBasis(hello, offer));
+    var rule = new AdoptionRule(sink.getName(), new OfferBasis(hello, offer));
     if (publisher == null) {
       table.clearRows();
       publisher =
@@ -104,7 +103,6 @@ public final class Adoption {
 
   private void receiveChange(AdoptionRule rule, OfferedChange change, boolean marked) {
     Decision decision = rule.decideChange(context, change);
-    absenceAccepted |= decision.isAdopted() && change.origin().equals(Version.ZERO);
     if (decision.outcome() == Outcome.UNDECIDABLE && !change.lost()) {
       undecidableKey = change.key();
     }
@@ -113,7 +111,7 @@ public final class Adoption {
         : decision.isAdopted() && decision.concurrent()) {
       table.addChange(change);
     } else if (decision.isAdopted() && !change.lost()) {
-      AdoptedKeys.writeChange(context, change, decision.origin(), false);
+      AdoptedKeys.writeChange(context, rule, change, decision.origin(), false);
     }
   }
 
@@ -162,9 +160,8 @@ public final class Adoption {
       // That ends this session. The next one finds nothing to adopt.
       state.takeover.exclusiveAdoption = current.getProgress();
     } else {
-      // What was adopted before a refusal stays, and so does the doubt about its purged deletes.
-      if (refusedKey == null || absenceAccepted) {
-        state.inheritedHorizon = Version.max(state.inheritedHorizon, hello.tombstoneHorizon());
+      if (refusedKey == null) {
+        state.completeOffer(sink.getName(), hello.tombstoneHorizon());
       }
       commitEntry(refusedKey == null ? onFinished : () -> refuseSink(refusedKey));
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * origin than all that it was based on, so the result has only whole transactions unless two are
  * concurrent.
  */
-record AdoptionRule(OfferBasis basis) {
+record AdoptionRule(String sinkName, OfferBasis basis) {
   enum Outcome {
     /** The source has the change, or a later one that was based on it. */
     KNOWN,
@@ -65,7 +65,7 @@ record AdoptionRule(OfferBasis basis) {
     }
     if (!delete
         && !localLive
-        && (context.getTombstoneHorizon().isAfter(origin)
+        && (mayHavePurgedLaterDelete(context, change)
             || (change.lost() && hasPurgedUnknownDelete(context)))) {
       return Decision.UNDECIDABLE;
     }
@@ -125,9 +125,25 @@ record AdoptionRule(OfferBasis basis) {
         && (local.lastTransaction().isAfter(commonPosition) || hasPurgedUnknownDelete(context));
   }
 
+  /** Returns the source's tombstone horizon without what it has inherited from this offer. */
+  private Version getSourceHorizon(LeaderContext context) {
+    return Version.max(
+        context.state().getForeignHorizon(sinkName), context.leader().getState().purgedThrough());
+  }
+
+  private boolean mayHavePurgedLaterDelete(LeaderContext context, OfferedChange change) {
+    Version horizon = getSourceHorizon(context);
+    // A source that adopted the record after the horizon has compared it with those deletes.
+    boolean adoptedLater =
+        change.version().isAfter(horizon)
+            && basis.includesChange(change.key(), horizon)
+            && !hasPurgedUnknownDelete(context);
+    return horizon.isAfter(change.origin()) && !adoptedLater;
+  }
+
   /** Returns whether the source may lack the tombstone of a delete outside the sink's history. */
   private boolean hasPurgedUnknownDelete(LeaderContext context) {
-    Version horizon = context.getTombstoneHorizon();
+    Version horizon = getSourceHorizon(context);
     Version commonPrefix = basis.history().findCommonPrefix(context.state().history);
     // The horizon is a maximum, so one in a later epoch also covers the end of an abandoned epoch.
     return horizon.isAfter(commonPrefix)

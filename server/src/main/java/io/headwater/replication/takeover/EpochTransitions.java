@@ -30,6 +30,8 @@ public final class EpochTransitions {
     StagingArea.discardChanges(context);
     ChangeIndex.restartIndex(context, IndexExtent.EMPTY.end());
     ReplicationState state = context.state();
+    state.inheritedHorizon = state.getForeignHorizon(null);
+    state.takeover.offerHorizons.clear();
     state.sink.completeThroughMillis =
         LossWindows.subtractClockStep(state.sink.completeThroughMillis, clockStepMillis);
     state.agreementMillis = LossWindows.subtractClockStep(state.agreementMillis, clockStepMillis);

@@ -3,7 +3,6 @@ package io.headwater.replication.takeover;
 import io.headwater.partition.PartitionState;
 import io.headwater.partition.Role;
 import io.headwater.record.Key;
-import io.headwater.record.Version;
 import io.headwater.replication.state.AdoptionProgress;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
@@ -54,7 +53,7 @@ public final class ExclusiveAdoption {
   private void finishAdoption(AdoptionProgress progress, Runnable onFinished) {
     ReplicationState state = context.state();
     state.takeover.exclusiveAdoption = null;
-    state.inheritedHorizon = Version.max(state.inheritedHorizon, progress.basis.tombstoneHorizon());
+    state.completeOffer(progress.sinkName, progress.basis.tombstoneHorizon());
     setRole(Role.SOURCE);
     context.commitState(
         () -> {

@@ -57,7 +57,7 @@ final class OfferPublisher {
       Consumer<Runnable> committer) {
     this.context = context;
     this.progress = progress;
-    this.rule = new AdoptionRule(progress.basis);
+    this.rule = new AdoptionRule(progress.sinkName, progress.basis);
     this.table = new OfferTable(context, progress.sinkName);
     this.exclusive = exclusive;
     this.committer = committer;
@@ -164,7 +164,7 @@ final class OfferPublisher {
         page,
         (change, decision) -> {
           if (decision.isAdopted() && (progress.visible || !change.lost())) {
-            AdoptedKeys.writeChange(context, change, decision.origin(), true);
+            AdoptedKeys.writeChange(context, rule, change, decision.origin(), true);
           }
           if (progress.conflictId != 0) {
             addConflict(change, !decision.isAdopted() && decision.outcome() != Outcome.KNOWN);

@@ -151,6 +151,57 @@ final class ConsecutiveTakeoverTest {
   }
 
   @Test
+  void revivesNoKeyThatATransactionOfAPartlyAdoptedOfferHasDeleted() {
+    sites = ScriptedSites.startSitesWithoutTombstones();
+    promoteIsolatedSite(sites.siteC, 1);
+    // Site B may have deleted this key, so site C will refuse the rest of its offer.
+    sites.writeKey(sites.siteC, sites.getKey(0));
+    sites.connectOnly(sites.siteA, sites.siteB);
+    transferBalance();
+    waitUntilStored(
+        sites.siteB,
+        sites.getAccount(2),
+        sites.transferBalance(sites.siteA, sites.getAccount(2), sites.getAccount(3)));
+    promoteIsolatedSite(sites.siteB, 2);
+    rejoinSite(sites.siteA, sites.siteB);
+    promoteIsolatedSite(sites.siteC, 3);
+    int merge = mergeAccounts(sites.siteB, 1, 0);
+    sites.runForSeconds(1);
+    sites.connectOnly(sites.siteB, sites.siteC);
+    waitUntilStored(sites.siteC, sites.getAccount(1), merge);
+
+    sites.connectOnly(sites.siteA, sites.siteC);
+    sites.runForSeconds(15);
+
+    assertThat(sites.readKey(sites.siteC, sites.getAccount(0))).isEqualTo(ABSENT);
+    assertThat(sites.getSinkProgress(sites.siteC, sites.siteA).cause()).contains("sink reset");
+  }
+
+  @Test
+  void needsNoResetForARecordThatWasAdoptedAfterAPurgedDelete() {
+    sites = ScriptedSites.startSites(1);
+    sites.isolateSite(sites.siteB);
+    int transfer = transferBalance();
+    promoteIsolatedSite(sites.siteB, 1);
+    sites.writeKey(sites.siteB, sites.getKey(0));
+    sites.deleteKey(sites.siteB, sites.getKey(0));
+    rejoinSite(sites.siteA, sites.siteB);
+    rejoinSite(sites.siteC, sites.siteB);
+    sites.runForSeconds(5);
+    // Site A learns site C's tombstone horizon from a repair that it never publishes.
+    promoteIsolatedSite(sites.siteC, 2);
+    dropMessages(SourceMessage.Check.class);
+    int update = sites.writeKey(sites.siteC, sites.getKey(1));
+    sites.connectOnly(sites.siteA, sites.siteC);
+    waitUntilStored(sites.siteA, sites.getKey(1), update);
+
+    promoteIsolatedSite(sites.siteA, 3);
+    rejoinSite(sites.siteC, sites.siteA);
+
+    assertThat(sites.readKey(sites.siteA, sites.getAccount(0))).isEqualTo(transfer);
+  }
+
+  @Test
   void keepsALostWriteThatIsBasedOnAnUnadoptedTransaction() {
     sites = ScriptedSites.startSites(1);
     sites.isolateSite(sites.siteC);
