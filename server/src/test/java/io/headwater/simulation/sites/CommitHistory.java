@@ -199,7 +199,9 @@ final class CommitHistory {
       monotonicReads.checkRejoinedPartition(partitionLog, !hadData);
       partitionLog.resetInProgress = false;
     }
-    if (partitionLog.hasData && !partitionLog.isHidden()) {
+    // A source can adopt and then be fenced in one batch.
+    if (partitionLog.hasData
+        && (!partitionLog.isHidden() || (!wasHidden && !adoptedWrites.isEmpty()))) {
       transactions.checkShownKeys(
           partitionLog, wasHidden || !hadData ? partition.keys : changedKeys, adoptedWrites);
     }
