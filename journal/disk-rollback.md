@@ -126,6 +126,21 @@ In run 1, a sink that holds entry n + 1 stops the source at first contact.
 The simulation omits only this case. Until a node outside the damaged minority has stored the finding, it gives an emptied node its
 older copy without a reboot.
 
+## A group that is formed twice
+
+In a site with more nodes than replicas, all nodes of a partition can start with unmounted disks while the metadata survives. They
+form a new, empty group, which answers no client. When the disks then returned one at a time, that group's leader treated each as a
+diverged follower and erased it. Equal terms and indexes could also hide the difference. Reading the code found this; the simulation has no such site.
+
+| Option | Result |
+|---|---|
+| Never form a partition's group again | A sink would need an operator to refill it, and the metadata does not know whether a group has existed |
+| A random first term | Restores log matching, but one group still erases the other |
+| **A random incarnation in the log and in each message** | Chosen; three bytes per message |
+
+The leader of the first entry chooses it, and an empty log adopts its leader's. Replicas of different incarnations ignore each other,
+so the former group continues by itself once all its disks are back. Two incarnations are equal with a probability of 1 in 2 million.
+
 ## Costs and limits
 
 - An unclean reboot costs availability: with one of three nodes down, rebooting a second stops the group until

@@ -54,6 +54,7 @@ final class GroupReplica {
   private long commitIndex;
   private long recoveryId;
   private boolean recoveryUnsynced;
+  private boolean incarnationConflictReported;
   private boolean changed;
   private boolean stopped;
 
@@ -102,8 +103,10 @@ final class GroupReplica {
     reads.failAllReads();
   }
 
-  void handleMessage(int senderNodeId, long term, Message message) {
-    if (stopTokens.handleMessage(senderNodeId, message) || stopped) {
+  void handleMessage(int senderNodeId, int incarnation, long term, Message message) {
+    if (!checkIncarnation(senderNodeId, incarnation)
+        || stopTokens.handleMessage(senderNodeId, message)
+        || stopped) {
       return;
     }
     // A pre-vote must not depose a leader, so its term is not adopted.
@@ -119,12 +122,36 @@ final class GroupReplica {
     } else if (message instanceof ReadProbe probe) {
       reads.handleProbe(senderNodeId, probe);
     } else if (term == getTerm()) {
+      if (message instanceof Append || message instanceof SnapshotOffer) {
+        log.initializeIncarnation(incarnation);
+      }
       handleMessageOfCurrentTerm(senderNodeId, message);
     } else if (message instanceof Append append && append.entries().isEmpty()) {
       // Only the term of this response matters: it deposes the sender.
       sendMessage(
           senderNodeId, new AppendResponse(0, false, LogPosition.START, 0, recoveryId, true, true));
     }
+  }
+
+  /**
+   * Empty replicas form a group again if all of its disks are missing. A disk that returns must
+   * then neither be erased by that group nor mix its log with it (journal/disk-rollback.md).
+   */
+  private boolean checkIncarnation(int senderNodeId, int incarnation) {
+    int localIncarnation = log.getIncarnation();
+    if (incarnation == localIncarnation
+        || incarnation == GroupLog.NO_INCARNATION
+        || localIncarnation == GroupLog.NO_INCARNATION) {
+      return true;
+    }
+    if (!incarnationConflictReported) {
+      incarnationConflictReported = true;
+      LOGGER.error(
+          "{} ignores node {}: the group was formed again while all its disks were missing; at a source, start all its replicas with their former disks; at a sink, empty those disks",
+          this,
+          senderNodeId);
+    }
+    return false;
   }
 
   private void handleMessageOfCurrentTerm(int senderNodeId, Message message) {
@@ -390,7 +417,7 @@ final class GroupReplica {
 
   void sendMessage(int nodeId, Message message) {
     if (!stopped) {
-      context.sendMessage(nodeId, groupId, getTerm(), message);
+      context.sendMessage(nodeId, this, message);
     }
   }
 

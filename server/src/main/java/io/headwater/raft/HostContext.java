@@ -151,10 +151,10 @@ final class HostContext {
     return Duration.ofNanos(Math.max(0, snapshotIdleNanos - nowNanos));
   }
 
-  void sendMessage(int nodeId, int groupId, long term, Message message) {
+  void sendMessage(int nodeId, GroupReplica sender, Message message) {
     boolean snapshot =
         message instanceof Message.SnapshotOffer || message instanceof Message.SnapshotChunk;
-    (snapshot ? snapshotOutbox : raftOutbox).addMessage(nodeId, groupId, term, message);
+    (snapshot ? snapshotOutbox : raftOutbox).addMessage(nodeId, sender, message);
     scheduleOutput();
   }
 

@@ -29,6 +29,9 @@ final class Leader implements Role {
   /** A replica is current if it has the entries that were committed 0.5 to 1 s ago. */
   private static final int CURRENT_INDEX_INTERVAL_TICKS = 10;
 
+  /** An incarnation takes three bytes of each message. */
+  private static final int INCARNATION_BOUND = 1 << 21;
+
   private final GroupReplica replica;
   private final GroupLog log;
   private final int localNodeId;
@@ -72,6 +75,7 @@ final class Leader implements Role {
       @Nullable Membership targetMembership) {
     LOGGER.info("{} leads in term {}", replica, replica.getTerm());
     replica.voter.noteLeaderElected();
+    replica.log.initializeIncarnation(replica.context.random.nextInt(1, INCARNATION_BOUND));
     replica.machine.reconcileWithLeaderLog();
     var leader = new Leader(replica, targetMembership);
     leader.updateFollowers();

@@ -24,8 +24,8 @@ import io.headwater.wal.StopToken;
 
 /**
  * The wire format. A batch is a format version byte followed by messages. A message is its group,
- * the sender's term, a type byte, and the components of its {@link Message} record in order.
- * Integers are varints.
+ * the sender's incarnation and term, a type byte, and the components of its {@link Message} record
+ * in order. Integers are varints.
  */
 final class MessageCodec {
   static final int FORMAT_VERSION = 2;
@@ -48,13 +48,14 @@ final class MessageCodec {
 
   /** Receives the messages of a batch. */
   interface Handler {
-    void handleMessage(int groupId, long term, Message message);
+    void handleMessage(int groupId, int incarnation, long term, Message message);
   }
 
   private MessageCodec() {}
 
-  static void writeMessage(ByteWriter writer, int groupId, long term, Message message) {
-    writer.writeVarint(groupId).writeVarint(term);
+  static void writeMessage(
+      ByteWriter writer, int groupId, int incarnation, long term, Message message) {
+    writer.writeVarint(groupId).writeVarint(incarnation).writeVarint(term);
     switch (message) {
       case VoteRequest request -> {
         writer.writeByte(VOTE_REQUEST).writeBoolean(request.preVote());
@@ -123,7 +124,11 @@ final class MessageCodec {
     var reader = new ByteReader(batch);
     reader.readFormatVersion("Raft message batch", FORMAT_VERSION);
     while (reader.getRemaining() > 0) {
-      handler.handleMessage(reader.readVarintAsInt(), reader.readVarint(), readMessage(reader));
+      handler.handleMessage(
+          reader.readVarintAsInt(),
+          reader.readVarintAsInt(),
+          reader.readVarint(),
+          readMessage(reader));
     }
   }
 

@@ -20,13 +20,14 @@ final class Outbox {
     this.channel = channel;
   }
 
-  void addMessage(int nodeId, int groupId, long term, Message message) {
+  void addMessage(int nodeId, GroupReplica sender, Message message) {
     ByteWriter batch = batches.computeIfAbsent(nodeId, _ -> new ByteWriter());
     if (batch.getLength() == 0) {
       batch.writeByte(MessageCodec.FORMAT_VERSION);
       pendingNodeIds.add(nodeId);
     }
-    MessageCodec.writeMessage(batch, groupId, term, message);
+    MessageCodec.writeMessage(
+        batch, sender.groupId, sender.log.getIncarnation(), sender.getTerm(), message);
     if (batch.getLength() >= MAX_BATCH_BYTES) {
       network.send(nodeId, channel, batch.toByteArray());
       batches.remove(nodeId);

@@ -220,10 +220,10 @@ public final class RaftHost implements Consensus {
   private void receiveBatch(int senderNodeId, byte[] batch) {
     MessageCodec.readBatch(
         batch,
-        (groupId, term, message) -> {
+        (groupId, incarnation, term, message) -> {
           GroupReplica replica = replicas.get(groupId);
           if (replica != null) {
-            replica.handleMessage(senderNodeId, term, message);
+            replica.handleMessage(senderNodeId, incarnation, term, message);
           }
         });
   }

@@ -160,6 +160,6 @@ final class StopTokens {
 
   /** Unlike {@link GroupReplica#sendMessage}, this also works after the replica has stopped. */
   private void sendMessage(int nodeId, Message message) {
-    replica.context.sendMessage(nodeId, replica.groupId, replica.getTerm(), message);
+    replica.context.sendMessage(nodeId, replica, message);
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupLog {
   public static final int NO_VOTE = -1;
+  public static final int NO_INCARNATION = 0;
 
   private final WriteAheadLog log;
   private final int groupId;
@@ -93,6 +94,23 @@ public final class GroupLog {
   public void saveStopToken(@Nullable StopToken token) {
     if (!Objects.equals(token, getStopToken())) {
       getMetadata().stopToken = token;
+      writeMetadata();
+    }
+  }
+
+  /**
+   * Returns the random number that the leader of the group's first entry chose, or {@link
+   * #NO_INCARNATION} while this log is empty. Terms and indexes identify an entry only within one
+   * incarnation.
+   */
+  public int getIncarnation() {
+    return getLastIndex() == 0 ? NO_INCARNATION : getMetadata().incarnation;
+  }
+
+  /** Sets the incarnation of the entries that follow, if this log is empty. */
+  public void initializeIncarnation(int incarnation) {
+    if (getLastIndex() == 0 && incarnation != getMetadata().incarnation) {
+      getMetadata().incarnation = incarnation;
       writeMetadata();
     }
   }

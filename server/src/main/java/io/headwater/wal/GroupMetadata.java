@@ -18,6 +18,15 @@ final class GroupMetadata {
   /** Set in that byte for {@link #majorityLost}. */
   private static final int MAJORITY_LOST_FLAG = 0x20;
 
+  /** Set in that byte if {@link #incarnation} follows, after any token. */
+  private static final int INCARNATION_FLAG = 0x10;
+
+  private static final int INTEGRITY_MASK = 0x0F;
+
+  /** That of every group of release 0.1.0. */
+  private static final int DEFAULT_INCARNATION = 1;
+
+  int incarnation = DEFAULT_INCARNATION;
   long term;
   int votedFor = GroupLog.NO_VOTE;
   Integrity integrity = Integrity.UNPROVEN;
@@ -119,12 +128,13 @@ final class GroupMetadata {
     writer.writeVarint(term).writeSignedVarint(votedFor);
     writer.writeByte(
         integrity.ordinal()
+            | INCARNATION_FLAG
             | (stopToken == null ? 0 : STOP_TOKEN_FLAG)
             | (majorityLost ? MAJORITY_LOST_FLAG : 0));
     if (stopToken != null) {
       stopToken.writeTo(writer);
     }
-    writer.writeVarint(lastIndex);
+    writer.writeVarint(incarnation).writeVarint(lastIndex);
     writer.writeList(runStarts, (start, output) -> output.writeVarint(start));
     writer.writeList(runTerms, (runTerm, output) -> output.writeVarint(runTerm));
     writer.writeList(configurations, LogEntry::writeTo);
@@ -136,9 +146,11 @@ final class GroupMetadata {
     metadata.term = reader.readVarint();
     metadata.votedFor = (int) reader.readSignedVarint();
     int flags = reader.readByte();
-    metadata.integrity = Integrity.values()[flags & ~(STOP_TOKEN_FLAG | MAJORITY_LOST_FLAG)];
+    metadata.integrity = Integrity.values()[flags & INTEGRITY_MASK];
     metadata.majorityLost = (flags & MAJORITY_LOST_FLAG) != 0;
     metadata.stopToken = (flags & STOP_TOKEN_FLAG) == 0 ? null : StopToken.readFrom(reader);
+    metadata.incarnation =
+        (flags & INCARNATION_FLAG) == 0 ? DEFAULT_INCARNATION : reader.readVarintAsInt();
     metadata.lastIndex = reader.readVarint();
     metadata.runStarts.clear();
     metadata.runStarts.addAll(reader.readList(ByteReader::readVarint));

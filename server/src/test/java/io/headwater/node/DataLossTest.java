@@ -8,6 +8,7 @@ import io.headwater.keyspace.Failure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -52,7 +53,7 @@ class DataLossTest {
 
   @Test
   void partitionThatLostItsOnlyReplicaIsNotCreatedAgain() {
-    startWithOneReplica();
+    startWithReplicationFactor(3, 1);
     String key = findKeyLedBy("a-3");
     deployment.writeKey("a-1", key);
     deployment.writeKey("a-1", findKeyLedBy("a-1"));
@@ -137,7 +138,7 @@ class DataLossTest {
 
   @Test
   void formerSourceDoesNotFillALostPartitionOfItsSuccessor() {
-    startWithOneReplica();
+    startWithReplicationFactor(3, 1);
     deployment.cutSite("a");
     promoteSite("b-1");
     String key = findKeyLedBy("b-3");
@@ -167,6 +168,28 @@ class DataLossTest {
     deployment.waitUntilReady();
     deployment.simulator.runFor(SETTLING_TIME);
     assertThat(deployment.hasKey("a-3", "new")).isTrue();
+  }
+
+  @Test
+  void groupFormedOnEmptyDirectoriesDoesNotEraseTheDisksThatReturn() {
+    startWithReplicationFactor(6, 3);
+    String key = findKeyLedBy("a-5");
+    deployment.writeKey("a-1", key);
+    List<String> replicaNames = List.of("a-4", "a-5", "a-6");
+    var formerHosts = Map.copyOf(deployment.hosts);
+    wipeNodes(replicaNames.toArray(String[]::new));
+    assertThat(tryRead("a-1", key)).isEqualTo(Failure.LOADING);
+
+    for (String name : replicaNames) {
+      deployment.crashNode(name);
+      deployment.hosts.put(name, formerHosts.get(name));
+      deployment.startNode(name);
+      deployment.simulator.runFor(SETTLING_TIME);
+    }
+
+    deployment.waitUntilReady();
+    assertThat(deployment.hasKey("a-1", key)).isTrue();
+    deployment.waitUntilStreaming("a-1");
   }
 
   @Test
@@ -238,15 +261,17 @@ class DataLossTest {
     deployment.waitUntilStreaming("a-1");
   }
 
-  private void startWithOneReplica() {
+  private void startWithReplicationFactor(int nodeCount, int replicationFactor) {
     deployment =
         new CoreDeployment(
             1,
             List.of("a", "b"),
-            3,
+            nodeCount,
             3,
             text ->
-                text.replace("partition_count = 3", "partition_count = 3\nreplication_factor = 1"),
+                text.replace(
+                    "partition_count = 3",
+                    "partition_count = 3\nreplication_factor = " + replicationFactor),
             _ -> {});
     deployment.waitUntilReady();
     deployment.waitUntilStreaming("a-1");

@@ -10,6 +10,7 @@ import io.headwater.binary.ByteWriter;
 import io.headwater.raft.Message.VoteRequest;
 import io.headwater.raft.SimulatedNode.DataDirectory;
 import io.headwater.simulation.SimulatedDisk;
+import io.headwater.wal.GroupLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -198,7 +199,7 @@ class DiskRollbackTest {
 
   private static byte[] encodeBatch(long term, Message message) {
     var writer = new ByteWriter().writeByte(MessageCodec.FORMAT_VERSION);
-    MessageCodec.writeMessage(writer, 0, term, message);
+    MessageCodec.writeMessage(writer, 0, GroupLog.NO_INCARNATION, term, message);
     return writer.toByteArray();
   }
 

@@ -22,8 +22,8 @@ class MessageCodecFuzzTest {
           types.addAll(batchTypes);
           return Set.copyOf(batchTypes);
         },
-        new byte[] {MessageCodec.FORMAT_VERSION, 0, 0, 3, 0, 0, 0, 0, 0, 0, 1, 1, 1, 0, 1, 7},
-        new byte[] {MessageCodec.FORMAT_VERSION, 0, 0, 4, 0, 0, 0, 0, 0, 0, 0, 0});
+        new byte[] {MessageCodec.FORMAT_VERSION, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 1, 1, 1, 0, 1, 7},
+        new byte[] {MessageCodec.FORMAT_VERSION, 0, 0, 0, 4, 0, 0, 0, 0, 0, 0, 0, 0});
 
     assertThat(types).containsExactlyInAnyOrder(Message.class.getPermittedSubclasses());
   }
@@ -32,9 +32,9 @@ class MessageCodecFuzzTest {
     var writer = new ByteWriter().writeByte(MessageCodec.FORMAT_VERSION);
     MessageCodec.readBatch(
         batch,
-        (groupId, term, message) -> {
+        (groupId, incarnation, term, message) -> {
           types.add(message.getClass());
-          MessageCodec.writeMessage(writer, groupId, term, message);
+          MessageCodec.writeMessage(writer, groupId, incarnation, term, message);
         });
     return writer.toByteArray();
   }
