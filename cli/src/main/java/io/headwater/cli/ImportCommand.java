@@ -142,12 +142,13 @@ final class ImportCommand extends AdminCommand {
   private static String formatReport(JsonNode report) {
     return String.format(
         Locale.ROOT,
-        "Imported %,d keys (%,d bytes) in %.1f s. Skipped: %,d. Deleted or expired meanwhile: %,d. Warnings: %d.",
+        "Imported %,d keys (%,d bytes) in %.1f s. Skipped: %,d. Deleted or expired meanwhile: %,d. Without their commands: %,d. Warnings: %d.",
         report.path("imported_count").asLong(),
         report.path("bytes").asLong(),
         report.path("duration_seconds").asDouble(),
         report.path("skipped_count").asLong(),
         report.path("vanished_count").asLong(),
+        report.path("without_commands_count").asLong(),
         report.path("warnings").size());
   }
 }

@@ -33,9 +33,12 @@ public final class CommandBenchmark {
 
   private static final String STRING_CASES =
       "SET @key @value|GET @key|EXISTS @key|GETRANGE @key 10 20|SETRANGE @key 10 @short"
-          + "|PEXPIRE @key @ttl|DEL @key;SET @key @value";
+          + "|GETBIT @key @index|SETBIT @key @index 1|BITCOUNT @key|BITPOS @key 1"
+          + "|BITFIELD @key INCRBY u8 @index 1|BITOP XOR @copy @key @key|COPY @key @copy REPLACE"
+          + "|DUMP @key|MEMORY USAGE @key|PEXPIRE @key @ttl|DEL @key;SET @key @value";
   private static final String KEY_CASES =
       "INCR @key|MGET @keys*100|MSET @pairs*100|SET @keys @short PX @ttl|SCAN 0 COUNT 100|DBSIZE"
+          + "|KEYS *|KEYS none|RANDOMKEY|PUBLISH news @short|INFO keyspace|ROLE|SLOWLOG GET"
           + "|MULTI;INCR @key;SET @keys @short;EXEC|WATCH @key;MULTI;INCR @key;EXEC";
 
   /** The first template of each type fills the collection. The others keep its size. */
@@ -43,13 +46,18 @@ public final class CommandBenchmark {
       List.of(
           "HSET @key @fields*size|HGET @key @member|HSET @key @member @short"
               + "|HSET @key @new @short;HDEL @key @new|HRANDFIELD @key|HSCAN @key 0 COUNT 10000"
-              + "|HGETALL @key",
+              + "|HGETALL @key|DUMP @key|RESTORE @copy 0 @dump REPLACE",
           "RPUSH @key @next*size|LINDEX @key @index|LRANGE @key -10 -1|LSET @key @index @member"
-              + "|RPUSH @key @member;LPOP @key|LPUSH @key @member;LTRIM @key 0 -2|LRANGE @key 0 -1",
+              + "|RPUSH @key @member;LPOP @key|LPUSH @key @member;LTRIM @key 0 -2|LRANGE @key 0 -1"
+              + "|RPUSH @key @member;BLPOP @key 1|RPUSH @key @member;LMPOP 1 @key LEFT"
+              + "|BLMOVE @key @key LEFT RIGHT 1",
           "SADD @key @next*size|SISMEMBER @key @member|SADD @key @new;SREM @key @new"
               + "|SRANDMEMBER @key|SINTERCARD 2 @key @key|SINTER @key @absent|SMEMBERS @key",
           "ZADD @key @scores*size|ZSCORE @key @member|ZRANK @key @member|ZADD @key @index @member"
-              + "|ZREVRANGE @key 0 9 WITHSCORES|ZCOUNT @key 0 @index|ZRANGE @key 0 -1");
+              + "|ZREVRANGE @key 0 9 WITHSCORES|ZCOUNT @key 0 @index|ZRANGE @key 0 -1"
+              + "|ZUNION 2 @key @key|ZINTER 2 @key @key|ZDIFF 2 @key @absent|ZINTERCARD 2 @key @key"
+              + "|ZUNIONSTORE @copy 2 @key @key|ZRANGESTORE @copy @key 0 -1"
+              + "|ZADD @key -1 @new;ZMPOP 1 @key MIN|ZADD @key -1 @new;BZPOPMIN @key 1");
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final ClusterClient client;
@@ -109,7 +117,7 @@ public final class CommandBenchmark {
         continue;
       }
       if (!filled) {
-        sendCommands(expandTemplate("DEL @key", 1));
+        sendCommands(expandTemplate("DEL @key @copy", 1));
         sendCommands(expandTemplate(templates.getFirst().replace("*size", "*" + size), 1));
         filled = true;
       }
@@ -175,11 +183,15 @@ public final class CommandBenchmark {
       random.nextBytes(value);
       return List.of(value);
     }
+    if (argument.equals("@dump")) {
+      return List.of((byte[]) client.sendToLeader("DUMP", "{b}").join().value());
+    }
     String shortValue = HexFormat.of().toHexDigits(random.nextLong());
     int index = random.nextInt(size);
     String text =
         switch (argument) {
           case "@key" -> "{b}";
+          case "@copy" -> "{b}copy";
           case "@absent" -> "{b}absent";
           case "@keys" -> "{b}" + index;
           case "@nextPair" -> "{b}" + nextIndex++ + " " + shortValue;

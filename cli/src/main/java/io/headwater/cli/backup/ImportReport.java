@@ -11,27 +11,31 @@ import java.util.Locale;
 /** The counts of an import, and the keys that it could not take. */
 public final class ImportReport {
   /** {@code key} is printable ASCII, with other bytes as {@code \xNN}. */
-  record SkippedKey(String key, String cause) {}
+  record ListedKey(String key, String cause) {}
 
   record Summary(
       long importedCount,
       long skippedCount,
       long vanishedCount,
+      long withoutCommandsCount,
       long bytes,
       double durationSeconds,
-      List<SkippedKey> skippedKeys,
+      List<ListedKey> skippedKeys,
+      List<ListedKey> keysWithoutCommands,
       List<String> warnings) {}
 
   private static final int MAX_LISTED_KEYS = 1000;
 
   private final PrintWriter log;
   private final ProgressReporter progress;
-  private final List<SkippedKey> skippedKeys = new ArrayList<>();
+  private final List<ListedKey> skippedKeys = new ArrayList<>();
+  private final List<ListedKey> keysWithoutCommands = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
   private long expectedCount;
   private long importedCount;
   private long skippedCount;
   private long vanishedCount;
+  private long withoutCommandsCount;
   private long bytes;
 
   /** Prints progress and every skipped key to {@code log}. */
@@ -51,9 +55,11 @@ public final class ImportReport {
             importedCount,
             skippedCount,
             vanishedCount,
+            withoutCommandsCount,
             bytes,
             progress.getElapsedSeconds(),
             skippedKeys,
+            keysWithoutCommands,
             warnings));
   }
 
@@ -81,11 +87,20 @@ public final class ImportReport {
   }
 
   void skipKey(byte[] key, String cause) {
-    var skipped = new SkippedKey(new Key(key).toString(), cause);
+    var skipped = new ListedKey(new Key(key).toString(), cause);
     if (skippedCount++ < MAX_LISTED_KEYS) {
       skippedKeys.add(skipped);
     }
     printLine("skipped " + skipped.key() + ": " + cause);
+  }
+
+  /** Names an imported key on which an application's commands will fail. */
+  void addKeyWithoutCommands(byte[] key, String cause) {
+    var listed = new ListedKey(new Key(key).toString(), cause);
+    if (withoutCommandsCount++ < MAX_LISTED_KEYS) {
+      keysWithoutCommands.add(listed);
+    }
+    printLine("imported " + listed.key() + ", but " + cause);
   }
 
   void addWarning(String warning) {

@@ -83,7 +83,7 @@ public final class RedisImporter {
         Entry entry = remaining.get(index);
         Reply reply = replies.get(index).join();
         if (reply.isSuccess()) {
-          report.countImportedKey(entry.type.computeValueBytes(entry.elements));
+          reportImportedKey(entry);
         } else if (reply.error().contains("exceeds the limit")) {
           report.skipKey(entry.key, "too large: " + reply.error());
         } else if (System.nanoTime() - deadlineNanos > 0
@@ -99,6 +99,14 @@ public final class RedisImporter {
         Thread.sleep(RETRY_DELAY);
         target.refreshSlots();
       }
+    }
+  }
+
+  private void reportImportedKey(Entry entry) {
+    report.countImportedKey(entry.type.computeValueBytes(entry.elements));
+    String missingCommands = EmbeddedFormats.findMissingCommands(entry.type, entry.elements);
+    if (missingCommands != null) {
+      report.addKeyWithoutCommands(entry.key, missingCommands);
     }
   }
 

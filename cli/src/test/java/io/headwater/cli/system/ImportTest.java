@@ -44,6 +44,8 @@ class ImportTest {
     runCommand(valkey, "RPUSH", "list", "b", "a", "b", "");
     runCommand(valkey, "SADD", "set", "1", "2", "3");
     runCommand(valkey, "ZADD", "zset", "0.1", "a", "-inf", "b", "1e300", "c");
+    runCommand(valkey, "PFADD", "visitors", "a");
+    runCommand(valkey, "GEOADD", "cities", "-70.6", "-33.4", "a", "139.7", "35.7", "b");
     runCommand(valkey, "RPUSH", "largest-list", "x".repeat(MAX_VALUE_BYTES - 5));
     runCommand(valkey, "RPUSH", "large-list", "x".repeat(MAX_VALUE_BYTES - 4));
     runCommand(valkey, "SETRANGE", "large-string", Integer.toString(MAX_VALUE_BYTES), "x");
@@ -62,7 +64,10 @@ class ImportTest {
               "skipped large-string: too large",
               "skipped stream\\x0a: unsupported type stream");
       assertThat(result.parseOutput().required("imported_count").asInt())
-          .isEqualTo(keys.size() + 7);
+          .isEqualTo(keys.size() + 9);
+      assertThat(result.errors()).contains("imported visitors, but it is a HyperLogLog");
+      assertThat(result.parseOutput().required("keys_without_commands").findValuesAsText("key"))
+          .containsExactlyInAnyOrder("visitors", "cities");
       assertThat(result.parseOutput().required("skipped_keys")).hasSize(3);
     }
     SiteClient site = deployment.getClient(SOURCE);

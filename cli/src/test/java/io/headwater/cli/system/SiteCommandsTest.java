@@ -9,6 +9,7 @@ import io.lettuce.core.RedisURI;
 import io.lettuce.core.pubsub.RedisPubSubAdapter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +33,18 @@ class SiteCommandsTest {
     deployment.start(2, 3, "--set", "clients.forward_writes=true");
     checkKeysAndFlush();
     checkMessages();
+    checkBlockingPopAtSink();
+  }
+
+  private void checkBlockingPopAtSink() throws IOException {
+    var popped =
+        deployment.getClient(SINK).sendCommand("BLMOVE", "{q}in", "{q}out", "LEFT", "LEFT", "0");
+    TestDeployment.awaitCondition().during(Duration.ofMillis(500)).until(() -> !popped.isDone());
+    SiteClient source = deployment.getClient(SOURCE);
+    source.sendCommand("RPUSH", "{q}in", "job").join();
+
+    assertThat(popped.join().getText()).isEqualTo("job");
+    assertThat(source.sendCommand("LLEN", "{q}out").join().getLong()).isEqualTo(1);
   }
 
   private void checkKeysAndFlush() throws IOException {
