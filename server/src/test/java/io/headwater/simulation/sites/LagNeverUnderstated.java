@@ -3,6 +3,8 @@ package io.headwater.simulation.sites;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.record.Epochs;
 import io.headwater.replication.state.ReplicationStatus;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -14,26 +16,32 @@ import java.util.concurrent.TimeUnit;
  * until then its report may advance to the first write after the loss.
  */
 final class LagNeverUnderstated {
-  private LagNeverUnderstated() {}
+  private final Deployment deployment;
 
-  static void checkStatus(Deployment deployment, Site reporter, SiteStatus status) {
+  /** A report may describe any moment since its request, such as one before a sink reconnected. */
+  private final Map<PartitionLog, Long> epochsAtRequest = new HashMap<>();
+
+  /** Call it when the report is requested. */
+  LagNeverUnderstated(Deployment deployment) {
+    this.deployment = deployment;
+    for (CommitHistory.Partition partition : deployment.history.partitions) {
+      partition.logs.forEach(log -> epochsAtRequest.put(log, log.position.epoch()));
+    }
+  }
+
+  void checkStatus(Site reporter, SiteStatus status) {
     if (status.upstream() != null) {
-      checkProgress(deployment, reporter, reporter, status.epochId(), status.upstream());
+      checkProgress(reporter, reporter, status.epochId(), status.upstream());
     }
     for (SiteStatus.Sink sink : status.sinks()) {
       deployment.sites.stream()
           .filter(site -> site.name.equals(sink.name()))
-          .forEach(
-              site -> checkProgress(deployment, reporter, site, status.epochId(), sink.progress()));
+          .forEach(site -> checkProgress(reporter, site, status.epochId(), sink.progress()));
     }
   }
 
-  private static void checkProgress(
-      Deployment deployment,
-      Site reporter,
-      Site sink,
-      String epochId,
-      SiteStatus.Progress progress) {
+  private void checkProgress(
+      Site reporter, Site sink, String epochId, SiteStatus.Progress progress) {
     long completeMillis =
         progress.completeThrough().toEpochMilli()
             - deployment.wallTimeOriginMillis
@@ -62,7 +70,8 @@ final class LagNeverUnderstated {
                             write ->
                                 write == null || write.acknowledgedNanos < sink.dataLossNanos)))
             && (progress.state() != ReplicationStatus.State.FULLSYNC
-                || sinkLog.position.epoch() != epoch.start.epoch())) {
+                || sinkLog.position.epoch() != epoch.start.epoch()
+                || epochsAtRequest.get(sinkLog) != epoch.start.epoch())) {
           continue;
         }
 

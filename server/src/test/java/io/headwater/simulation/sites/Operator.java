@@ -120,10 +120,11 @@ final class Operator {
   }
 
   CompletableFuture<SiteStatus> requestStatus(Site site) {
+    var lagChecker = new LagNeverUnderstated(deployment);
     return checkResult(
         submitCommand(site, SiteOperations::getStatus),
         status -> {
-          LagNeverUnderstated.checkStatus(deployment, site, status);
+          lagChecker.checkStatus(site, status);
           deployment.history.promotions.recordStatus(status);
           if (status.promotion() != null) {
             deployment.history.loss.checkReport(
