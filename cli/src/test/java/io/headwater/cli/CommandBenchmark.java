@@ -11,8 +11,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -59,6 +61,39 @@ public final class CommandBenchmark {
               + "|ZUNIONSTORE @copy 2 @key @key|ZRANGESTORE @copy @key 0 -1"
               + "|ZADD @key -1 @new;ZMPOP 1 @key MIN|ZADD @key -1 @new;BZPOPMIN @key 1");
 
+  private static final String SCRIPT_CASES =
+      "EVALSHA @constant 0|EVALSHA_RO @constant 1 @key|EVALSHA @lock 1 @key @short";
+  private static final String SIZED_SCRIPT_CASES =
+      "EVALSHA_RO @range 1 @key|EVALSHA_RO @loop 1 @key @size|EVALSHA_RO @cjson 1 @key"
+          + "|EVALSHA_RO @cmsgpack 1 @key|EVALSHA_RO @struct 1 @key @size"
+          + "|EVALSHA_RO @bit 1 @key @size|EVALSHA_RO @gsub 1 @key @size|EVALSHA_RO @sort 1 @key";
+  private static final String READ_LIST = "local list = redis.call('lrange', KEYS[1], 0, -1) ";
+  private static final Map<String, String> SCRIPTS_BY_PLACEHOLDER =
+      Map.of(
+          "@constant",
+          "return 1",
+          "@lock",
+          "redis.call('del', KEYS[1]) redis.call('hincrby', KEYS[1], ARGV[1], 1)"
+              + " return redis.call('pexpire', KEYS[1], 30000)",
+          "@range",
+          READ_LIST + "return list",
+          "@loop",
+          "local sum = 0 for i = 1, ARGV[1] do sum = sum + i % 7 end return sum",
+          "@cjson",
+          READ_LIST + "return #cjson.decode(cjson.encode(list))",
+          "@cmsgpack",
+          READ_LIST + "return #cmsgpack.unpack(cmsgpack.pack(list))",
+          "@struct",
+          "for i = 1, ARGV[1] do struct.unpack('dL', struct.pack('dL', i, i)) end return 1",
+          "@bit",
+          "local bits = 0 for i = 1, ARGV[1] do bits = bit.bxor(bits, i) end return bits",
+          "@gsub",
+          "return #('member:12 '):rep(ARGV[1]):gsub('(%a+):(%d+)', '%2=%1')",
+          "@sort",
+          READ_LIST + "table.sort(list) return #list");
+  private static final int SCRIPT_WARM_UP_PHASES = 15;
+
+  private final Map<String, String> digestsByPlaceholder = new HashMap<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private final ClusterClient client;
   private final Pattern filter;
@@ -92,6 +127,10 @@ public final class CommandBenchmark {
         }
       }
       benchmark.runCases(10_000, "MSET @nextPair*size|" + KEY_CASES);
+      benchmark.runCases(1, "DEL @key|" + SCRIPT_CASES);
+      for (int elementCount : new int[] {10, 100_000}) {
+        benchmark.runCases(elementCount, "RPUSH @key @next*size|" + SIZED_SCRIPT_CASES);
+      }
     }
   }
 
@@ -122,6 +161,9 @@ public final class CommandBenchmark {
         filled = true;
       }
       int depth = Math.clamp(MAX_PIPELINE_BYTES / size, 2, PIPELINE_DEPTH);
+      for (int phase = 0; name.startsWith("EVAL") && phase < SCRIPT_WARM_UP_PHASES; phase++) {
+        measureMicros(template, 1);
+      }
       System.out.printf(
           "%s\t%.1f\t%.1f%n", name, measureMicros(template, 1), measureMicros(template, depth));
     }
@@ -186,6 +228,9 @@ public final class CommandBenchmark {
     if (argument.equals("@dump")) {
       return List.of((byte[]) client.sendToLeader("DUMP", "{b}").join().value());
     }
+    if (SCRIPTS_BY_PLACEHOLDER.containsKey(argument)) {
+      return List.of(encodeText(digestsByPlaceholder.computeIfAbsent(argument, this::loadScript)));
+    }
     String shortValue = HexFormat.of().toHexDigits(random.nextLong());
     int index = random.nextInt(size);
     String text =
@@ -207,6 +252,11 @@ public final class CommandBenchmark {
           default -> argument;
         };
     return Arrays.stream(text.split(" ")).map(CommandBenchmark::encodeText).toList();
+  }
+
+  private String loadScript(String placeholder) {
+    String source = SCRIPTS_BY_PLACEHOLDER.get(placeholder);
+    return client.sendToNode(node, "SCRIPT", "LOAD", source).join().getText();
   }
 
   private static String formatMember(int index) {

@@ -211,17 +211,7 @@ class ClientCompatibilityTest {
     deployment.start(2, 3, "--set=cluster.partition_count=6");
     sourceNodes = deployment.getLocalDeployment().getNodes(SOURCE);
     sinkNode = deployment.getLocalDeployment().getNodes(SINK).getFirst();
-    for (LocalNode node : sourceNodes) {
-      try (Jedis client = new Jedis(HostAndPort.from(node.getClientAddress()))) {
-        awaitCondition()
-            .until(
-                () ->
-                    client
-                        .clusterNodes()
-                        .lines()
-                        .allMatch(line -> line.matches(".* connected( \\S+){2}")));
-      }
-    }
+    deployment.awaitBalancedLeaders(2);
   }
 
   private StatefulRedisClusterConnection<String, String> connectLettuce(LocalNode node) {

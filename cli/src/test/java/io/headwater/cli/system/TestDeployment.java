@@ -26,6 +26,8 @@ import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.Jedis;
 
 /**
  * A deployment of real processes for one test; register it with {@code @RegisterExtension}. It has
@@ -167,6 +169,17 @@ public final class TestDeployment implements BeforeEachCallback, AfterEachCallba
               JsonNode status = getSinkStatus(sink);
               assertThat(status.required("state").asText()).as("%s", status).isEqualTo(state);
             });
+  }
+
+  /** Waits until all source nodes show each node as the leader of {@code partitionsPerNode}. */
+  public void awaitBalancedLeaders(int partitionsPerNode) throws IOException {
+    String pattern = ".* connected( \\S+){" + partitionsPerNode + "}";
+    for (LocalNode node : deployment.getNodes(SOURCE)) {
+      try (Jedis client = new Jedis(HostAndPort.from(node.getClientAddress()))) {
+        awaitCondition()
+            .until(() -> client.clusterNodes().lines().allMatch(line -> line.matches(pattern)));
+      }
+    }
   }
 
   /** Returns the bytes that the link emulator has delivered from the source to {@code sink}. */

@@ -1,0 +1,8 @@
+package io.headwater.keyspace;
+
+/** Abandons a run of an operation; see {@link Keyspace#isTimeSliced}. */
+public final class TimeSliceException extends RuntimeException {
+  public TimeSliceException() {
+    super(null, null, false, false);
+  }
+}
