@@ -243,6 +243,7 @@ public final class CommandBenchmark {
           case "@pairs" -> "{b}" + index + " " + shortValue;
           case "@short" -> shortValue;
           case "@ttl" -> Integer.toString(3_600_000 + index);
+          case "@size" -> Integer.toString(size);
           case "@index" -> Integer.toString(index);
           case "@member" -> formatMember(index);
           case "@new" -> newMember;

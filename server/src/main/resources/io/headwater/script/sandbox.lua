@@ -13,6 +13,9 @@ local MAX_LIST_LENGTH = 2 ^ 22
 local take_error = host["host.take_error"]
 debug.sethook(function() error(take_error(), 0) end, "", 2 ^ 30)
 
+-- lua_pcall creates this message after its protection has ended, so that must allocate nothing.
+debug.getregistry().interned_message = "error in error handling"
+
 local globals = { bit = {}, cjson = { null = json_null }, cmsgpack = {}, struct = {} }
 for name in string.gmatch([[
   _VERSION assert error getmetatable ipairs math next pairs rawequal rawget rawset select
