@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.DynamicContainer;
+import org.junit.jupiter.api.DynamicNode;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -28,29 +30,39 @@ class ClientIdiomsTest {
   private String sinkAddress;
 
   @TestFactory
-  List<DynamicTest> librariesWorkWithDefaultOptions() throws IOException {
-    deployment.start(2, 3, "--set=cluster.partition_count=6");
+  List<DynamicNode> librariesWorkWithDefaultOptions() throws IOException {
+    deployment.start(
+        2, 3, "--rtt-ms=2", "--set=cluster.partition_count=6", "--set=clients.forward_writes=true");
     deployment.awaitBalancedLeaders(2);
     sourceAddress = deployment.getLocalDeployment().getNodes(SOURCE).getFirst().getClientAddress();
     sinkAddress = deployment.getLocalDeployment().getNodes("site-b").getFirst().getClientAddress();
     return List.of(
-        createTest("Lettuce", this::checkLettuce),
-        createTest("Jedis", this::checkJedis),
-        createTest("scripts at a sink", this::checkScriptsAtSink),
-        createTest("Spring Boot", () -> SpringIdioms.checkIdioms(sourceAddress)),
-        createTest("Redisson", () -> RedissonIdioms.checkIdioms(sourceAddress)),
-        createTest("ioredis", () -> checkNodeJsClient("ioredis")),
-        createTest("node-redis", () -> checkNodeJsClient("node-redis")),
-        createTest("GLIDE", () -> checkNodeJsClient("glide")),
-        createTest("redis-py", this::checkRedisPy));
+        createSiteTests("source", sourceAddress),
+        createSiteTests("sink", sinkAddress),
+        createTest("replication of scripts", this::checkScriptReplication));
+  }
+
+  private DynamicNode createSiteTests(String siteRole, String address) {
+    return DynamicContainer.dynamicContainer(
+        siteRole,
+        List.of(
+            createTest("Lettuce", () -> checkLettuce(address)),
+            createTest("Jedis", () -> checkJedis(address)),
+            createTest("Spring Boot", () -> SpringIdioms.checkIdioms(address)),
+            createTest("Redisson", () -> RedissonIdioms.checkIdioms(address)),
+            createTest("ioredis", () -> checkNodeJsClient(address, "ioredis")),
+            createTest("node-redis", () -> checkNodeJsClient(address, "node-redis")),
+            createTest("GLIDE", () -> checkNodeJsClient(address, "glide")),
+            createTest("redis-py", () -> checkRedisPy(address)),
+            createTest("deletion of all keys", this::deleteAllKeys)));
   }
 
   private static DynamicTest createTest(String name, Executable check) {
     return DynamicTest.dynamicTest(name, () -> assertTimeoutPreemptively(TIMEOUT, check, name));
   }
 
-  private void checkLettuce() {
-    try (var client = RedisClusterClient.create("redis://" + sourceAddress)) {
+  private static void checkLettuce(String address) {
+    try (var client = RedisClusterClient.create("redis://" + address)) {
       var commands = client.connect().sync();
       String digest = commands.scriptLoad("return redis.call('incrby', KEYS[1], ARGV[1])");
       for (int index = 0; index < 20; index++) {
@@ -76,8 +88,8 @@ class ClientIdiomsTest {
     }
   }
 
-  private void checkJedis() {
-    try (var client = connectJedis(sourceAddress)) {
+  private static void checkJedis(String address) {
+    try (var client = connectJedis(address)) {
       List<String> keys = List.of("jedis:lock");
       String digest =
           client.scriptLoad(
@@ -91,7 +103,7 @@ class ClientIdiomsTest {
   }
 
   /** Both scripts access a key that is not among their KEYS, and the amounts are random. */
-  private void checkScriptsAtSink() {
+  private void checkScriptReplication() {
     List<String> keys = List.of("{trade}1");
     String transfer =
         """
@@ -116,21 +128,32 @@ class ClientIdiomsTest {
     }
   }
 
-  private void checkNodeJsClient(String clientName) throws Exception {
+  private void checkNodeJsClient(String address, String clientName) throws Exception {
     String program = ExternalProgram.NODE_PROJECT.resolve("idioms-check.js").toString();
     assertThat(
             ExternalProgram.findNodeJs(deployment.getScratchDirectory())
-                .runProgram(program, sourceAddress, clientName))
+                .runProgram(program, address, clientName))
         .isEqualTo("checked " + clientName + "\n");
   }
 
-  private void checkRedisPy() throws Exception {
+  private void checkRedisPy(String address) throws Exception {
     var python = ExternalProgram.findProgram("python3", deployment.getScratchDirectory());
     String module =
         python.runProgram("-c", "import importlib.util; print(importlib.util.find_spec('redis'))");
     ExternalProgram.requireInstalled(!module.startsWith("None"), "python3 lacks redis-py");
-    assertThat(python.runProgram("src/test/python/idioms_check.py", sourceAddress))
+    assertThat(python.runProgram("src/test/python/idioms_check.py", address))
         .isEqualTo("checked redis-py\n");
+  }
+
+  /** Empties both sites for the next tests. */
+  private void deleteAllKeys() {
+    try (var sourceClient = RedisClusterClient.create("redis://" + sourceAddress);
+        var sinkClient = RedisClusterClient.create("redis://" + sinkAddress)) {
+      var source = sourceClient.connect().sync();
+      var sink = sinkClient.connect().sync();
+      assertThat(source.del(source.keys("*").toArray(String[]::new))).isPositive();
+      awaitCondition().until(() -> sink.keys("*").isEmpty());
+    }
   }
 
   private static redis.clients.jedis.RedisClusterClient connectJedis(String address) {
