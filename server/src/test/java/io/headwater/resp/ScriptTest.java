@@ -127,10 +127,19 @@ class ScriptTest {
     assertThat(client.callCommands("GETRANGE a -2 -1")).containsExactly("$xy");
   }
 
+  /** Without the padding of the Lua stack, this corrupts the native heap. */
   @Test
   void callsVarargFunctionWithManyParameters() throws IOException {
     String script =
-        "local function f(depth, %s...) if depth == 0 then return 0 end return 1 + f(depth - 1) end return f(100)"
+        """
+    local function f(%s...) return {...} end
+    local results = {}
+    for index = 1, 100 do
+      for _ = 1, 4 do collectgarbage() end -- Shrinks the stack.
+      results[index] = {f(), ('a'):rep(10 * index)}
+    end
+    return #results
+    """
             .formatted("unused, ".repeat(190));
     assertThat(evaluateScript(script)).isEqualTo(":100");
   }
