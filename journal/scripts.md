@@ -39,3 +39,7 @@ instead, a state is closed if any proxy is not empty afterwards. A node's first 
 Redisson's scripts build key names that are not in `KEYS`, so a script may access its whole slot. A read-only script therefore
 waits for the applied state and takes a snapshot, which also keeps it off the event loops. A batch or a log entry ends after 10 ms of scripts.
 Other commands pay for this with a few tests of one flag.
+
+At first a slow script stalled every partition of its thread for up to 1 s. Running all scripts on the read pool would add two handoffs to
+each. Instead the watchdog abandons a run at its second check, and the operation is repeated as a large one. If a key that it read
+has changed meanwhile, as by expiry, it runs once more on the partition's thread, to its end; deferring it again could starve it.

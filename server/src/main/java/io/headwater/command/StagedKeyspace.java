@@ -115,4 +115,9 @@ public final class StagedKeyspace implements Keyspace {
   public long getTimeMillis() {
     return parent.getTimeMillis();
   }
+
+  @Override
+  public boolean isTimeSliced() {
+    return parent.isTimeSliced();
+  }
 }

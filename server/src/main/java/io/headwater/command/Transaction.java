@@ -1,6 +1,8 @@
 package io.headwater.command;
 
 import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.Operation;
+import io.headwater.keyspace.TimeSliceException;
 import io.headwater.record.Key;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -96,14 +98,23 @@ public final class Transaction implements Task {
     ReplyWriter stepReply = new ReplyWriter(reply.isResp3());
     long startNanos = containsScript ? System.nanoTime() : 0;
     for (Task step : steps) {
-      if (step.containsScript() && System.nanoTime() - startNanos > MAX_SCRIPT_TIME.toNanos()) {
-        throw new CommandException(
-            "ERR transaction with scripts exceeds the time limit of "
-                + MAX_SCRIPT_TIME.toMillis()
-                + " ms");
+      if (step.containsScript()) {
+        checkElapsedTime(keyspace, System.nanoTime() - startNanos);
       }
       step.evaluateTask(keyspace, stepReply).commitChanges();
       reply.writeReply(stepReply);
+    }
+  }
+
+  private static void checkElapsedTime(Keyspace keyspace, long elapsedNanos) {
+    if (keyspace.isTimeSliced() && elapsedNanos > Operation.SCRIPT_TIME_SLICE.toNanos()) {
+      throw new TimeSliceException();
+    }
+    if (elapsedNanos > MAX_SCRIPT_TIME.toNanos()) {
+      throw new CommandException(
+          "ERR transaction with scripts exceeds the time limit of "
+              + MAX_SCRIPT_TIME.toMillis()
+              + " ms");
     }
   }
 }

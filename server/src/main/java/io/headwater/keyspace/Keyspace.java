@@ -54,4 +54,12 @@ public interface Keyspace {
 
   /** Returns the wall-clock time of the operation. */
   long getTimeMillis();
+
+  /**
+   * Returns whether scripts that outlast {@link Operation#SCRIPT_TIME_SLICE} should throw {@link
+   * TimeSliceException}, to be repeated on a thread that no other slot waits for.
+   */
+  default boolean isTimeSliced() {
+    return false;
+  }
 }

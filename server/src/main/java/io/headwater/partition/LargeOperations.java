@@ -7,14 +7,17 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.Slots;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes write operations with large inputs on the read pool, so that the partition serves other
- * slots meanwhile. Later operations of the same slot wait, which keeps their order and the inputs
- * unchanged. A node holds one such result at a time.
+ * Executes write operations with large inputs or slow scripts on the read pool, so that the
+ * partition serves other slots meanwhile. Later operations of the same slot wait, which keeps their
+ * order and the inputs unchanged. A node holds one such result at a time.
  */
 final class LargeOperations {
   static final int MIN_INPUT_BYTES = 1 << 20;
@@ -30,6 +33,7 @@ final class LargeOperations {
   private final List<Operation> deferred = new ArrayList<>();
 
   private final BitSet blockedSlots = new BitSet();
+  private final Set<Operation> slowOperations = Collections.newSetFromMap(new WeakHashMap<>());
   private boolean executing;
   private boolean aborted;
   private @Nullable Result result;
@@ -50,12 +54,27 @@ final class LargeOperations {
     if (result != null || !(isBlocked(operation) || isLarge(operation))) {
       return false;
     }
+    deferOperation(operation);
+    return true;
+  }
+
+  /** Takes {@code operation}, whose scripts have outlasted their time slice. */
+  void deferSlowOperation(Operation operation) {
+    slowOperations.add(operation);
+    deferOperation(operation);
+  }
+
+  /** Returns whether the next operation was resumed, and so cannot be deferred again. */
+  boolean hasResult() {
+    return result != null;
+  }
+
+  private void deferOperation(Operation operation) {
     if (deferred.isEmpty()) {
       permit.acquirePermit(leader, this::startExecution);
     }
     deferred.add(operation);
     operation.getKeys().forEach(key -> blockedSlots.set(Slots.computeSlot(key.getBytes())));
-    return true;
   }
 
   /** Returns the changes of {@code operation}, or null if the caller must execute it. */
@@ -91,6 +110,9 @@ final class LargeOperations {
   }
 
   private boolean isLarge(Operation operation) {
+    if (operation.containsScript() && slowOperations.contains(operation)) {
+      return true;
+    }
     if (!operation.readsRecords()) {
       return false;
     }
@@ -120,7 +142,10 @@ final class LargeOperations {
     var reads = new OptimisticReads(leader);
     var keyspace =
         new WriteKeyspace(
-            leader, reads, leader.getReplica().getContext().clock().getWallTimeMillis());
+            leader,
+            reads,
+            leader.getReplica().getContext().clock().getWallTimeMillis(),
+            /* timeSliced= */ false);
     try {
       operation.execute(keyspace);
       if (keyspace.checkLimits() == null) {

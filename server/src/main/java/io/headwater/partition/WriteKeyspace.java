@@ -25,15 +25,17 @@ final class WriteKeyspace implements Keyspace {
   private final Leader leader;
   private final KeyStates states;
   private final long timeMillis;
+  private final boolean timeSliced;
   private final Map<Key, byte @Nullable []> stagedRecords = new LinkedHashMap<>();
   private final List<Key> missedRemovals = new ArrayList<>();
   private @Nullable Map<Key, byte @Nullable []> deltas;
   private int expiringRecordCount;
 
-  WriteKeyspace(Leader leader, KeyStates states, long timeMillis) {
+  WriteKeyspace(Leader leader, KeyStates states, long timeMillis, boolean timeSliced) {
     this.leader = leader;
     this.states = states;
     this.timeMillis = timeMillis;
+    this.timeSliced = timeSliced;
   }
 
   @Override
@@ -117,6 +119,11 @@ final class WriteKeyspace implements Keyspace {
   @Override
   public long getTimeMillis() {
     return timeMillis;
+  }
+
+  @Override
+  public boolean isTimeSliced() {
+    return timeSliced;
   }
 
   int getExpiringRecordCount() {

@@ -2,6 +2,7 @@ package io.headwater.partition;
 
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Operation;
+import io.headwater.keyspace.TimeSliceException;
 import io.headwater.runtime.Clock;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.KeyReads;
@@ -152,9 +153,16 @@ final class WritePipeline {
       }
       WriteKeyspace executed = largeOperations.findResult(operation);
       WriteKeyspace keyspace =
-          executed != null ? executed : new WriteKeyspace(leader, leader, timeMillis);
-      Failure failure =
-          executed != null ? executed.checkLimits() : executeOperation(operation, keyspace);
+          executed != null
+              ? executed
+              : new WriteKeyspace(leader, leader, timeMillis, !largeOperations.hasResult());
+      Failure failure;
+      try {
+        failure = executed != null ? executed.checkLimits() : executeOperation(operation, keyspace);
+      } catch (TimeSliceException _) {
+        largeOperations.deferSlowOperation(waitingOperations.remove());
+        break;
+      }
       if (failure != null) {
         waitingOperations.remove().onFailure(failure);
       } else if (memory.tryReserve(keyspace.getChangeCount(), keyspace.countBytes())) {
@@ -190,7 +198,7 @@ final class WritePipeline {
   private static @Nullable Failure executeOperation(Operation operation, WriteKeyspace keyspace) {
     try {
       operation.execute(keyspace);
-    } catch (DamagedDataException exception) {
+    } catch (DamagedDataException | TimeSliceException exception) {
       throw exception;
     } catch (RuntimeException exception) {
       // Stopping the node would let one command stop each leader in turn.

@@ -48,7 +48,7 @@ final class ScriptCommands {
 
     @Override
     public void runTask(Keyspace keyspace, ReplyWriter reply) {
-      engine.compileScript(script);
+      engine.compileScript(script, keyspace.isTimeSliced());
       reply.writeBulk(script.getDigest());
     }
   }

@@ -64,7 +64,10 @@ final class ScriptTask implements Task {
   public void runTask(Keyspace keyspace, ReplyWriter reply) {
     var carrier = new ReplyWriter(reply.isResp3());
     server.scriptEngine.runScript(
-        call, (arguments, result) -> runCommand(keyspace, arguments, carrier, result), reply);
+        call,
+        (arguments, result) -> runCommand(keyspace, arguments, carrier, result),
+        reply,
+        keyspace.isTimeSliced());
     carrier.getPublications().forEach(reply::addPublication);
   }
 

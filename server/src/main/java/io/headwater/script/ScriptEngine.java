@@ -2,6 +2,7 @@ package io.headwater.script;
 
 import io.headwater.command.CommandException;
 import io.headwater.command.ReplyWriter;
+import io.headwater.keyspace.TimeSliceException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Set;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs scripts on the calling threads, in a pool of sandboxes. It uses no resources before the
- * first script. Thread-safe.
+ * first script. For {@code timeSliced}, see {@link io.headwater.keyspace.Keyspace#isTimeSliced}.
+ * Thread-safe.
  */
 public final class ScriptEngine implements AutoCloseable {
   private static final int MAX_IDLE_SANDBOXES = 2 * Runtime.getRuntime().availableProcessors();
@@ -24,9 +26,12 @@ public final class ScriptEngine implements AutoCloseable {
   private @Nullable ScheduledExecutorService timer;
   private boolean closed;
 
+  /** Creating the first sandbox takes hundreds of milliseconds. */
+  private volatile boolean libraryLinked;
+
   /** Throws {@link CommandException} unless {@code script} compiles. */
-  public void compileScript(Script script) {
-    runInSandbox(sandbox -> sandbox.compileScript(script));
+  public void compileScript(Script script, boolean timeSliced) {
+    runInSandbox(timeSliced, sandbox -> sandbox.compileScript(script));
   }
 
   /**
@@ -34,8 +39,9 @@ public final class ScriptEngine implements AutoCloseable {
    *
    * @throws CommandException if the script raises an error or exceeds a limit
    */
-  public void runScript(ScriptCall call, CommandRunner commandRunner, ReplyWriter reply) {
-    runInSandbox(sandbox -> sandbox.runScript(call, commandRunner, reply));
+  public void runScript(
+      ScriptCall call, CommandRunner commandRunner, ReplyWriter reply, boolean timeSliced) {
+    runInSandbox(timeSliced, sandbox -> sandbox.runScript(call, commandRunner, reply));
   }
 
   /** Frees the idle sandboxes now, and the others when their scripts end. */
@@ -47,10 +53,13 @@ public final class ScriptEngine implements AutoCloseable {
     }
   }
 
-  private void runInSandbox(Consumer<Sandbox> action) {
+  private void runInSandbox(boolean timeSliced, Consumer<Sandbox> action) {
     Sandbox idleSandbox = pollIdleSandbox();
+    if (idleSandbox == null && timeSliced && !libraryLinked) {
+      throw new TimeSliceException();
+    }
     Sandbox sandbox = idleSandbox != null ? idleSandbox : registerSandbox(new Sandbox());
-    sandbox.watchdog.startTimer();
+    sandbox.watchdog.startTimer(timeSliced);
     try {
       sandbox.interpreter.runAttached(() -> action.accept(sandbox));
     } finally {
@@ -74,6 +83,7 @@ public final class ScriptEngine implements AutoCloseable {
 
   private synchronized Sandbox registerSandbox(Sandbox sandbox) {
     sandboxes.add(sandbox);
+    libraryLinked = true;
     if (timer == null) {
       timer =
           Executors.newSingleThreadScheduledExecutor(

@@ -1,6 +1,8 @@
 package io.headwater.script;
 
 import io.headwater.command.CommandException;
+import io.headwater.keyspace.Operation;
+import io.headwater.keyspace.TimeSliceException;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -10,13 +12,14 @@ import org.jspecify.annotations.Nullable;
  * neither a busy machine nor a paused process aborts a short script. Thread-safe.
  */
 final class Watchdog {
-  static final int CHECK_INTERVAL_MILLIS = 50;
+  static final int CHECK_INTERVAL_MILLIS = (int) Operation.SCRIPT_TIME_SLICE.toMillis();
 
   private static final int MAX_CPU_MILLIS = 1000;
   private static final int MAX_ELAPSED_MILLIS = 5000;
 
   private final Interpreter interpreter;
   private @Nullable Thread scriptThread;
+  private boolean timeSliced;
   private int elapsedMillis;
   private long initialCpuMillis;
 
@@ -24,7 +27,8 @@ final class Watchdog {
     this.interpreter = interpreter;
   }
 
-  synchronized void startTimer() {
+  synchronized void startTimer(boolean timeSliced) {
+    this.timeSliced = timeSliced;
     scriptThread = Thread.currentThread();
     elapsedMillis = 0;
   }
@@ -44,7 +48,10 @@ final class Watchdog {
     if (elapsedMillis == 0) {
       initialCpuMillis = cpuMillis;
     }
-    if (cpuMillis - initialCpuMillis >= MAX_CPU_MILLIS || elapsedMillis >= MAX_ELAPSED_MILLIS) {
+    if (timeSliced && elapsedMillis > 0) {
+      interpreter.abortScript(new TimeSliceException());
+    } else if (cpuMillis - initialCpuMillis >= MAX_CPU_MILLIS
+        || elapsedMillis >= MAX_ELAPSED_MILLIS) {
       interpreter.abortScript(
           new CommandException(
               "ERR script exceeds the time limit of %d ms of CPU time or %d ms in total"

@@ -164,7 +164,7 @@ class ScriptTest {
       // The frames of compiled methods are the largest.
       for (int runCount = 0; runCount < 200; runCount++) {
         ReplyWriter reply = new ReplyWriter(false);
-        executor.submit(() -> engine.runScript(call, (_, _) -> {}, reply)).get();
+        executor.submit(() -> engine.runScript(call, (_, _) -> {}, reply, false)).get();
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         reply.copyTo(output::write);
         assertThat(output).hasToString(":1\r\n");

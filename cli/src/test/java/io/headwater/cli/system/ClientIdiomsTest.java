@@ -11,6 +11,7 @@ import io.lettuce.core.cluster.RedisClusterClient;
 import io.lettuce.core.pubsub.RedisPubSubAdapter;
 import java.io.IOException;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.DynamicContainer;
@@ -39,7 +40,8 @@ class ClientIdiomsTest {
     return List.of(
         createSiteTests("source", sourceAddress),
         createSiteTests("sink", sinkAddress),
-        createTest("replication of scripts", this::checkScriptReplication));
+        createTest("replication of scripts", this::checkScriptReplication),
+        createTest("slow script", this::checkSlowScript));
   }
 
   private DynamicNode createSiteTests(String siteRole, String address) {
@@ -125,6 +127,31 @@ class ClientIdiomsTest {
       } while (!transfers.isDone() || !source.get("{trade}2").equals(sink.get("{trade}2")));
       transfers.join();
       assertThat(Long.parseLong(sink.get("{trade}2"))).isGreaterThanOrEqualTo(200);
+    }
+  }
+
+  /** A write to another slot of the same partition runs between the script's start and end. */
+  private void checkSlowScript() {
+    String script =
+        """
+    local function get_micros() local time = redis.call('time') return time[1] * 1e6 + time[2] end
+    local run_count, start_micros = redis.call('incr', KEYS[1]), get_micros()
+    while get_micros() < start_micros + ARGV[1] do end
+    return {run_count, start_micros, get_micros()}
+    """;
+    try (var client = connectJedis(sourceAddress)) {
+      boolean overlapped = false;
+      for (long runCount = 1; !overlapped; runCount++) {
+        var slowCall =
+            CompletableFuture.supplyAsync(() -> (List<?>) client.eval(script, 1, "a", "300000"));
+        TreeSet<Long> writeMicros = new TreeSet<>();
+        while (!slowCall.isDone()) {
+          writeMicros.add((Long) ((List<?>) client.eval(script, 1, "x", "0")).get(1));
+        }
+        List<?> result = slowCall.join();
+        assertThat(result.getFirst()).isEqualTo(runCount);
+        overlapped = !writeMicros.subSet((Long) result.get(1) + 1, (Long) result.get(2)).isEmpty();
+      }
     }
   }
 
