@@ -9,6 +9,8 @@ The idioms are now tests. They first ran against a Valkey 9.1 cluster, whose `IN
 | Spring | `KEYS` to clear a cache; `DUMP` and `RESTORE` to rename a session; `PSUBSCRIBE` for a lock. It tries `DELEX`, and falls back to a script after `ERR unknown command`. |
 | Redisson | `EVALSHA_RO`, `struct`, `PUBSUB SHARDNUMSUB`, `SSUBSCRIBE`, and `SPUBLISH` inside scripts; `WAIT` and `WAITAOF` as probes. |
 
+One need did not show there: without `os` in `INFO`, Redisson assumes Windows, and misreads the lengths in its own events.
+
 ## Repeated writes
 
 A proxy in front of a one-node Valkey cluster forwarded one increment, and then closed the connection or delayed the reply by 12 s.

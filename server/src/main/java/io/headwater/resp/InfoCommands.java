@@ -70,6 +70,8 @@ final class InfoCommands {
             "redis_version:" + COMPATIBLE_VERSION,
             "server_name:headwater",
             "redis_mode:cluster",
+            // Without it, Redisson assumes the integer sizes of Windows for struct.pack.
+            "os:" + System.getProperty("os.name"),
             "process_id:" + ProcessHandle.current().pid(),
             "tcp_port:" + topology.localNode().clientPort(),
             "uptime_in_seconds:"

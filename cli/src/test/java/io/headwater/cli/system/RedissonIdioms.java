@@ -81,9 +81,10 @@ record RedissonIdioms(RedissonClient client, RedissonClient otherClient) impleme
     assertThat(IntStream.range(0, 5).filter(_ -> limiter.tryAcquire())).containsExactly(0, 1, 2);
     assertThat(limiter.availablePermits()).isZero();
 
-    limiter.setRate(RateType.OVERALL, 1, Duration.ofMillis(50));
+    RRateLimiter refillingLimiter = client.getRateLimiter("redisson:refilling-limiter");
+    refillingLimiter.trySetRate(RateType.OVERALL, 1, Duration.ofMillis(50));
     for (int count = 0; count < 3; count++) {
-      assertThat(limiter.tryAcquire(TestDeployment.TIMEOUT)).isTrue();
+      assertThat(refillingLimiter.tryAcquire(TestDeployment.TIMEOUT)).isTrue();
     }
   }
 

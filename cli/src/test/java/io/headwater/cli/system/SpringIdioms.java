@@ -31,6 +31,7 @@ final class SpringIdioms {
             "--spring.main.banner-mode=off",
             "--server.address=127.0.0.1",
             "--server.port=0",
+            "--server.tomcat.basedir=target/tomcat",
             "--spring.cache.type=redis",
             "--spring.data.redis.cluster.nodes=" + address)) {
       Cache cache = context.getBean(CacheManager.class).getCache("players");
