@@ -39,6 +39,10 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
     private static final Decision UNDECIDABLE =
         new Decision(Outcome.UNDECIDABLE, Version.ZERO, false);
 
+    boolean mayChangeRecord() {
+      return outcome == Outcome.ADOPTED || outcome == Outcome.UNDECIDABLE;
+    }
+
     boolean isAdopted() {
       return outcome == Outcome.ADOPTED || outcome == Outcome.ADOPTED_TOMBSTONE;
     }

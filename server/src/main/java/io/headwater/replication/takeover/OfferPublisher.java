@@ -28,6 +28,8 @@ final class OfferPublisher {
     private int pageCount;
     private boolean visible;
     private boolean concurrent;
+    private boolean adoptsTombstone;
+    private boolean hasNewerLostWrite;
     private @Nullable Key undecidableKey;
 
     Assessment(@Nullable Key startCursor) {
@@ -107,6 +109,10 @@ final class OfferPublisher {
         page,
         (change, decision) -> {
           slot.visible |= isVisible(change, decision);
+          slot.adoptsTombstone |= !change.lost() && decision.outcome() == Outcome.ADOPTED_TOMBSTONE;
+          slot.hasNewerLostWrite |= change.lost() && decision.mayChangeRecord();
+          // A lost write may have replaced the rest of that tombstone's transaction.
+          slot.visible |= slot.adoptsTombstone && slot.hasNewerLostWrite;
           slot.concurrent |= decision.concurrent();
           if (decision.outcome() == Outcome.UNDECIDABLE) {
             slot.undecidableKey = change.key();
@@ -136,8 +142,7 @@ final class OfferPublisher {
 
   /** Returns whether {@code change} may require a change that readers of the source notice. */
   private static boolean isVisible(OfferedChange change, Decision decision) {
-    return !change.lost()
-        && (decision.outcome() == Outcome.ADOPTED || decision.outcome() == Outcome.UNDECIDABLE);
+    return !change.lost() && decision.mayChangeRecord();
   }
 
   private boolean isConflict(Assessment slot) {

@@ -202,6 +202,28 @@ final class ConsecutiveTakeoverTest {
   }
 
   @Test
+  void adoptsNoTombstoneWithoutTheLostWriteThatHoldsTheRestOfItsTransaction() {
+    sites = ScriptedSites.startSites(1);
+    waitUntilStored(sites.siteB, sites.getAccount(0), transferBalance());
+    sites.isolateSite(sites.siteB);
+    mergeAccounts(sites.siteA, 2, 0);
+    promoteIsolatedSite(sites.siteB, 1);
+    mergeAccounts(sites.siteB, 3, 0);
+    rejoinSite(sites.siteA, sites.siteB);
+    promoteIsolatedSite(sites.siteA, 2);
+    int update = sites.writeKey(sites.siteA, sites.getAccount(3));
+
+    promoteIsolatedSite(sites.siteC, 3);
+    rejoinSite(sites.siteA, sites.siteC);
+
+    // The adopted tombstone replaces the only evidence that both merges spent account 0.
+    assertThat(sites.deployment.operator.listWrites(sites.siteC, UnresolvedWrite.Kind.CONFLICT))
+        .isNotEmpty();
+    assertThat(sites.readKey(sites.siteC, sites.getAccount(3))).isEqualTo(update);
+    sites.checkConvergence();
+  }
+
+  @Test
   void keepsALostWriteThatIsBasedOnAnUnadoptedTransaction() {
     sites = ScriptedSites.startSites(1);
     sites.isolateSite(sites.siteC);
