@@ -98,6 +98,7 @@ final class LossWithinReportedWindow {
     if (write == null
         || !write.site.equals(log.site)
         || write.isReplicated()
+        || (write.record == null && isRepeatedByReplicatedDelete(write))
         || write.equals(next.write)) {
       return;
     }
@@ -108,6 +109,14 @@ final class LossWithinReportedWindow {
             && !history.partitions.get(log.partition).tombstoneBoundExceeded)) {
       overwrittenWrites.add(write);
     }
+  }
+
+  /**
+   * A delete of a missing key replaces the tombstone of {@code delete}, and is replicated instead.
+   */
+  private static boolean isRepeatedByReplicatedDelete(SourceWrite delete) {
+    return delete.key.listDeletesAfter(delete).stream()
+        .anyMatch(later -> later.site.equals(delete.site) && later.isReplicated());
   }
 
   /** The exported writes of {@code site} were on the disks that it has lost. */
