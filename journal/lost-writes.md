@@ -25,7 +25,7 @@ Three cases were missing from the first plan:
 
 - **An equal value is a conflict.** If both epochs spend the same balance, the payer has 0 in both. Only a wholly equal group counts as applied.
 - **A lost delete of a key that the source lacks** is never overwritten, so it was never exported. A sink that returned later
-  brought the key back beside its renamed copy. Such tombstones are now exported after the rejoin, and applied as tombstones.
+  brought the key back beside its renamed copy. Such tombstones are now [replaced and exported too](consecutive-takeovers.md), and applied as tombstones.
 - **A lost reply** made an applied group look like a conflict, and `--overwrite` repeated it. The source now keeps a row per applied group.
 
 A group above the limit of one write is refused. Splitting it would not be atomic, and an operator's command should not make a partition unavailable.
