@@ -208,7 +208,7 @@ public final class CommandBenchmark {
       for (String command : template.split(";", -1)) {
         List<byte[]> arguments = new ArrayList<>();
         for (String argument : command.split(" ", -1)) {
-          String[] parts = argument.split("\\*", -1);
+          String[] parts = argument.split("\\*(?=\\d)", -1);
           for (int count = parts.length > 1 ? Integer.parseInt(parts[1]) : 1; count > 0; count--) {
             arguments.addAll(expandArgument(parts[0]));
           }
