@@ -88,6 +88,9 @@ former source's writes, which splits transactions if the link fails meanwhile. A
 ahead makes the command fail: draining it would stop writes for as long as the backlog takes, and promoting would
 lose writes that still exist. The cost is 0.5 to about 2 s more for a failover.
 
+Both sites keep their state per request, and concurrent requests share one drain. With one entry per site, two `promote` commands
+replaced each other's failure before it was delivered, and each replacement stopped the source's writes for another 5 s.
+
 Replies alone do not show reachability, since they stop while partition 0 elects a leader. Any partition's
 stream counts too.
 

@@ -7,8 +7,8 @@ import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.rpc.Procedure;
 import io.headwater.cluster.rpc.SiteMessageType;
 import io.headwater.record.Epochs;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -40,13 +40,16 @@ public final class DrainMessages {
   public static final Procedure<Request, Exchange> SEND_REQUEST =
       new Procedure<>("send_drain_request", Request.class, Exchange.class);
 
-  private record Attempt(long requestId, CompletableFuture<Reply> reply) {}
+  /** More concurrent promotions than this can lose replies and repeat a drain. */
+  private static final int MAX_REQUEST_COUNT = 64;
+
+  /** One switchover, which all requests of {@code site} for {@code epoch} share while it runs. */
+  private record Attempt(String site, long epoch, CompletableFuture<Reply> reply) {}
 
   private final LocalNode node;
   private final SwitchoverCoordinator switchover;
-  private final Map<String, Attempt> attemptsBySite = new HashMap<>();
-  private long answeredRequestId;
-  private @Nullable Reply receivedReply;
+  private final SequencedMap<Long, Attempt> attemptsByRequestId = new LinkedHashMap<>();
+  private final SequencedMap<Long, Reply> repliesByRequestId = new LinkedHashMap<>();
 
   public DrainMessages(LocalNode node, SwitchoverCoordinator switchover) {
     this.node = node;
@@ -63,26 +66,16 @@ public final class DrainMessages {
                     .writeLong(request.requestId())
                     .writeLong(request.epoch())
                     .toByteArray());
-    if (answeredRequestId != request.requestId()) {
-      return new Exchange(sent, null);
-    }
-    var exchange = new Exchange(sent, receivedReply);
-    receivedReply = null;
-    return exchange;
+    return new Exchange(sent, repliesByRequestId.remove(request.requestId()));
   }
 
   public void handleRequest(String remoteSite, ByteReader reader) {
     long requestId = reader.readLong();
     long epoch = reader.readLong();
-    Attempt attempt = attemptsBySite.get(remoteSite);
-    if (attempt == null || (attempt.requestId() != requestId && attempt.reply().isDone())) {
-      attempt =
-          new Attempt(
-              requestId,
-              switchover
-                  .handOverEpoch(epoch, remoteSite)
-                  .exceptionally(DrainMessages::describeFailure));
-      attemptsBySite.put(remoteSite, attempt);
+    Attempt attempt = attemptsByRequestId.get(requestId);
+    if (attempt == null) {
+      attempt = joinOrStartAttempt(remoteSite, epoch);
+      putBounded(attemptsByRequestId, requestId, attempt);
     }
     Reply reply = attempt.reply().getNow(Reply.IN_PROGRESS);
     node.sendSiteMessage(remoteSite, () -> encodeReply(requestId, reply));
@@ -90,12 +83,35 @@ public final class DrainMessages {
 
   public void handleReply(ByteReader reader) {
     long requestId = reader.readLong();
-    receivedReply =
+    var reply =
         new Reply(
             reader.readNullable(input -> input.readEnum(DrainResult.values())),
             reader.readLong(),
             reader.readNullable(ByteReader::readString));
-    answeredRequestId = requestId;
+    putBounded(repliesByRequestId, requestId, reply);
+  }
+
+  private Attempt joinOrStartAttempt(String site, long epoch) {
+    return attemptsByRequestId.values().stream()
+        .filter(
+            attempt ->
+                attempt.site.equals(site) && attempt.epoch == epoch && !attempt.reply.isDone())
+        .findFirst()
+        .orElseGet(
+            () ->
+                new Attempt(
+                    site,
+                    epoch,
+                    switchover
+                        .handOverEpoch(epoch, site)
+                        .exceptionally(DrainMessages::describeFailure)));
+  }
+
+  private static <T> void putBounded(SequencedMap<Long, T> entries, long requestId, T value) {
+    entries.put(requestId, value);
+    if (entries.size() > MAX_REQUEST_COUNT) {
+      entries.pollFirstEntry();
+    }
   }
 
   private static Reply describeFailure(Throwable failure) {

@@ -9,6 +9,7 @@ import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,6 +135,21 @@ final class SourceDrainTest {
 
     assertThat(awaitCommand(promotion, 8).resultNow().drain()).isEqualTo(DrainResult.DRAINED);
     sites.checkConvergence();
+  }
+
+  @Test
+  void concurrentPromotionsShareOneDrainAndItsFailure() {
+    dropAcknowledgements();
+    var first = operator.promoteSite(sites.siteB, 0);
+    var second = operator.promoteSite(sites.siteB, 0);
+    sites.runForSeconds(0.5);
+    var third = operator.promoteSite(sites.siteB, 0);
+    sites.runForSeconds(6);
+
+    assertThat(sites.getStatus(sites.siteA).draining()).isFalse();
+    for (var promotion : List.of(first, second, third)) {
+      assertThat(awaitCommand(promotion, 1).exceptionNow()).hasMessageContaining("cancelled");
+    }
   }
 
   @Test
