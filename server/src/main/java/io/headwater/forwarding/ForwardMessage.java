@@ -24,6 +24,7 @@ sealed interface ForwardMessage {
   byte EXECUTED = -2;
   byte BASE_CHANGED = -3;
   byte FAILED = -4;
+  byte OUTCOME_QUERY = -5;
 
   /** Sizes are rounded up to this unit, so that they rarely differ between packets. */
   int SIZE_UNIT_BYTES = 4 << 10;
@@ -130,6 +131,15 @@ sealed interface ForwardMessage {
     }
   }
 
+  /** Asks for the reply to a request, which never runs if it has not arrived before. */
+  record OutcomeQuery() implements ForwardMessage {
+    @Override
+    public List<Statement> writeTo(ByteWriter control) {
+      control.writeByte(OUTCOME_QUERY);
+      return List.of();
+    }
+  }
+
   /** The request has no result. */
   record Failed(Failure failure) implements ForwardMessage {
     @Override
@@ -157,6 +167,7 @@ sealed interface ForwardMessage {
       case REQUEST -> Request.readFrom(control, packet.statements());
       case EXECUTED -> Executed.readFrom(control, packet.statements());
       case BASE_CHANGED -> new BaseChanged();
+      case OUTCOME_QUERY -> new OutcomeQuery();
       case FAILED -> new Failed(control.readEnum(Failure.values()));
       default -> throw new MalformedDataException("forwarding packet has unknown type=" + type);
     };

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param partitions returns the node's replica of a partition, or null
  * @param links returns the link to a remote site of {@code directive}
  * @param requestBudget at the source, bounds the requests of all sinks and their replies
+ * @param replyBudget at the source, bounds the replies that are kept after they were sent
  * @param timeout {@code clients.forward_timeout}
  */
 public record ForwardingContext(
@@ -28,6 +29,7 @@ public record ForwardingContext(
     Supplier<SiteDirective> directive,
     Function<String, SiteLink> links,
     HeapBudget requestBudget,
+    HeapBudget replyBudget,
     Clock clock,
     Duration timeout) {
   /** Returns the link to {@code site}, or null if the deployment has no such site. */

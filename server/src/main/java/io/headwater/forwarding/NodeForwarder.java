@@ -141,6 +141,11 @@ public final class NodeForwarder implements CrossSiteService {
       ForwardMessage message = ForwardMessage.decodeMessage(packet);
       if (message instanceof ForwardMessage.Request request) {
         receiveRequest(site, packet, request);
+      } else if (message instanceof ForwardMessage.OutcomeQuery) {
+        runOnLeader(
+            packet.partition(),
+            forwarder -> forwarder.receiver.receiveQuery(site, packet),
+            () -> {});
       } else {
         runOnLeader(
             packet.partition(),

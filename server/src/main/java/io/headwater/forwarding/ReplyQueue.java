@@ -21,7 +21,7 @@ final class ReplyQueue {
   /** A smaller reply does not wait for link capacity, so that refusals pass a backlog. */
   private static final int MIN_PACED_BYTES = 1 << 10;
 
-  private record Reply(String site, Packet packet, Runnable releaseMemory) {}
+  private record Reply(String site, Packet packet, Runnable onSent) {}
 
   private final ForwardingContext context;
   private final LeaderView view;
@@ -36,9 +36,9 @@ final class ReplyQueue {
     this.nextFlushNanos = context.clock().getNanoTime();
   }
 
-  /** Runs {@code releaseMemory} once the link has {@code packet}. */
-  void addReply(String site, Packet packet, Runnable releaseMemory) {
-    replies.add(new Reply(site, packet, releaseMemory));
+  /** Runs {@code onSent} once the link has {@code packet}. */
+  void addReply(String site, Packet packet, Runnable onSent) {
+    replies.add(new Reply(site, packet, onSent));
     scheduleFlush(site);
   }
 
@@ -76,7 +76,7 @@ final class ReplyQueue {
       }
       link.send(reply.packet, SiteLink.Traffic.STREAM);
     }
-    reply.releaseMemory.run();
+    reply.onSent.run();
     return true;
   }
 }

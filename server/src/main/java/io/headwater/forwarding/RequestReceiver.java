@@ -11,6 +11,7 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.replication.LeaderView;
+import io.headwater.runtime.HeapBudget;
 import io.headwater.storage.DamagedDataException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -24,13 +25,13 @@ import org.jspecify.annotations.Nullable;
 
 /** At the source's leader, admits the requests of sinks and runs them as write operations. */
 final class RequestReceiver {
-  private record RequestId(long sessionId, long number) {}
 
   private final ForwardingContext context;
   private final LeaderView view;
   private final Replica replica;
   private final ReplyQueue replies;
-  private final Map<String, RequestId> lastRequestIdsBySite = new HashMap<>();
+  private final HeapBudget.Account logMemory;
+  private final Map<LeaderView.Session, RequestLog> logs = new HashMap<>();
   private final Deque<ForwardedOperation> committedOperations = new ArrayDeque<>();
   private boolean closed;
 
@@ -39,6 +40,7 @@ final class RequestReceiver {
     this.view = view;
     this.replica = view.getLeader().getReplica();
     this.replies = replies;
+    this.logMemory = context.replyBudget().openAccount();
   }
 
   /** Runs {@code releaseMemory} once it holds neither {@code request} nor its reply. */
@@ -48,20 +50,25 @@ final class RequestReceiver {
       ForwardMessage.Request request,
       Function<Arguments, Task> taskFactory,
       Runnable releaseMemory) {
-    RequestId last = lastRequestIdsBySite.get(site);
-    if (last != null && last.sessionId == packet.sessionId() && last.number >= packet.offset()) {
-      // A request that a later one has overtaken cannot be told from one that has run.
+    RequestLog log = findLog(site, packet);
+    if (log == null
+        || !view.isStreamingTo(site, packet.sessionId())
+        || !log.tryAddRequest(packet.offset())) {
       releaseMemory.run();
+      sendLoggedReply(site, packet, Failure.SOURCE_UNAVAILABLE);
       return;
     }
     Consumer<ForwardMessage> replySender =
-        reply -> replies.addReply(site, reply.createReplyPacket(packet), releaseMemory);
-    if (!view.isStreamingTo(site, packet.sessionId())) {
-      replySender.accept(new ForwardMessage.Failed(Failure.SOURCE_UNAVAILABLE));
-      return;
-    }
-    lastRequestIdsBySite.put(site, new RequestId(packet.sessionId(), packet.offset()));
-
+        message -> {
+          Packet reply = message.createReplyPacket(packet);
+          replies.addReply(
+              site,
+              reply,
+              () -> {
+                releaseMemory.run();
+                log.recordReply(reply);
+              });
+        };
     Key firstKey = request.keys().getFirst();
     boolean hasGap = view.hasGap(site, firstKey);
     // A refusal is better than the unknown outcome of a write that the sink does not show in time.
@@ -81,6 +88,21 @@ final class RequestReceiver {
     }
   }
 
+  /** Answers a {@link ForwardMessage.OutcomeQuery}. */
+  void receiveQuery(String site, Packet packet) {
+    sendLoggedReply(site, packet, Failure.UNANSWERED);
+  }
+
+  void evictExpiredRequests() {
+    logs.entrySet()
+        .removeIf(
+            entry -> {
+              LeaderView.Session session = entry.getKey();
+              boolean current = view.isStreamingTo(session.remoteSite(), session.sessionId());
+              return entry.getValue().evictExpiredEntries(current);
+            });
+  }
+
   /** Replies to the operations whose changes are applied, and so are in the stream's queue. */
   void replyToAppliedOperations() {
     Version applied = replica.getAppliedState().position();
@@ -96,6 +118,7 @@ final class RequestReceiver {
   /** Replies without waiting for changes to be applied, because the leadership has ended. */
   void closeReceiver() {
     closed = true;
+    logMemory.closeAccount();
     committedOperations.forEach(operation -> operation.sendResult(operation.position, null));
   }
 
@@ -106,6 +129,27 @@ final class RequestReceiver {
     } catch (DamagedDataException damage) {
       replica.reportDamage(String.valueOf(damage.getMessage()));
       return true;
+    }
+  }
+
+  /** Returns null unless the session of {@code packet} is current or has had recent requests. */
+  private @Nullable RequestLog findLog(String site, Packet packet) {
+    return logs.computeIfAbsent(
+        new LeaderView.Session(site, packet.sessionId()),
+        _ ->
+            view.isStreamingTo(site, packet.sessionId())
+                ? new RequestLog(context, logMemory)
+                : null);
+  }
+
+  private void sendLoggedReply(String site, Packet packet, Failure failureWithoutLog) {
+    RequestLog log = findLog(site, packet);
+    Packet reply =
+        log == null
+            ? new ForwardMessage.Failed(failureWithoutLog).createReplyPacket(packet)
+            : log.findReply(packet);
+    if (reply != null) {
+      replies.addReply(site, reply, () -> {});
     }
   }
 

@@ -23,6 +23,9 @@ final class RequestSender {
   /** How long a batch may still finish after the connection that carried it was lost. */
   private static final Duration LINK_LOSS_TIMEOUT = Duration.ofSeconds(1);
 
+  /** How often the source is asked about a request that has had no reply for this long. */
+  private static final Duration QUERY_INTERVAL = Duration.ofMillis(400);
+
   private record UnsentRequest(
       ForwardedBatch batch, ForwardMessage.Request request, long startNanos) {}
 
@@ -50,10 +53,12 @@ final class RequestSender {
   private final Map<Long, SentRequest> sentRequestsByNumber = new LinkedHashMap<>();
   private final Deque<UnappliedRequest> unappliedRequests = new ArrayDeque<>();
   private long lastRequestNumber;
+  private long lastQueryNanos;
 
   RequestSender(ForwardingContext context, LeaderView view) {
     this.context = context;
     this.view = view;
+    this.lastQueryNanos = context.clock().getNanoTime();
     this.replica = view.getLeader().getReplica();
   }
 
@@ -114,6 +119,9 @@ final class RequestSender {
       iterator.remove();
       sent.batch.onFailure(Failure.UNANSWERED);
     }
+    if (context.hasElapsed(QUERY_INTERVAL, lastQueryNanos)) {
+      sendQueries();
+    }
   }
 
   boolean isIdle() {
@@ -132,7 +140,7 @@ final class RequestSender {
   private void sendRequests() {
     while (!unsentRequests.isEmpty()) {
       LeaderView.Session session = view.findLiveSession();
-      SiteLink link = session == null ? null : context.findLink(session.sourceSite());
+      SiteLink link = session == null ? null : context.findLink(session.remoteSite());
       if (!replica.isServing()) {
         unsentRequests.remove().batch.onFailure(Failure.LOADING);
       } else if (session == null || link == null) {
@@ -164,6 +172,20 @@ final class RequestSender {
         unsent.request.createPacket(replica.getPartition(), session.sessionId(), lastRequestNumber),
         SiteLink.Traffic.STREAM);
     link.flushPackets();
+  }
+
+  private void sendQueries() {
+    for (Map.Entry<Long, SentRequest> entry : sentRequestsByNumber.entrySet()) {
+      SentRequest sent = entry.getValue();
+      if (!context.hasElapsed(QUERY_INTERVAL, sent.sendNanos)) {
+        return;
+      }
+      lastQueryNanos = context.clock().getNanoTime();
+      sent.link.send(
+          new ForwardMessage.OutcomeQuery()
+              .createPacket(replica.getPartition(), sent.session.sessionId(), entry.getKey()),
+          SiteLink.Traffic.STREAM);
+    }
   }
 
   private boolean tryFinishRequest(UnappliedRequest request) {

@@ -14,7 +14,10 @@ public interface SiteLink {
     REPAIR
   }
 
-  /** Receives packets for partitions that this node is believed to lead. Must not block. */
+  /**
+   * Receives packets for partitions that this node is believed to lead or that have no known
+   * leader, so that it can refuse them. Must not block.
+   */
   interface Receiver {
     void onPacket(String remoteSite, Packet packet);
   }

@@ -142,6 +142,7 @@ public final class NodeCore implements KeyValueService {
                 controlPlane::getDirective,
                 links::getLink,
                 new HeapBudget(poolBytes, shareBytes),
+                new HeapBudget(poolBytes / 2, 0),
                 clock,
                 config.clients().forwardTimeout()),
             controlPlane::sendConfirmationQuery);

@@ -27,8 +27,8 @@ public final class LeaderView {
     void onLeadershipLost();
   }
 
-  /** A replication session, as the sink knows it. */
-  public record Session(String sourceSite, long sessionId) {}
+  /** Identifies a replication session. */
+  public record Session(String remoteSite, long sessionId) {}
 
   private final LeaderContext context;
   private final Supplier<@Nullable SiteRole> role;

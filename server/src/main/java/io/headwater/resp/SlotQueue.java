@@ -286,6 +286,10 @@ final class SlotQueue {
     routed.request.dropReply();
     // A read that merely shared a batch with a refused write must not report the write's error.
     routed.failure = failure != null && isFinalForWrites(failure) ? Failure.UNAVAILABLE : failure;
+    if (routed.failure == Failure.READ_ONLY) {
+      // The partition has become a sink, and the write is forwarded once the topology shows that.
+      routed.failure = Failure.SOURCE_UNAVAILABLE;
+    }
     routed.followerAllowed &= failure == null;
     if (retryTasks == null) {
       retryTasks = new ArrayList<>();

@@ -190,6 +190,40 @@ class ForwardedWritesTest {
   }
 
   @Test
+  void connectionResetLeavesNoOutcomeUnknown() {
+    startSites(12, 1);
+    forwardCommands("b", "SET other 1");
+    CompletableFuture<String> lostRequest = submitBatch("b", new ForwardedCommands("INCR n"));
+    sites.simulator.runFor(LATENCY.dividedBy(2));
+    sites.network.resetConnections("a-1", "b-1");
+    assertThat(sites.awaitResult(lostRequest)).isEqualTo("SOURCE_UNAVAILABLE");
+
+    sites.simulator.runFor(Duration.ofSeconds(3));
+    CompletableFuture<String> lostReply = submitBatch("b", new ForwardedCommands("INCR n"));
+    sites.simulator.runUntil(() -> readStoredValue("a", "n") != null, CoreDeployment.TIMEOUT);
+    sites.simulator.runFor(LATENCY.dividedBy(2));
+    sites.network.resetConnections("a-1", "b-1");
+    assertThat(sites.awaitResult(lostReply)).isEqualTo(":1");
+  }
+
+  @Test
+  void leaderTransferAtTheSourceLeavesNoOutcomeUnknown() {
+    startSites(13, 3);
+    List<CompletableFuture<String>> outcomes = new ArrayList<>();
+    for (int index = 0; index < 500; index++) {
+      outcomes.add(submitBatch("b", new ForwardedCommands("INCR n")));
+      if (index == 100) {
+        var _ = findLeader("a").handOverLeadership();
+      }
+      sites.simulator.runFor(Duration.ofMillis(1));
+    }
+    assertThat(outcomes)
+        .map(sites::awaitResult)
+        .filteredOn(outcome -> !outcome.startsWith(":"))
+        .containsOnly("SOURCE_UNAVAILABLE");
+  }
+
+  @Test
   void leaderTransferAtTheSinkWaitsForItsForwardedWrites() {
     startSites(9, 3);
     CompletableFuture<String> sent = submitBatch("b", new ForwardedCommands("INCR n"));

@@ -69,7 +69,8 @@ final class RequestSender {
 
   /** Returns whether the operation needs its connection for itself. */
   static boolean needsOwnConnection(String key, Action action) {
-    return KeyKind.parseKind(key) == KeyKind.PAIR && action == Action.COMPARE_AND_SET;
+    KeyKind kind = KeyKind.parseKind(key);
+    return (kind == KeyKind.PAIR || Values.isCollection(kind)) && action == Action.COMPARE_AND_SET;
   }
 
   /** Like {@link #sendRequest}, but a script runs the commands. */
@@ -144,13 +145,17 @@ final class RequestSender {
   }
 
   private CompletableFuture<Reply> sendWatchedTransaction() {
+    String[] readCommand =
+        KeyKind.parseKind(key) == KeyKind.PAIR
+            ? new String[] {"GET", key}
+            : createRead().getFirst();
     // Each step is sent from the previous step's callback, so it uses the same connection.
     return client
         .sendToNode(node, "WATCH", key)
         .thenCompose(
             watch ->
                 watch.isSuccess()
-                    ? client.sendToNode(node, "GET", key)
+                    ? client.sendToNode(node, readCommand)
                     : CompletableFuture.completedFuture(watch))
         .thenCompose(
             read -> {

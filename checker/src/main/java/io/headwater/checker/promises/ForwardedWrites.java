@@ -16,6 +16,9 @@ import java.util.stream.Stream;
  * samples may leave several possible.
  */
 final class ForwardedWrites {
+  /** The error of a write that one of several sources ran. */
+  static final String AMBIGUOUS_SOURCE = "ambiguous source";
+
   /** How long the node that answers {@code status} may learn of an epoch after other nodes. */
   private static final long MAX_STATUS_DELAY_MICROS = 2_000_000;
 
@@ -25,9 +28,11 @@ final class ForwardedWrites {
   /** A site began to send writes to the segment of {@code epoch} between these times. */
   private record Transition(Timeline.Epoch epoch, long earliestMicros, long latestMicros) {}
 
+  private final Timeline timeline;
   private final Map<String, List<Transition>> transitionsBySite = new HashMap<>();
 
   ForwardedWrites(History history, Timeline timeline) {
+    this.timeline = timeline;
     for (Event.Forwarding forwarding : history.listEvents(Event.Forwarding.class)) {
       String site = forwarding.site();
       List<Event.StatusSample> samples =
@@ -68,9 +73,9 @@ final class ForwardedWrites {
         epochs.add(transition.epoch);
       }
     }
-    Outcome ambiguousOutcome = operation.mayHaveWritten() ? Outcome.UNKNOWN : Outcome.NOT_APPLIED;
-    Outcome outcome = epochs.size() == 1 ? operation.outcome() : ambiguousOutcome;
-    return epochs.stream().map(epoch -> copyToSource(operation, epoch, outcome));
+    return epochs.stream()
+        .map(first -> timeline.findSuccessorAt(first, operation.endMicros()))
+        .map(epoch -> copyToSource(operation, epoch, epochs.size() > 1));
   }
 
   private static Transition findTransition(
@@ -94,7 +99,8 @@ final class ForwardedWrites {
     return new Transition(epoch, earliestMicros, Timeline.MAX_MICROS);
   }
 
-  private static Operation copyToSource(Operation write, Timeline.Epoch epoch, Outcome outcome) {
+  private static Operation copyToSource(Operation write, Timeline.Epoch epoch, boolean ambiguous) {
+    Outcome ambiguousOutcome = write.mayHaveWritten() ? Outcome.UNKNOWN : Outcome.NOT_APPLIED;
     return new Operation(
         epoch.site(),
         write.node(),
@@ -102,9 +108,9 @@ final class ForwardedWrites {
         write.action(),
         write.argument(),
         write.expected(),
-        outcome,
-        outcome == Outcome.SUCCEEDED ? write.result() : "",
-        write.error(),
+        ambiguous ? ambiguousOutcome : write.outcome(),
+        ambiguous ? "" : write.result(),
+        ambiguous ? AMBIGUOUS_SOURCE : write.error(),
         write.startMicros(),
         Math.max(write.endMicros(), epoch.commandStartMicros()));
   }

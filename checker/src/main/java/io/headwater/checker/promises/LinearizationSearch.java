@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A write with an unknown outcome may take effect at any later time, or never. Three reductions
  * keep that tractable without changing the answer. One whose token a reply contains took effect
- * before that reply. Those that no reply mentions are interchangeable, so only the earliest unused
- * one of a group is tried. A configuration is dropped if an otherwise equal one has used a subset
- * of its unknown writes.
+ * before that reply, unless another source may have run it. Those that no reply mentions are
+ * interchangeable, so only the earliest unused one of a group is tried. A configuration is dropped
+ * if an otherwise equal one has used a subset of its unknown writes.
  */
 final class LinearizationSearch {
   /** An operation that must take effect by {@code deadlineMicros}. */
@@ -44,16 +44,26 @@ final class LinearizationSearch {
   private final Map<List<Object>, List<Integer>> optionalWriteGroups = new LinkedHashMap<>();
   private final Map<Integer, Call> pendingCalls = new TreeMap<>();
 
+  /** The neighbors of the list elements in replies. */
+  private final Map<String, String> successors = new HashMap<>();
+
+  private final Map<String, String> predecessors = new HashMap<>();
+
   /** {@code operations} have succeeded or may have written, and are in the order of completion. */
   LinearizationSearch(List<Operation> operations, long clockToleranceMicros) {
     this.clockToleranceMicros = clockToleranceMicros;
     Map<String, Long> observationMicros = new HashMap<>();
     Set<String> comparedTokens = new HashSet<>();
+    addNeighborsOfAppends(operations);
     for (Operation operation : operations) {
       comparedTokens.add(operation.expected());
       if (operation.hasObservedState()) {
         Operation.splitState(operation.result())
             .forEach(token -> observationMicros.putIfAbsent(token, operation.endMicros()));
+        List<String> tokens = Operation.splitState(operation.result());
+        for (int index = 1; index < tokens.size(); index++) {
+          addNeighbors(tokens.get(index - 1), tokens.get(index));
+        }
       }
     }
     for (Operation operation :
@@ -62,13 +72,16 @@ final class LinearizationSearch {
           operation.action() == Action.RESTORE ? null : observationMicros.get(operation.argument());
       if (operation.hasSucceeded()) {
         calls.add(new Call(operation, operation.endMicros()));
-      } else if (observedMicros != null) {
+      } else if (observedMicros != null
+          && !operation.error().equals(ForwardedWrites.AMBIGUOUS_SOURCE)) {
         long deadlineMicros = Math.max(observedMicros, operation.startMicros());
         calls.add(
             new Call(copyWrite(operation, operation.argument(), deadlineMicros), deadlineMicros));
       } else {
         String token =
-            operation.argument().isEmpty() || comparedTokens.contains(operation.argument())
+            operation.argument().isEmpty()
+                    || observedMicros != null
+                    || comparedTokens.contains(operation.argument())
                 ? operation.argument()
                 : KeyModel.UNOBSERVED;
         optionalWriteGroups
@@ -172,9 +185,7 @@ final class LinearizationSearch {
     pendingCalls.forEach(
         (slot, call) -> {
           KeyModel next =
-              linearizedSlots.get(slot)
-                  ? null
-                  : model.applyOperation(call.operation(), clockToleranceMicros);
+              linearizedSlots.get(slot) ? null : applyOperation(model, call.operation());
           if (next != null) {
             queue.add(
                 new Candidate(
@@ -186,7 +197,7 @@ final class LinearizationSearch {
       KeyModel next =
           index < 0 || optionalWrites.get(index).startMicros() > nowMicros
               ? null
-              : model.applyOperation(optionalWrites.get(index), clockToleranceMicros);
+              : applyOperation(model, optionalWrites.get(index));
       if (next != null) {
         queue.add(
             new Candidate(
@@ -206,6 +217,38 @@ final class LinearizationSearch {
     }
     alternatives.removeIf(alternative -> isSubset(usedWrites, alternative));
     return alternatives.add(usedWrites);
+  }
+
+  /** Lists only grow, so an append that contradicts the order in any reply is rejected at once. */
+  private @Nullable KeyModel applyOperation(KeyModel model, Operation operation) {
+    String lastToken = model.value().substring(model.value().lastIndexOf(',') + 1);
+    String token = operation.argument();
+    boolean contradicted =
+        operation.action() == Action.APPEND
+            && !lastToken.equals(KeyModel.INHERITED)
+            && !(successors.getOrDefault(lastToken, token).equals(token)
+                && predecessors.getOrDefault(token, lastToken).equals(lastToken));
+    return contradicted ? null : model.applyOperation(operation, clockToleranceMicros);
+  }
+
+  /** The reply to an append is the list's new length. */
+  private void addNeighborsOfAppends(List<Operation> operations) {
+    Map<String, String> tokensByLength = new HashMap<>();
+    operations.stream()
+        .filter(append -> append.action() == Action.APPEND && append.result().matches("\\d{1,9}"))
+        .forEach(append -> tokensByLength.put(append.result(), append.argument()));
+    tokensByLength.forEach(
+        (length, token) -> {
+          String next = tokensByLength.get(Integer.toString(Integer.parseInt(length) + 1));
+          if (next != null) {
+            addNeighbors(token, next);
+          }
+        });
+  }
+
+  private void addNeighbors(String token, String nextToken) {
+    successors.put(token, nextToken);
+    predecessors.put(nextToken, token);
   }
 
   private static boolean isSubset(BitSet subset, BitSet superset) {

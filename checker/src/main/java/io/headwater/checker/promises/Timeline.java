@@ -101,6 +101,15 @@ final class Timeline {
     return starts;
   }
 
+  /** Returns the epoch that switchovers from {@code first} had reached at {@code timeMicros}. */
+  Epoch findSuccessorAt(Epoch first, long timeMicros) {
+    return epochs.reversed().stream()
+        .filter(
+            epoch -> epoch.segment() == first.segment() && epoch.commandStartMicros() <= timeMicros)
+        .findFirst()
+        .orElse(first);
+  }
+
   List<Demotion> getDemotions() {
     return demotions;
   }

@@ -73,14 +73,15 @@ final class PacketRouter {
     peers.setReceiver(PeerNetwork.Channel.FORWARD, this::handlePeerMessage);
   }
 
-  /** Delivers or forwards each of {@code packets}; drops it if its partition has no leader. */
+  /** Forwards each of {@code packets} that another node leads, and delivers the rest. */
   void routePackets(String remoteSite, List<Packet> packets) {
     Map<Integer, ByteWriter> batches = new TreeMap<>();
     for (Packet packet : packets) {
-      int leader = findLeader(packet);
-      if (leader == peers.getLocalNodeId()) {
+      validatePartition(packet);
+      int leader = leaders.applyAsInt(packet.partition());
+      if (leader < 0 || leader == peers.getLocalNodeId()) {
         receiver.onPacket(remoteSite, packet);
-      } else if (leader >= 0) {
+      } else {
         ByteWriter batch =
             batches.computeIfAbsent(leader, _ -> startMessage(PACKETS).writeString(remoteSite));
         ForwardCodec.writePacket(packet, batch);
@@ -135,13 +136,12 @@ final class PacketRouter {
     return new ByteWriter().writeByte(FORMAT_VERSION).writeByte(type);
   }
 
-  private int findLeader(Packet packet) {
+  private void validatePartition(Packet packet) {
     if (packet.partition() < 0 || packet.partition() >= partitionCount) {
       throw new MalformedDataException(
           "packet has partition=%d; partition_count is %d"
               .formatted(packet.partition(), partitionCount));
     }
-    return leaders.applyAsInt(packet.partition());
   }
 
   private void forwardBatch(int nodeId, ByteWriter batch) {
@@ -194,9 +194,8 @@ final class PacketRouter {
     try {
       while (reader.getRemaining() > 0) {
         Packet packet = ForwardCodec.readPacket(reader);
-        if (findLeader(packet) == peers.getLocalNodeId()) {
-          receiver.onPacket(remoteSite, packet);
-        }
+        validatePartition(packet);
+        receiver.onPacket(remoteSite, packet);
       }
     } catch (MalformedDataException exception) {
       LOGGER.warn("dropped packets forwarded from {}: {}", remoteSite, exception.getMessage());
