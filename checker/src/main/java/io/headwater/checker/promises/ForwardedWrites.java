@@ -53,7 +53,7 @@ final class ForwardedWrites {
 
   /**
    * Returns {@code operation} as one of the source that ran it. A write that one of several sources
-   * ran becomes a write with an unknown outcome at each.
+   * ran becomes a write with an unknown outcome at each, which keeps its result.
    */
   Stream<Operation> attributeToSources(Operation operation) {
     List<Transition> transitions = transitionsBySite.get(operation.site());
@@ -109,7 +109,7 @@ final class ForwardedWrites {
         write.argument(),
         write.expected(),
         ambiguous ? ambiguousOutcome : write.outcome(),
-        ambiguous ? "" : write.result(),
+        write.result(),
         ambiguous ? AMBIGUOUS_SOURCE : write.error(),
         write.startMicros(),
         Math.max(write.endMicros(), epoch.commandStartMicros()));

@@ -10,9 +10,11 @@ import io.headwater.checker.history.Operation.Action;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +27,14 @@ final class KeyHistory {
   /** A possible version, which no read that ended before {@code visibleMicros} can return. */
   private record Version(long minPosition, long maxPosition, long visibleMicros) {}
 
+  private record Count(int segment, String value) {}
+
   private final KeyKind kind;
   private final Timeline timeline;
   private final List<Operation> operations;
   private final Map<String, List<Version>> versionsByState = new HashMap<>();
   private final List<Version> unknownIncrements = new ArrayList<>();
+  private final Set<Count> acknowledgedCounts = new HashSet<>();
   private final Map<String, Long> firstObservationMicros = new HashMap<>();
 
   /** Maps the position of an acknowledgement to the latest-started write acknowledged by then. */
@@ -94,8 +99,7 @@ final class KeyHistory {
     for (Version version : read.result().isEmpty() ? List.<Version>of() : unknownIncrements) {
       // Within a segment only one increment produces a number.
       int segment = Timeline.getSegment(version.minPosition());
-      if (exactVersions.stream()
-          .noneMatch(exact -> Timeline.getSegment(exact.minPosition()) == segment)) {
+      if (!acknowledgedCounts.contains(new Count(segment, read.result()))) {
         position = Math.min(position, matchVersion(version, read, minPosition));
       }
     }
@@ -127,7 +131,7 @@ final class KeyHistory {
     String state =
         write.action() == Action.INCREMENT ? write.result() : identifyVersion(write.argument());
     long endMicros =
-        write.hasSucceeded() || write.action() == Action.RESTORE
+        write.hasSucceeded() || write.action() == Action.RESTORE || !write.result().isEmpty()
             ? write.endMicros()
             : state.isEmpty() ? MAX_MICROS : firstObservationMicros.getOrDefault(state, MAX_MICROS);
     var version =
@@ -135,7 +139,10 @@ final class KeyHistory {
             createPosition(segment, write.startMicros()),
             createPosition(segment, endMicros),
             write.startMicros());
-    if (write.action() == Action.INCREMENT && !write.hasSucceeded()) {
+    if (write.action() == Action.INCREMENT && write.hasSucceeded()) {
+      acknowledgedCounts.add(new Count(segment, state));
+    }
+    if (write.action() == Action.INCREMENT && state.isEmpty()) {
       unknownIncrements.add(version);
     } else {
       addVersion(state, version);

@@ -235,7 +235,11 @@ final class LinearizationSearch {
   private void addNeighborsOfAppends(List<Operation> operations) {
     Map<String, String> tokensByLength = new HashMap<>();
     operations.stream()
-        .filter(append -> append.action() == Action.APPEND && append.result().matches("\\d{1,9}"))
+        .filter(
+            append ->
+                append.hasSucceeded()
+                    && append.action() == Action.APPEND
+                    && append.result().matches("\\d{1,9}"))
         .forEach(append -> tokensByLength.put(append.result(), append.argument()));
     tokensByLength.forEach(
         (length, token) -> {

@@ -354,4 +354,20 @@ final class CheckersTest {
         .addRead("b", 90, "t2")
         .assertRejected(new SourceLinearizability(), "no linearization");
   }
+
+  @Test
+  void onlyAnAcknowledgedIncrementExcludesAnUnknownOneFromItsCount() {
+    var history =
+        new HistoryBuilder("counter")
+            .addPromotion(10, 5)
+            .addOperation("b", 20, 21, INCREMENT, "", "", "1")
+            .addOperation("b", 30, 31, INCREMENT, "", "", null)
+            .addRead("b", 40, "2")
+            .addOperation("b", 50, 51, Operation.Action.RESTORE, "2", "", null)
+            .assertAccepted(new Durability());
+    history
+        .addOperation("b", 60, 61, INCREMENT, "", "", "3")
+        .addRead("b", 70, "1")
+        .assertRejected(new Durability(), "misses the acknowledged");
+  }
 }
