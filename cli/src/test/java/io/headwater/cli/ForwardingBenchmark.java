@@ -7,6 +7,7 @@ import io.headwater.client.ClusterClient;
 import io.headwater.client.Reply;
 import io.headwater.local.LocalDeployment;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,10 +67,12 @@ public final class ForwardingBenchmark {
     private final byte[] key = encodeText("player:" + random.nextInt(1_000_000_000));
     private final byte[] value;
     private long writeCount;
+    private InetSocketAddress leader;
 
     KeyWriter(ClusterClient client, Case testCase) {
       this.client = client;
       this.testCase = testCase;
+      this.leader = client.selectLeader(key);
       this.value = new byte[testCase.valueBytes];
     }
 
@@ -80,10 +83,9 @@ public final class ForwardingBenchmark {
       List<Long> latencies = new ArrayList<>();
       do {
         byte[][] command = createCommand();
-        var result = new CompletableFuture<Reply>();
+
         long startNanos = System.nanoTime();
-        client.sendToLeader(command, result::complete);
-        Reply reply = result.join();
+        Reply reply = sendCommand(command);
         latencies.add(System.nanoTime() - startNanos);
         writeCount++;
         if (!reply.isSuccess() || (value.length == 0 && reply.getLong() != writeCount)) {
@@ -92,6 +94,18 @@ public final class ForwardingBenchmark {
         }
       } while (System.nanoTime() < deadlineNanos);
       return latencies;
+    }
+
+    /** Follows redirects itself, because the client would take a script for the key. */
+    private Reply sendCommand(byte[][] command) {
+      var result = new CompletableFuture<Reply>();
+      client.sendToNode(leader, command, result::complete);
+      String error = result.join().error();
+      if (!error.startsWith("MOVED")) {
+        return result.join();
+      }
+      leader = ClusterClient.parseAddress(error.substring(error.lastIndexOf(' ') + 1));
+      return sendCommand(command);
     }
 
     private byte[][] createCommand() {
