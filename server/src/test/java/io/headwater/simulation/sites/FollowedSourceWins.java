@@ -44,7 +44,8 @@ final class FollowedSourceWins {
       if (promotion.acceptedRivals == null
           && Epochs.formatEpoch(promotion.firstEpoch).equals(status.epochId())) {
         promotion.acceptedRivals =
-            promotions.stream().filter(rival -> rival.acceptingSites.size() > 1).toList();
+            new ArrayList<>(
+                promotions.stream().filter(rival -> rival.acceptingSites.size() > 1).toList());
       }
     }
   }
@@ -53,6 +54,9 @@ final class FollowedSourceWins {
   void checkEpochChange(PartitionLog log, long epoch, String sourceSite) {
     Promotion previous = getPromotion(log.replication.epoch());
     Promotion next = getPromotion(epoch);
+    if (log.replication.epoch() == Epochs.NONE) {
+      recordFirstEpoch(log.site, next);
+    }
     next.acceptingSites.add(log.site);
     if (sourceSite.equals(log.replication.sourceSite())
         || Epochs.getNumber(previous.firstEpoch) != Epochs.getNumber(next.firstEpoch)) {
@@ -74,6 +78,17 @@ final class FollowedSourceWins {
           "%s left epoch=%s, which had a streaming sink, for epoch=%s, which no sink had accepted"
               .formatted(
                   log, Epochs.formatEpoch(log.replication.epoch()), Epochs.formatEpoch(epoch)));
+    }
+  }
+
+  /** A site that has lost all its disks cannot know which promotion it followed. */
+  private void recordFirstEpoch(Site site, Promotion accepted) {
+    for (Promotion promotion : promotions) {
+      if (site.dataLossNanos >= 0
+          && promotion.acceptedRivals != null
+          && promotion.acceptingSites.contains(site)) {
+        promotion.acceptedRivals.add(accepted);
+      }
     }
   }
 
