@@ -32,6 +32,9 @@ final class Convergence {
   private static final long FAILOVER_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
 
+  /** A removed node can exit before it answers; the query is then repeated. */
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(5);
+
   private final Deployment deployment;
   private final CommitHistory history;
   private final Map<Site, Long> resetTimesNanos = new HashMap<>();
@@ -152,7 +155,8 @@ final class Convergence {
             .operator
             .awaitResult(
                 deployment.operator.submitCommand(
-                    site, operations -> operations.getMembership().listNodes(false)))
+                    site, operations -> operations.getMembership().listNodes(false)),
+                QUERY_TIMEOUT)
             .orElse(null);
     obstacle = "%s runs the nodes %s and reports %s".formatted(site, site.nodes, list);
     return site.joiningNode == null
@@ -190,7 +194,10 @@ final class Convergence {
   }
 
   private SiteStatus getStatus(Site site) {
-    return deployment.operator.awaitResult(deployment.operator.requestStatus(site)).orElse(null);
+    return deployment
+        .operator
+        .awaitResult(deployment.operator.requestStatus(site), QUERY_TIMEOUT)
+        .orElse(null);
   }
 
   /** Does what the status asks an operator to do. */

@@ -51,7 +51,8 @@ final class DiskFaults {
     List<SiteNode> nodes = new ArrayList<>(site.nodes);
     Collections.shuffle(nodes, random);
     int survivorCount = 1 + random.nextInt(site.initialNodeCount / 2);
-    nodes.subList(0, survivorCount).forEach(pickStopMethod());
+    List<SiteNode> survivors = nodes.subList(0, survivorCount);
+    survivors.forEach(pickStopMethod());
     Runnable reinstall =
         () -> {
           majorityLost = false;
@@ -63,12 +64,19 @@ final class DiskFaults {
     repairs.scheduleRepair(
         Duration.ofMillis(random.nextLong(2500)),
         () -> {
+          if (!hasIntactPeers(site)) {
+            majorityLost = false;
+            site.activeFaultCount--;
+            repairs.scheduleSiteRepair(site, () -> survivors.forEach(SiteNode::startProcess));
+            return;
+          }
           deployment.log.countEvent("losses of a majority's disks");
           site.dataLossNanos = deployment.simulator.getNanoTime();
-          emptiedNodes = nodes.subList(survivorCount, nodes.size());
+          // A node that has joined meanwhile could give the survivors a majority.
+          emptiedNodes = site.nodes.stream().filter(node -> !survivors.contains(node)).toList();
           emptiedNodes.forEach(pickStopMethod().andThen(SiteNode::wipeData));
           recordTotalLoss(site);
-          nodes.forEach(SiteNode::startProcess);
+          site.nodes.forEach(SiteNode::startProcess);
           repairs.scheduleRepair(Duration.ofMillis(random.nextLong(2000, 8000)), reinstall);
         });
   }
@@ -83,11 +91,14 @@ final class DiskFaults {
     }
   }
 
-  /** A site that is being reset may be about to discard its data. */
   private boolean mayLoseData(Site site) {
-    return !majorityLost
-        && deployment.getOtherSites(site).stream()
-            .allMatch(other -> deployment.history.hasData(other) && !other.resetRequested);
+    return !majorityLost && hasIntactPeers(site);
+  }
+
+  /** A site that is being reset may be about to discard its data. */
+  private boolean hasIntactPeers(Site site) {
+    return deployment.getOtherSites(site).stream()
+        .allMatch(other -> deployment.history.hasData(other) && !other.resetRequested);
   }
 
   private void reinstallSite(Site site) {

@@ -98,7 +98,11 @@ final class Operator {
 
   /** Runs the simulation until {@code command} completes; empty if it fails or times out. */
   <T> Optional<T> awaitResult(CompletableFuture<T> command) {
-    boolean done = deployment.tryRunUntil(command::isDone, COMMAND_TIMEOUT);
+    return awaitResult(command, COMMAND_TIMEOUT);
+  }
+
+  <T> Optional<T> awaitResult(CompletableFuture<T> command, Duration timeout) {
+    boolean done = deployment.tryRunUntil(command::isDone, timeout);
     return done && !command.isCompletedExceptionally()
         ? Optional.of(command.resultNow())
         : Optional.empty();
