@@ -46,6 +46,12 @@ all 50 ms periods, to imitate the overloaded machine. A stall is the longest tim
 
 With pauses, the sinks' own highest lag fell from 2,398 to 1,831 ms.
 
+## Split votes after a hang
+
+With a hung sink node, about 1 simulated seed in 200 reported a lag of 2.2 s. Both followers had drawn the same of five election
+timeouts, and in the examined seed they split the vote repeatedly. Followers of a silent leader now campaign in a fixed order, 100 ms apart, as they already
+did after a closed connection. The highest lag of 300 seeds fell from 2.23 to 1.88 s, and the median stayed at 1.65 s.
+
 ## What remains
 
 A sink transfer still costs three round trips, and `status` says `disconnected` during each handshake.

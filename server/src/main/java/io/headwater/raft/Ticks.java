@@ -14,11 +14,14 @@ final class Ticks {
   /**
    * As long as a lag of 2 s with a hung sink node allows, because busy machines delay heartbeats.
    */
+  static final int LEADER_TIMEOUT = 16;
+
+  /** The wait of a replica that knows no leader, or has voted. */
   static final int MIN_ELECTION_TIMEOUT = 16;
 
   static final int MAX_ELECTION_TIMEOUT = 20;
 
-  /** The time between the campaigns of two followers whose leader has closed its connections. */
+  /** The time between the campaigns of two followers whose leader has failed. */
   static final int SUCCESSOR_INTERVAL = 2;
 
   /** The wait after a refused pre-vote or a split vote. */

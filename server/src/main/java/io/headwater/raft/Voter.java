@@ -42,22 +42,30 @@ final class Voter {
 
   /**
    * Skips the election timeout if {@code nodeId} is the leader, whose process has probably exited.
-   * If it has not, the replicas that still hear it refuse the pre-vote. The other voters campaign
-   * one after another, in an order that varies with the group, which avoids split votes and spreads
-   * the leaders.
+   * If it has not, the replicas that still hear it refuse the pre-vote.
    */
   void noteDisconnection(int nodeId) {
     if (replica.getRole() instanceof Follower follower && follower.leaderNodeId == nodeId) {
       ticksSinceLeaderContact = Ticks.LEADER_STICKINESS;
-      List<Integer> successors =
-          replica.getMembership().voters().stream().filter(voter -> voter != nodeId).toList();
-      int index = successors.indexOf(replica.context.localNodeId);
-      if (index >= 0) {
-        int rank = Math.floorMod(index - replica.groupId, successors.size());
-        int ticks = 1 + rank * Ticks.SUCCESSOR_INTERVAL;
-        setTimer(ticks, ticks);
-      }
+      scheduleSuccession(nodeId, 1);
     }
+  }
+
+  /**
+   * The other voters campaign one after another, in an order that varies with the group, which
+   * avoids split votes and spreads the leaders. The first does so after {@code firstTicks}.
+   */
+  private void scheduleSuccession(int leaderNodeId, int firstTicks) {
+    List<Integer> voters = replica.getMembership().voters();
+    int index = voters.indexOf(replica.context.localNodeId);
+    int leaderIndex = voters.indexOf(leaderNodeId);
+    int successorIndex = leaderIndex >= 0 && leaderIndex < index ? index - 1 : index;
+    int successorCount = Math.max(1, leaderIndex < 0 ? voters.size() : voters.size() - 1);
+    int ticks =
+        firstTicks
+            + Math.floorMod(successorIndex - replica.groupId, successorCount)
+                * Ticks.SUCCESSOR_INTERVAL;
+    setTimer(ticks, ticks);
   }
 
   void resetElectionTimer() {
@@ -84,7 +92,9 @@ final class Voter {
   }
 
   void handleTick() {
-    if (timerResetPending) {
+    if (timerResetPending && replica.getRole() instanceof Follower follower) {
+      scheduleSuccession(follower.leaderNodeId, Ticks.LEADER_TIMEOUT);
+    } else if (timerResetPending) {
       resetElectionTimer();
     }
     ticksSinceLeaderContact = Math.min(ticksSinceLeaderContact + 1, Ticks.LEADER_STICKINESS);
