@@ -91,6 +91,9 @@ lose writes that still exist. The cost is 0.5 to about 2 s more for a failover.
 Both sites keep their state per request, and concurrent requests share one drain. With one entry per site, two `promote` commands
 replaced each other's failure before it was delivered, and each replacement stopped the source's writes for another 5 s.
 
+If the source raises its epoch, the command sends a new request. The first attempt let the source serve the old one in the raised
+epoch; a request that a cut had delayed then caused a handover after its command had ended.
+
 Replies alone do not show reachability, since they stop while partition 0 elects a leader. Any partition's
 stream counts too.
 

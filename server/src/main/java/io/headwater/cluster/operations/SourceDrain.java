@@ -8,6 +8,7 @@ import io.headwater.cluster.operations.DrainMessages.Exchange;
 import io.headwater.cluster.operations.DrainMessages.Reply;
 import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.status.StatusCollector;
+import io.headwater.record.Epochs;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.TakeoverStatus;
 import java.time.Duration;
@@ -31,7 +32,7 @@ final class SourceDrain {
   private final ControlContext context;
   private final StatusCollector collector;
   private final CallClient calls;
-  private final DrainMessages.Request request;
+  private DrainMessages.Request request;
   private long lastContactNanos;
   private boolean answered;
 
@@ -72,6 +73,12 @@ final class SourceDrain {
       if (partition.epoch() > request.epoch()
           && partition.sourceSite().equals(context.getSiteName())) {
         return new Reply(DrainResult.DRAINED, partition.epoch(), null);
+      }
+      if (partition.epoch() > request.epoch()
+          && Epochs.hasSameIdentifier(partition.epoch(), request.epoch())) {
+        request =
+            new DrainMessages.Request(
+                context.random().nextLong(), request.sourceSite(), partition.epoch());
       }
     }
     Reply reply = exchange.reply();

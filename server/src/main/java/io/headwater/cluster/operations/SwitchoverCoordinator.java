@@ -86,10 +86,7 @@ public final class SwitchoverCoordinator {
                     context.getElapsedMillis(startNanos) / 1000.0));
   }
 
-  /**
-   * Serves the promotion of {@code target}, which follows this site in {@code epoch}. This site may
-   * have raised it since.
-   */
+  /** Serves the promotion of {@code target}, which follows this site in {@code epoch}. */
   CompletableFuture<Reply> handOverEpoch(long epoch, String target) {
     return metadata
         .readDocument()
@@ -98,8 +95,12 @@ public final class SwitchoverCoordinator {
               if (document.sourceSite().equals(context.getSiteName())
                   && document.epoch() >= epoch
                   && Epochs.hasSameIdentifier(document.epoch(), epoch)) {
-                return drainForPromotion(document.epoch(), target)
-                    .exceptionallyCompose(failure -> awaitOtherDrain(target, failure));
+                // A request from before a raise may outlive its command. One that still runs sends
+                // another.
+                return document.epoch() > epoch
+                    ? CompletableFuture.completedFuture(Reply.IN_PROGRESS)
+                    : drainForPromotion(epoch, target)
+                        .exceptionallyCompose(failure -> awaitOtherDrain(target, failure));
               }
               EpochClaim claim = document.getClaim();
               return CompletableFuture.completedFuture(

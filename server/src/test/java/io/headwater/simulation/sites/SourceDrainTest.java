@@ -152,6 +152,22 @@ final class SourceDrainTest {
     }
   }
 
+  /** The request arrives only after the source has rejected the promotion's own epoch. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 400, 600})
+  void lateRequestOfAnEndedPromotionCausesNoHandover(int delayMillis) {
+    sites.runForSeconds(4);
+    sites.deployment.cutLink(sites.siteB, sites.siteA);
+    var promotion = operator.promoteSite(sites.siteB, 0);
+    sites.waitUntilEpochEntered(sites.siteA, 3);
+    sites.runForSeconds(delayMillis / 1000.0);
+    sites.deployment.network.healAll();
+    sites.runForSeconds(8);
+
+    assertThat(promotion).isDone();
+    assertThat(sites.getStatus(sites.siteB).source()).isEqualTo(sites.siteA.name);
+  }
+
   @Test
   void sinkThatIsFarBehindAReachableSourceNeedsForce() {
     sites.deployment.packets.filter =
