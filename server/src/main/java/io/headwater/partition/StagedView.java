@@ -4,6 +4,7 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
 import io.headwater.storage.PartitionView;
 import io.headwater.storage.Table;
 import java.util.ArrayList;
@@ -58,8 +59,8 @@ public final class StagedView implements PartitionView {
   }
 
   @Override
-  public void scanTombstones(BiPredicate<Key, KeyMetadata> visitor) {
-    snapshot.scanTombstones(visitor);
+  public void scanTombstones(Version firstVersion, BiPredicate<Key, KeyMetadata> visitor) {
+    snapshot.scanTombstones(firstVersion, visitor);
   }
 
   @Override

@@ -44,6 +44,7 @@ public final class TombstonePurger {
 
     List<Key> keys = new ArrayList<>();
     store.scanTombstones(
+        Version.ZERO,
         (key, metadata) ->
             !metadata.version().isAfter(through) && keys.add(key) && keys.size() < BATCH_SIZE);
     if (keys.size() < BATCH_SIZE) {

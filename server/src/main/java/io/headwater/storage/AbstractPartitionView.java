@@ -6,6 +6,7 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Records;
+import io.headwater.record.Version;
 import io.headwater.runtime.LargeAllocations;
 import io.headwater.storage.RowKeys.Section;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -100,16 +101,22 @@ public abstract class AbstractPartitionView implements PartitionView {
   }
 
   @Override
-  public void scanTombstones(BiPredicate<Key, KeyMetadata> visitor) {
+  public void scanTombstones(Version firstVersion, BiPredicate<Key, KeyMetadata> visitor) {
     byte[] endKey = rowKeys.getSectionEnd(Section.TOMBSTONES);
-    scanIndex(
-        Section.TOMBSTONES,
-        endKey,
-        endKey,
+    BiPredicate<byte[], byte[]> rowVisitor =
         (rowKey, value) ->
             visitor.test(
                 RowKeys.decodeKey(rowKey, RowKeys.TOMBSTONE_KEY_OFFSET),
-                MetadataRow.decodeMetadata(rowKey, value)));
+                MetadataRow.decodeMetadata(rowKey, value));
+    if (firstVersion.equals(Version.ZERO)) {
+      scanIndex(Section.TOMBSTONES, endKey, endKey, rowVisitor);
+    } else {
+      scanRows(
+          Family.INDEXES,
+          rowKeys.encodeTombstoneKey(firstVersion, new byte[0]),
+          endKey,
+          rowVisitor);
+    }
   }
 
   @Override

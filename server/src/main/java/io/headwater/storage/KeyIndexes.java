@@ -30,12 +30,12 @@ final class KeyIndexes {
 
   void changeKey(Key key, @Nullable KeyMetadata previous, @Nullable KeyMetadata next) {
     if (previous != null && previous.isTombstone()) {
-      deleteRow(tombstoneHead, rowKeys.encodeTombstoneKey(previous.version(), key));
+      deleteRow(tombstoneHead, rowKeys.encodeTombstoneKey(previous.version(), key.getBytes()));
     }
     if (next != null && next.isTombstone()) {
       ByteWriter content = new ByteWriter();
       next.writeTo(content);
-      putRow(tombstoneHead, rowKeys.encodeTombstoneKey(next.version(), key), content);
+      putRow(tombstoneHead, rowKeys.encodeTombstoneKey(next.version(), key.getBytes()), content);
     }
     long previousExpiry = previous == null ? Records.NO_EXPIRY : previous.expiryMillis();
     long nextExpiry = next == null ? Records.NO_EXPIRY : next.expiryMillis();

@@ -4,6 +4,7 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -67,8 +68,8 @@ public interface PartitionView {
   /** Visits the records and tombstones of {@code range} in key order, without reading records. */
   void scanMetadata(LeafRange range, BiPredicate<Key, KeyMetadata> visitor);
 
-  /** Visits tombstones in ascending order of version. */
-  void scanTombstones(BiPredicate<Key, KeyMetadata> visitor);
+  /** Visits the tombstones from {@code firstVersion} on, in ascending order of version. */
+  void scanTombstones(Version firstVersion, BiPredicate<Key, KeyMetadata> visitor);
 
   /** Returns up to {@code limit} keys whose expiry time is at most {@code timeMillis}. */
   List<Key> findExpiredKeys(long timeMillis, int limit);

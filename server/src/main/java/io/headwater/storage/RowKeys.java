@@ -133,11 +133,11 @@ public final class RowKeys {
     return startSectionKey(Section.TREE_LOG, Integer.BYTES).writeInt(index).getBuffer();
   }
 
-  byte[] encodeTombstoneKey(Version version, Key key) {
-    return startSectionKey(Section.TOMBSTONES, 2 * Long.BYTES + key.getBytes().length)
+  byte[] encodeTombstoneKey(Version version, byte[] keyBytes) {
+    return startSectionKey(Section.TOMBSTONES, 2 * Long.BYTES + keyBytes.length)
         .writeLong(version.epoch())
         .writeLong(version.sequence())
-        .writeBytes(key.getBytes())
+        .writeBytes(keyBytes)
         .getBuffer();
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.headwater.record.LeafRange;
 import io.headwater.record.Records;
+import io.headwater.record.Version;
 import io.headwater.storage.rocks.TestStores;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -139,7 +140,7 @@ class DifferenceTransferTest {
     store.scanMetadata(
         LeafRange.ALL,
         (key, metadata) -> lines.add(key + " " + metadata + Arrays.hashCode(store.getRecord(key))));
-    store.scanTombstones((key, _) -> lines.add("tombstone " + key));
+    store.scanTombstones(Version.ZERO, (key, _) -> lines.add("tombstone " + key));
     for (Table table : Table.values()) {
       store.scanTable(
           table,

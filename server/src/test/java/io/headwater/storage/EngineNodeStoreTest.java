@@ -11,6 +11,7 @@ import io.headwater.binary.ByteWriter;
 import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Records;
+import io.headwater.record.Version;
 import io.headwater.simulation.MemoryEngine;
 import io.headwater.simulation.MemoryEngineProvider;
 import io.headwater.storage.RowKeys.Section;
@@ -122,7 +123,7 @@ class EngineNodeStoreTest {
     batch.commit(TestStores.HEADER);
 
     for (long timeMillis = 0; timeMillis < 10_000; timeMillis += 100) {
-      polled.scanTombstones((_, _) -> false);
+      polled.scanTombstones(Version.ZERO, (_, _) -> false);
       assertThat(polled.findExpiredKeys(timeMillis, 10)).isEmpty();
       polled.scanTable(Table.QUEUE, encodeIndex(2), (_, _) -> calls.add("queue row"));
       if (timeMillis == 0) {

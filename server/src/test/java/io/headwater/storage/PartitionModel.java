@@ -86,6 +86,7 @@ public final class PartitionModel {
     int limit = 1 + random.nextInt(random.nextBoolean() ? 2 : 100);
     List<Map.Entry<Key, KeyMetadata>> tombstones = new ArrayList<>();
     view.scanTombstones(
+        Version.ZERO,
         (key, metadata) -> tombstones.add(Map.entry(key, metadata)) && tombstones.size() < limit);
     assertThat(tombstones)
         .isEqualTo(

@@ -218,6 +218,7 @@ final class ScaleModelBenchmark {
     StoreBatch batch = store.beginBatch();
     batch.deleteRowsBefore(Table.QUEUE, encodePosition(confirmedSequence));
     store.scanTombstones(
+        Version.ZERO,
         (key, metadata) -> {
           boolean confirmed = metadata.version().sequence() < confirmedSequence;
           if (confirmed) {

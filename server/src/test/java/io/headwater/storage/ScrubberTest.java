@@ -142,7 +142,7 @@ class ScrubberTest {
     writeRecord(store, DAMAGED_KEY, KEY_COUNT + 1, null);
     engine.damageRow(
         Family.INDEXES,
-        new RowKeys(0).encodeTombstoneKey(new Version(1, KEY_COUNT + 1), DAMAGED_KEY));
+        new RowKeys(0).encodeTombstoneKey(new Version(1, KEY_COUNT + 1), DAMAGED_KEY.getBytes()));
     verifyDamageIsFound("does not match its checksum");
   }
 

@@ -86,6 +86,7 @@ public final class DivergentTombstones {
     SequencedMap<Key, KeyMetadata> page = new LinkedHashMap<>();
     long[] byteCount = {0};
     view.scanTombstones(
+        after.getNext(),
         (key, metadata) -> {
           Version version = metadata.version();
           if (version.epoch() >= endEpoch
@@ -93,10 +94,8 @@ public final class DivergentTombstones {
                   && version.isAfter(page.lastEntry().getValue().version()))) {
             return false;
           }
-          if (version.isAfter(after)) {
-            page.put(key, metadata);
-            byteCount[0] += key.getBytes().length + ROW_OVERHEAD_BYTES;
-          }
+          page.put(key, metadata);
+          byteCount[0] += key.getBytes().length + ROW_OVERHEAD_BYTES;
           return true;
         });
     return page;
