@@ -43,6 +43,7 @@ final class Session {
 
   void handleRequest(Request request, Arguments arguments) {
     request.arguments = arguments;
+    transaction.onRequestParsed(arguments);
     Command command;
     try {
       authentication.admitRequest(arguments);

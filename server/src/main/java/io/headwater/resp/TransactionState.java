@@ -100,6 +100,16 @@ final class TransactionState {
     return queued != null;
   }
 
+  /** A failed {@code WATCH} concerns only a transaction that begins in the same pipeline. */
+  void onRequestParsed(Arguments arguments) {
+    if (watchFailed
+        && queued == null
+        && !session.connection.hasUnparsedInput()
+        && !arguments.isKeyword(0, "multi")) {
+      watchFailed = false;
+    }
+  }
+
   /** Makes the {@code EXEC} of an open transaction fail. */
   void markAborted() {
     aborted = queued != null;

@@ -164,6 +164,13 @@ class PipeliningTest {
   }
 
   @Test
+  void executesATransactionAfterThePipelineOfAFailedWatch() throws IOException {
+    service.holding = false;
+    assertThat(client.callCommands("WATCH a b", "GET a").getFirst()).startsWith("-CROSSSLOT");
+    assertThat(client.callCommands("MULTI", "SET a 1", "EXEC", "GET a")).endsWith("$1");
+  }
+
+  @Test
   void answersEverythingSentBeforeTheClientClosedItsOutput() throws IOException {
     Submission write = sendAndTake("SET a 1", "DBSIZE", "GET a");
     client.socket.shutdownOutput();
