@@ -8,6 +8,8 @@ newer than any backup.
 
 ## Decisions
 
+Chunks of keys, and loading them through the log, have since been [replaced by files](backup-files.md).
+
 **A restore goes through the log.** Writing the data directories offline would be faster, since it
 skips the log and runs on all nodes at once. But a replica whose store has data that its log never
 had is only safe if every replica got the same files: one node started empty would replay the log and

@@ -34,7 +34,7 @@ public record Manifest(int formatVersion, long backupId, String site, List<Parti
   static final int FORMAT_VERSION = 2;
 
   /** Release 0.1.0 stored each partition as a file of keys; see {@link ChunkLoader}. */
-  private static final int CHUNK_FORMAT_VERSION = 1;
+  private static final int CHUNK_LAYOUT_VERSION = 1;
 
   private static final String FILE_NAME = "manifest.json";
   private static final String CHECKSUM_FILE_NAME = "manifest.sha256";
@@ -49,10 +49,10 @@ public record Manifest(int formatVersion, long backupId, String site, List<Parti
           "the backup is damaged: %s does not match %s".formatted(file, CHECKSUM_FILE_NAME));
     }
     int version = Json.decodeValue(content, JsonNode.class).path("format_version").asInt();
-    if (version < CHUNK_FORMAT_VERSION || version > FORMAT_VERSION) {
+    if (version < CHUNK_LAYOUT_VERSION || version > FORMAT_VERSION) {
       throw new IOException(
           "%s has format_version %d; expected %d to %d"
-              .formatted(file, version, CHUNK_FORMAT_VERSION, FORMAT_VERSION));
+              .formatted(file, version, CHUNK_LAYOUT_VERSION, FORMAT_VERSION));
     }
     return Json.decodeValue(content, Manifest.class);
   }
@@ -80,7 +80,7 @@ public record Manifest(int formatVersion, long backupId, String site, List<Parti
   }
 
   boolean hasChunkFiles() {
-    return formatVersion == CHUNK_FORMAT_VERSION;
+    return formatVersion == CHUNK_LAYOUT_VERSION;
   }
 
   List<Integer> getPartitionIndexes() {

@@ -279,7 +279,11 @@ class BackupTest {
     data.writeKeys(createKeys("key", 12_000), 1000);
 
     var interrupted = startTransfer("backup", "--max-rate=512KiB", "--parallelism=1");
-    awaitFiles(getBackupDirectory(), ".*-\\p{XDigit}{64}", LARGE_FILE_BYTES, true);
+    // A fifth list shows that one partition's records are stored. Any single file could be of the
+    // queue, which a compaction soon replaces.
+    awaitCondition()
+        .ignoreException(UncheckedIOException.class)
+        .until(() -> findFiles(getBackupDirectory(), ".*list", 0).size() > 4);
     runTransfer(SOURCE, "backup").assertError(1, "is in use");
     runOnDirectory("delete", "--keep=1", "--yes").assertError(1, "is in use");
     deployment.runOnSite("kill", SOURCE);
@@ -291,7 +295,8 @@ class BackupTest {
     JsonNode resumed = runTransfer(SOURCE, "backup").parseJson();
 
     assertThat(getCopiedBytes(resumed))
-        .isLessThan(resumed.required("bytes").asLong() - LARGE_FILE_BYTES / 2);
+        .as("without the 3 MB of one partition's records")
+        .isLessThan(resumed.required("bytes").asLong() - 2_500_000);
     assertThat(runOnDirectory("verify").parseJson().findValuesAsText("key_count"))
         .containsExactly("100", "12000");
     recreateSites(SOURCE);
