@@ -130,7 +130,8 @@ older copy without a reboot.
 
 In a site with more nodes than replicas, all nodes of a partition can start with unmounted disks while the metadata survives. They
 form a new, empty group, which answers no client. When the disks then returned one at a time, that group's leader treated each as a
-diverged follower and erased it. Equal terms and indexes could also hide the difference. Reading the code found this; the simulation has no such site.
+diverged follower and erased it. Reading the code found this. Equal terms and indexes could also hide the difference: in one simulation seed, a node that had just joined applied
+its old log up to the new leader's commit index, and answered "absent".
 
 | Option | Result |
 |---|---|

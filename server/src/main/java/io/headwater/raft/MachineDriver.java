@@ -22,6 +22,12 @@ final class MachineDriver {
 
   private static final long DEFERRED_BYTES = 8 << 10;
 
+  /**
+   * The window for the entries that arrived during an installation. Their keys are uncached, and
+   * the machine's scheduler may also run groups that this node leads (journal/replica-transfer.md).
+   */
+  private static final long POST_INSTALL_WINDOW_BYTES = 32 << 10;
+
   private enum State {
     VALID,
     /** The machine applied entries that the log lost; it waits for the log to catch up. */
@@ -41,6 +47,7 @@ final class MachineDriver {
   private final ReplayTracker replay = new ReplayTracker();
   private State state = State.AHEAD_OF_LOG;
   private long dispatchedIndex;
+  private long commitIndexAtInstall;
   private boolean reading;
   private long commitIndexAtTick;
   private boolean busy;
@@ -177,9 +184,13 @@ final class MachineDriver {
     long commitIndex = replica.getCommitIndex();
     busy = commitIndex - commitIndexAtTick >= DEFERRED_ENTRY_COUNT / 2;
     commitIndexAtTick = commitIndex;
+    replay.handleTick(appliedIndex, getGroupCommitIndex());
+  }
+
+  private long getGroupCommitIndex() {
     long leaderCommitIndex =
         replica.getRole() instanceof Follower follower ? follower.getLeaderCommitIndex() : 0;
-    replay.handleTick(appliedIndex, Math.max(commitIndex, leaderCommitIndex));
+    return Math.max(replica.getCommitIndex(), leaderCommitIndex);
   }
 
   /** Nobody waits for a follower that serves no reads, and a larger batch costs less per entry. */
@@ -198,6 +209,9 @@ final class MachineDriver {
     }
     long commitIndex = replica.getCommitIndex();
     long windowBytes = replica.context.getGroupWindowBytes();
+    if (dispatchedIndex < commitIndexAtInstall) {
+      windowBytes = Math.min(windowBytes, POST_INSTALL_WINDOW_BYTES);
+    }
     while (state == State.VALID
         && !reading
         && dispatchedIndex < commitIndex
@@ -314,6 +328,7 @@ final class MachineDriver {
     Runnable completion =
         () -> {
           markValidAt(position.index());
+          commitIndexAtInstall = getGroupCommitIndex();
           callback.run();
         };
     runUnlessStopped(

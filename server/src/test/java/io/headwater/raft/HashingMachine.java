@@ -19,6 +19,7 @@ final class HashingMachine implements StateMachine {
   }
 
   Duration chunkInstallDuration = Duration.ZERO;
+  int maxBatchEntryCount;
 
   private final int nodeId;
   private final HistoryChecker checker;
@@ -43,6 +44,7 @@ final class HashingMachine implements StateMachine {
 
   @Override
   public void applyEntries(List<Entry> entries) {
+    maxBatchEntryCount = Math.max(maxBatchEntryCount, entries.size());
     assertFalse(installing, "entries applied during an installation");
     for (Entry entry : damaged ? List.<Entry>of() : entries) {
       assertEquals(state.position().index() + 1, entry.position().index());

@@ -2,6 +2,7 @@ package io.headwater.raft;
 
 import static io.headwater.raft.SimulatedSite.TIMEOUT;
 import static io.headwater.raft.SimulatedSite.TINY_CONFIG;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -138,6 +139,24 @@ class RaftGroupTest {
               () -> leaderRead.get() != 0 && followerRead.get() > 0, Ticks.PERIOD),
           "delayMicros=" + delayMicros);
     }
+  }
+
+  @Test
+  void appliesTheBacklogOfAnInstallationInSmallBatches() {
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 1);
+    HashingMachine machine = site.getNode(2).machines.getFirst();
+    machine.chunkInstallDuration = Duration.ofSeconds(2);
+    machine.markDamaged();
+    site.getNode(2).groups.getFirst().requestSnapshot();
+    site.simulator.runFor(Duration.ofSeconds(1));
+    for (int count = 0; count < 1000; count++) {
+      site.propose(site.getNode(0), 0, 1000);
+    }
+    site.commitEntries(0, 1);
+
+    site.waitUntilConverged();
+
+    assertThat(machine.maxBatchEntryCount).isBetween(2, 33);
   }
 
   @Test
