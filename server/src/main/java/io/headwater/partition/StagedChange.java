@@ -12,9 +12,7 @@ import io.headwater.record.Version;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionView;
 import io.headwater.storage.Table;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -69,18 +67,8 @@ public record StagedChange(
   }
 
   public static @Nullable StagedChange findChange(PartitionView view, Key key) {
-    byte[] rowKey = encodeRowKey(key);
-    List<StagedChange> found = new ArrayList<>(1);
-    view.scanTable(
-        Table.STAGED_CHANGES,
-        rowKey,
-        (candidate, value) -> {
-          if (Arrays.equals(candidate, rowKey)) {
-            found.add(decodeChange(value));
-          }
-          return false;
-        });
-    return found.isEmpty() ? null : found.getFirst();
+    byte[] value = view.findRow(Table.STAGED_CHANGES, encodeRowKey(key));
+    return value == null ? null : decodeChange(value);
   }
 
   /** Visits the changes of {@code range} after {@code previousKey}, if not null, in key order. */

@@ -52,6 +52,18 @@ public final class StagedView implements PartitionView {
   }
 
   @Override
+  public List<@Nullable KeyMetadata> getAllMetadata(List<Key> keys) {
+    List<@Nullable KeyMetadata> metadata = new ArrayList<>(snapshot.getAllMetadata(keys));
+    for (int index = 0; index < keys.size(); index++) {
+      StagedChange change = findChange(keys.get(index));
+      if (change != null) {
+        metadata.set(index, change.metadata());
+      }
+    }
+    return metadata;
+  }
+
+  @Override
   public void scanMetadata(LeafRange range, BiPredicate<Key, KeyMetadata> visitor) {
     var scan = new MergingScan(range, visitor);
     snapshot.scanMetadata(range, scan::visitStoredKey);
@@ -66,6 +78,11 @@ public final class StagedView implements PartitionView {
   @Override
   public List<Key> findExpiredKeys(long timeMillis, int limit) {
     return snapshot.findExpiredKeys(timeMillis, limit);
+  }
+
+  @Override
+  public byte @Nullable [] findRow(Table table, byte[] key) {
+    return snapshot.findRow(table, key);
   }
 
   @Override

@@ -137,6 +137,13 @@ public abstract class AbstractPartitionView implements PartitionView {
   }
 
   @Override
+  public byte @Nullable [] findRow(Table table, byte[] key) {
+    byte[] rowKey = rowKeys.encodeSectionKey(Section.getSection(table), key);
+    byte[] row = view.getValue(getFamily(table), rowKey);
+    return row == null ? null : decodeTableRow(rowKey, row);
+  }
+
+  @Override
   public void scanTable(Table table, byte[] firstKey, BiPredicate<byte[], byte[]> visitor) {
     Section section = Section.getSection(table);
     byte[] startKey = rowKeys.encodeSectionKey(section, firstKey);
@@ -150,12 +157,15 @@ public abstract class AbstractPartitionView implements PartitionView {
         getFamily(table),
         startKey,
         endKey,
-        (rowKey, value) -> {
-          ByteReader content = RowChecksums.verifyChecksum(rowKey, value);
-          return visitor.test(
-              Arrays.copyOfRange(rowKey, RowKeys.SUFFIX_OFFSET, rowKey.length),
-              content.readBytes(content.getRemaining()));
-        });
+        (rowKey, value) ->
+            visitor.test(
+                Arrays.copyOfRange(rowKey, RowKeys.SUFFIX_OFFSET, rowKey.length),
+                decodeTableRow(rowKey, value)));
+  }
+
+  private static byte[] decodeTableRow(byte[] rowKey, byte[] row) {
+    ByteReader content = RowChecksums.verifyChecksum(rowKey, row);
+    return content.readBytes(content.getRemaining());
   }
 
   private byte[] encodeExpiryBound(long timeMillis, long offsetMillis) {

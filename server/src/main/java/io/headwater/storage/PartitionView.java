@@ -74,6 +74,12 @@ public interface PartitionView {
   /** Returns up to {@code limit} keys whose expiry time is at most {@code timeMillis}. */
   List<Key> findExpiredKeys(long timeMillis, int limit);
 
+  /**
+   * Returns the value of one row. Unlike a scan, it does not pass the deleted rows after {@code
+   * key}.
+   */
+  byte @Nullable [] findRow(Table table, byte[] key);
+
   /** Visits the rows of {@code table} from {@code firstKey}, in unsigned byte order. */
   void scanTable(Table table, byte[] firstKey, BiPredicate<byte[], byte[]> visitor);
 }
