@@ -6,6 +6,7 @@ import io.headwater.link.SiteLink;
 import io.headwater.link.pacing.BandwidthCap;
 import io.headwater.link.pacing.CapUsage;
 import io.headwater.link.pacing.LeaderShare;
+import io.headwater.link.pacing.PathHistory;
 import io.headwater.link.pacing.RepairBacklog;
 import io.headwater.runtime.Clock;
 import io.headwater.runtime.Scheduler;
@@ -66,7 +67,14 @@ public final class LinkHub {
     var cap = new BandwidthCap(config.maxBytesPerSecond(), clock.getNanoTime());
     node =
         new NodeContext(
-            config, peers.getLocalNodeId(), network, clock, ioScheduler, new LeaderShare(), cap);
+            config,
+            peers.getLocalNodeId(),
+            network,
+            clock,
+            ioScheduler,
+            new LeaderShare(),
+            cap,
+            new PathHistory(clock.getNanoTime()));
     this.schedulerFactory = schedulerFactory;
     config.remoteSites().forEach(site -> setLinkAddresses(site.name(), site.linkAddresses()));
     router =

@@ -3,6 +3,7 @@ package io.headwater.link.gateway;
 import io.headwater.link.LinkConfig;
 import io.headwater.link.pacing.BandwidthCap;
 import io.headwater.link.pacing.LeaderShare;
+import io.headwater.link.pacing.PathHistory;
 import io.headwater.runtime.Clock;
 import io.headwater.runtime.Scheduler;
 import io.headwater.transport.Network;
@@ -15,4 +16,5 @@ record NodeContext(
     Clock clock,
     Scheduler ioScheduler,
     LeaderShare share,
-    BandwidthCap cap) {}
+    BandwidthCap cap,
+    PathHistory paths) {}

@@ -82,7 +82,7 @@ final class OutboundConnection implements Network.Listener {
     long startNanos = node.clock().getNanoTime();
     capReleaseNanos = startNanos;
     limitedUntilNanos = startNanos;
-    window = new DelayWindow(startNanos);
+    window = new DelayWindow(node.paths(), site.name(), startNanos);
 
     connection = node.network().connect(address, node.ioScheduler(), this);
     LinkConfig config = node.config();
@@ -235,7 +235,7 @@ final class OutboundConnection implements Network.Listener {
     }
     accepted = true;
     long nowNanos = node.clock().getNanoTime();
-    window = new DelayWindow(nowNanos);
+    window = new DelayWindow(node.paths(), site.name(), nowNanos);
     sendChunk(LinkProtocol.encodeHeartbeatChunk(), nowNanos);
     owner.onAccepted(this);
   }

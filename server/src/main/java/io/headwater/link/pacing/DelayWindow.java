@@ -59,6 +59,8 @@ public final class DelayWindow {
 
   private record SentChunk(long sendNanos, int byteCount, long inFlightBytes) {}
 
+  private final PathHistory history;
+  private final String site;
   private final ArrayDeque<SentChunk> sentChunks = new ArrayDeque<>();
   private double windowBytes = INITIAL_BYTES;
   private long inFlightBytes;
@@ -83,7 +85,9 @@ public final class DelayWindow {
   private long intervalRoundTripNanos;
   private long intervalMaxInFlightBytes;
 
-  public DelayWindow(long nowNanos) {
+  public DelayWindow(PathHistory history, String site, long nowNanos) {
+    this.history = history;
+    this.site = site;
     nextSendNanos = nowNanos;
     pauseEndNanos = nowNanos;
     drainEndNanos = nowNanos;
@@ -160,7 +164,9 @@ public final class DelayWindow {
     long sampleNanos = Math.max(1, nowNanos - chunk.sendNanos);
     if (acknowledgedBytes == chunk.byteCount) {
       roundTripNanos = (double) sampleNanos;
+      previousBaseNanos = delayNanos - history.estimateQueueDelay(site, sampleNanos, nowNanos);
     }
+    history.recordSample(site, sampleNanos, delayNanos - getBaseNanos(), nowNanos);
     // After a stall, roundTripNanos is seconds too high. Without this limit, one drain would last
     // until the next, and no sample would correct it.
     drainEndNanos =
@@ -202,6 +208,10 @@ public final class DelayWindow {
     }
   }
 
+  private long getBaseNanos() {
+    return Math.min(currentBaseNanos, previousBaseNanos);
+  }
+
   private void updateBaseDelay(long delayNanos, long nowNanos) {
     if (nowNanos - basePeriodStartNanos >= BASE_PERIOD_NANOS) {
       basePeriodStartNanos = nowNanos;
@@ -215,8 +225,7 @@ public final class DelayWindow {
    * Scales the bytes that were in flight so that the measured queueing delay becomes the target.
    */
   private void adjustWindow(long elapsedNanos) {
-    queueDelayNanos =
-        Math.max(0, intervalMinDelayNanos - Math.min(currentBaseNanos, previousBaseNanos));
+    queueDelayNanos = Math.max(0, intervalMinDelayNanos - getBaseNanos());
     roundTripNanos += (intervalRoundTripNanos - roundTripNanos) / 2;
     double bytesPerSecond = intervalMaxInFlightBytes * 1e9 / intervalRoundTripNanos / weight;
     targetNanos =

@@ -10,7 +10,8 @@ final class DelayWindowTest {
   private static final long ROUND_TRIP_NANOS = 100 * MILLISECOND;
   private static final long DRAIN_PERIOD_NANOS = 4000 * MILLISECOND;
 
-  private final DelayWindow window = new DelayWindow(0);
+  private final PathHistory history = new PathHistory(0);
+  private DelayWindow window = new DelayWindow(history, "site-c", 0);
   private long nowNanos;
 
   @Test
@@ -28,6 +29,30 @@ final class DelayWindowTest {
 
     assertFalse(window.isCongested());
     assertTrue(window.getRoundTripNanos() < 2.0 * ROUND_TRIP_NANOS);
+  }
+
+  @Test
+  void recognizesTheQueueBehindWhichItReconnects() {
+    exchangeChunk(0);
+    history.recordSample("site-b", 380 * MILLISECOND, 300 * MILLISECOND, nowNanos);
+
+    reconnectWithDelay(300 * MILLISECOND);
+
+    assertTrue(window.isCongested());
+  }
+
+  @Test
+  void acceptsALongerRouteIfNoConnectionSeesAQueue() {
+    exchangeChunk(0);
+
+    reconnectWithDelay(300 * MILLISECOND);
+
+    assertFalse(window.isCongested());
+  }
+
+  private void reconnectWithDelay(long delayNanos) {
+    window = new DelayWindow(history, "site-c", nowNanos);
+    exchangeChunk(delayNanos);
   }
 
   private void exchangeChunk(long stallNanos) {
