@@ -11,12 +11,15 @@ import io.netty.channel.IoEventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,10 @@ public final class FillerKeys implements AutoCloseable {
   private static final int CLIENTS_PER_SITE = 4;
 
   private static final Duration REPLY_TIMEOUT = Duration.ofMinutes(2);
+  private static final int SLOT_GROUP_COUNT = 64;
+  private static final Comparator<Integer> STORED_SLOT_ORDER =
+      Comparator.<Integer>comparingInt(slot -> slot % SLOT_GROUP_COUNT)
+          .thenComparingInt(slot -> slot);
 
   /** The differences repeat in this order. */
   private static final List<Difference> DIFFERENCE_CYCLE =
@@ -132,7 +139,7 @@ public final class FillerKeys implements AutoCloseable {
     long endIndex = keyCount + (differenceCount + 1) / DIFFERENCE_CYCLE.size();
     var presentCount = new LongAdder();
     runScan(
-        listGroups(partIndex, partCount, endIndex),
+        sortBySlot(listGroups(partIndex, partCount, endIndex)),
         GROUP_CONCURRENCY,
         () -> onProgress.accept(presentCount.sum()),
         (scan, group, onCompletion) -> {
@@ -197,6 +204,21 @@ public final class FillerKeys implements AutoCloseable {
     return number < differenceCount
         ? DIFFERENCE_CYCLE.get((int) (number % DIFFERENCE_CYCLE.size()))
         : Difference.NONE;
+  }
+
+  /** Orders {@code groups} as a node stores their keys, so that it reads each block once. */
+  private LongStream sortBySlot(LongStream groups) {
+    return groups
+        .boxed()
+        .collect(
+            Collectors.groupingBy(
+                group -> ClusterClient.computeSlot(data.buildKey(group * GROUP_KEY_COUNT)),
+                () -> new TreeMap<>(STORED_SLOT_ORDER),
+                Collectors.toList()))
+        .values()
+        .stream()
+        .flatMap(List::stream)
+        .mapToLong(Long::longValue);
   }
 
   private static LongStream listGroups(int partIndex, int partCount, long endIndex) {
