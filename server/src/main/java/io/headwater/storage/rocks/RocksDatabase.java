@@ -325,18 +325,18 @@ final class RocksDatabase implements Snapshot {
     private final org.rocksdb.Snapshot snapshot = database.getSnapshot();
     private final ReadOptions snapshotOptions = new ReadOptions().setSnapshot(snapshot);
 
-    private final ReadOptions uncachedOptions =
-        new ReadOptions(snapshotOptions).setFillCache(false);
-
     RocksSnapshot() {
       openResources.add(this);
     }
 
+    /**
+     * Fills the block cache with records too. A snapshot does not fill the record cache, and
+     * fullsync reads neighboring keys, once for each sink.
+     */
     @Override
     public byte @Nullable [] getValue(Family family, byte[] key) {
-      ReadOptions options = shouldFillCache(family) ? snapshotOptions : uncachedOptions;
       return this.<byte @Nullable []>callResource(
-          () -> database.get(getHandle(family), options, key));
+          () -> database.get(getHandle(family), snapshotOptions, key));
     }
 
     @Override
@@ -352,7 +352,7 @@ final class RocksDatabase implements Snapshot {
     @Override
     void releaseResource() {
       snapshotOptions.close();
-      uncachedOptions.close();
+
       database.releaseSnapshot(snapshot);
     }
   }
