@@ -34,12 +34,18 @@ public final class Deltas {
   }
 
   /**
-   * Returns the target of {@code delta}.
+   * Returns the target of {@code delta}, which may be one of {@link InflatedDeltas}.
    *
    * @throws MalformedDataException if {@code delta} is invalid, does not fit {@code base}, or
    *     produces more than {@link Records#MAX_RECORD_BYTES}
    */
   public static byte[] applyDelta(byte[] base, byte[] delta) {
+    return InflatedDeltas.hasMarker(delta)
+        ? InflatedDeltas.applyDelta(base, delta)
+        : applyOrdinaryDelta(base, delta);
+  }
+
+  static byte[] applyOrdinaryDelta(byte[] base, byte[] delta) {
     byte[] reordered = new EditReader(delta).getReordering().reorderMembers(base);
     byte[] target = new byte[applyEdits(reordered, delta, null)];
     applyEdits(reordered, delta, target);

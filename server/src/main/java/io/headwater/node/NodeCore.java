@@ -30,6 +30,7 @@ import io.headwater.replication.state.ReadAdmission;
 import io.headwater.replication.state.RepairCache;
 import io.headwater.replication.state.ReplicationConfig;
 import io.headwater.replication.state.ReplicationContext;
+import io.headwater.replication.state.ReplyCredit;
 import io.headwater.replication.state.SessionBudgets;
 import io.headwater.runtime.Clock;
 import io.headwater.runtime.HeapBudget;
@@ -169,7 +170,8 @@ public final class NodeCore implements KeyValueService {
                 controlPlane::observeClaim,
                 new ReadAdmission(),
                 new SessionBudgets(poolBytes, shareBytes),
-                new RepairCache(config.node().memoryBytes() / 64)));
+                new RepairCache(config.node().memoryBytes() / 64),
+                new ReplyCredit()));
     mesh.listen(config.node().listenAddresses().peer().toString());
     links.listen(config.node().listenAddresses().link().toString());
     controlPlane.start();

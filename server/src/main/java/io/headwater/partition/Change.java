@@ -4,6 +4,7 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.delta.Deltas;
+import io.headwater.delta.InflatedDeltas;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param recordBytes the length of the new record; 0 without one
  * @param payload the record for {@code PUT}, a delta for {@code DELTA}, and otherwise empty
  * @param transactional whether the change may be part of a write of several keys
+ * @param inflatedDelta a smaller alternative to {@code payload} for sinks; see {@link
+ *     InflatedDeltas}
  */
 public record Change(
     Kind kind,
@@ -30,9 +33,11 @@ public record Change(
     int checksum,
     int recordBytes,
     byte[] payload,
-    boolean transactional) {
+    boolean transactional,
+    byte @Nullable [] inflatedDelta) {
   private static final int ORIGIN_FLAG = 1;
   private static final int SINGLE_KEY_FLAG = 2;
+  private static final int INFLATED_DELTA_FLAG = 4;
   private static final byte[] NO_PAYLOAD = {};
 
   /** What happens to the key. The ordinal is part of the log and queue formats. */
@@ -71,7 +76,8 @@ public record Change(
           0,
           0,
           NO_PAYLOAD,
-          false);
+          false,
+          null);
     }
     byte[] record = next.record();
     byte[] delta = mutation.delta();
@@ -87,7 +93,8 @@ public record Change(
         metadata.hash().getChecksum(),
         metadata.recordBytes(),
         payload,
-        metadata.isTransactional());
+        metadata.isTransactional(),
+        mutation.inflatedDelta());
   }
 
   /** Encodes {@code changes}; versions in {@code epoch} are shorter. */
@@ -121,18 +128,25 @@ public record Change(
         reader.readInt(),
         reader.readVarintAsInt(),
         reader.readSizedBytes(),
-        (flags & SINGLE_KEY_FLAG) == 0);
+        (flags & SINGLE_KEY_FLAG) == 0,
+        (flags & INFLATED_DELTA_FLAG) != 0 ? reader.readSizedBytes() : null);
   }
 
   private void writeTo(ByteWriter writer, long epoch) {
     writer.writeEnum(kind).writeSizedBytes(key.getBytes());
     version.writeRelative(writer, epoch);
     boolean hasOrigin = !origin.equals(version);
-    writer.writeByte((hasOrigin ? ORIGIN_FLAG : 0) | (transactional ? 0 : SINGLE_KEY_FLAG));
+    writer.writeByte(
+        (hasOrigin ? ORIGIN_FLAG : 0)
+            | (transactional ? 0 : SINGLE_KEY_FLAG)
+            | (inflatedDelta != null ? INFLATED_DELTA_FLAG : 0));
     if (hasOrigin) {
       origin.writeTo(writer);
     }
     writer.writeNullable(baseVersion, (base, output) -> base.writeRelative(output, epoch));
     writer.writeInt(checksum).writeVarint(recordBytes).writeSizedBytes(payload);
+    if (inflatedDelta != null) {
+      writer.writeSizedBytes(inflatedDelta);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.headwater.partition;
 
+import io.headwater.delta.InflatedDeltas;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -42,6 +43,7 @@ public final class Leader implements KeyStates {
   private final Deque<Proposal> proposals = new ArrayDeque<>();
   private final UnappliedChanges unappliedChanges = new UnappliedChanges();
   private final LoadedStates loadedStates;
+  private final InflatedDeltas inflatedDeltas = new InflatedDeltas();
   private volatile PartitionState state;
   private boolean stopped;
 
@@ -132,29 +134,44 @@ public final class Leader implements KeyStates {
             && !replaced.lastTransaction().equals(Version.ZERO);
     Version lastTransaction =
         KeyMetadata.computeLastTransaction(replaced, version, transactional || followsTransaction);
-    changeKey(
+    addMutation(
         key,
         KeyState.createState(
             key, version, origin == null ? version : origin, lastTransaction, record),
-        delta);
+        delta,
+        record == null || delta == null ? null : encodeInflatedDelta(key, record, delta));
     state = state.withPosition(version);
     queued = true;
+  }
+
+  private byte @Nullable [] encodeInflatedDelta(Key key, byte[] record, byte[] delta) {
+    KeyState base = InflatedDeltas.isCandidate(record, delta.length) ? getKeyState(key) : null;
+    return base == null || base.record() == null
+        ? null
+        : inflatedDeltas.encodeWithBackoff(base.record(), record, delta.length);
   }
 
   /**
    * Sets the state of {@code key} without queueing the change.
    *
    * @param next null removes a tombstone
-   * @param delta if not null, turns the key's evaluated record into that of {@code next}
+   * @param delta if not null, turns the key's evaluated record into that of {@code next}. Replicas
+   *     get the record instead of an inflated delta, because their zlib may differ.
    */
   public void changeKey(Key key, @Nullable KeyState next, byte @Nullable [] delta) {
+    addMutation(key, next, delta == null || InflatedDeltas.hasMarker(delta) ? null : delta, null);
+  }
+
+  private void addMutation(
+      Key key, @Nullable KeyState next, byte @Nullable [] delta, byte @Nullable [] inflatedDelta) {
     int recordBytes = next == null ? 0 : next.metadata().recordBytes();
     Mutation mutation =
         new Mutation(
             key,
             getKeyMetadata(key),
             next,
-            delta != null && delta.length < recordBytes ? delta : null);
+            delta != null && delta.length < recordBytes ? delta : null,
+            inflatedDelta);
     mutations.add(mutation);
     unappliedChanges.addMutation(mutation, pendingEntry);
     entryBytes += key.getBytes().length + recordBytes;

@@ -7,4 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Change} with its result computed: the arguments of {@code StoreBatch.changeKey}. */
 record Mutation(
-    Key key, @Nullable KeyMetadata previous, @Nullable KeyState next, byte @Nullable [] delta) {}
+    Key key,
+    @Nullable KeyMetadata previous,
+    @Nullable KeyState next,
+    byte @Nullable [] delta,
+    byte @Nullable [] inflatedDelta) {
+  Mutation(
+      Key key, @Nullable KeyMetadata previous, @Nullable KeyState next, byte @Nullable [] delta) {
+    this(key, previous, next, delta, null);
+  }
+}

@@ -19,10 +19,16 @@ public final class RetainedSnapshot {
   /** A reference to the snapshot. Thread-safe. */
   public static final class Lease implements AutoCloseable {
     private final PartitionSnapshot snapshot;
+    private final Version position;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-    private Lease(PartitionSnapshot snapshot) {
+    private Lease(PartitionSnapshot snapshot, Version position) {
       this.snapshot = snapshot;
+      this.position = position;
+    }
+
+    public Version getPosition() {
+      return position;
     }
 
     public PartitionView getView() {
@@ -125,7 +131,7 @@ public final class RetainedSnapshot {
 
   private void replaceSnapshot(PartitionState state) {
     discardSnapshot();
-    lease = new Lease(store.openSnapshot());
+    lease = new Lease(store.openSnapshot(), state.position());
     position = state.position();
   }
 

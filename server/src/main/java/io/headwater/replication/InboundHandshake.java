@@ -1,6 +1,7 @@
 package io.headwater.replication;
 
 import io.headwater.binary.MalformedDataException;
+import io.headwater.delta.InflatedDeltas;
 import io.headwater.partition.PartitionState;
 import io.headwater.partition.Role;
 import io.headwater.record.Version;
@@ -69,7 +70,8 @@ final class InboundHandshake {
                     new Coverage(),
                     0,
                     false,
-                    Version.ZERO);
+                    Version.ZERO,
+                    InflatedDeltas.DEFLATER_FINGERPRINT);
           } else {
             offers = new OfferReader(context, received.history());
             hello =
@@ -80,7 +82,8 @@ final class InboundHandshake {
                     state.coverage.createCopy(),
                     state.sink.runId,
                     offers.hasOffer(),
-                    offers.getTombstoneHorizon());
+                    offers.getTombstoneHorizon(),
+                    InflatedDeltas.DEFLATER_FINGERPRINT);
           }
           channel.sendMessage(hello);
         });

@@ -1,6 +1,7 @@
 package io.headwater.replication;
 
 import io.headwater.binary.MalformedDataException;
+import io.headwater.delta.InflatedDeltas;
 import io.headwater.link.Packet;
 import io.headwater.record.Epochs;
 import io.headwater.record.Version;
@@ -272,7 +273,8 @@ final class OutboundSession {
                       window,
                       new GapTracker(received.coverage(), start),
                       sink.getRecord(),
-                      start);
+                      start,
+                      received.deflaterFingerprint() == InflatedDeltas.DEFLATER_FINGERPRINT);
               fullsync = new Fullsync(context, window, stream, sink.getRequests());
               runTick();
             });

@@ -36,7 +36,7 @@ final class CatchUpScenario {
       parseSettings(
           "seed=1 nodes=3 partitions=24 writers=SESSIONS writes_per_second=15000 players=125000"
               + " cut_seconds=120 link_factor=1 later_link_factor=1 configured_cap=false"
-              + " queue=32GiB background_mib=1024 sync_ms=5 timeout_seconds=56");
+              + " queue=32GiB memory=256MiB format=JSON background_mib=1024 sync_ms=5 timeout_seconds=56");
 
   private static final double LINK_BYTES_PER_WRITE = 941e6 / 8 / 300_000;
   private static final long UNLIMITED_BYTES_PER_SECOND = 10_000_000_000L;
@@ -104,7 +104,7 @@ final class CatchUpScenario {
             (long) getNumber("seed"),
             (int) getNumber("players"),
             WorkloadConfig.Writers.valueOf(settings.get("writers")),
-            ValueFormat.JSON,
+            ValueFormat.valueOf(settings.get("format")),
             countMissedWrites() / 120,
             WorkloadConfig.DEFAULT_WRITES_PER_SESSION);
     traffic = new GameTraffic(workloadConfig);
@@ -198,7 +198,9 @@ final class CatchUpScenario {
   }
 
   private String editConfig(String text) {
-    return text.replace("[cluster]", "[cluster]\nreplication_factor = 1")
+    return text.replaceFirst(
+            "memory = \"\\w+\"", "memory = \"%s\"".formatted(settings.get("memory")))
+        .replace("[cluster]", "[cluster]\nreplication_factor = 1")
         .replace(
             "[replication]",
             "[replication]\nqueue_max_bytes = \"%s\"\nlink_max_mbps = %s"

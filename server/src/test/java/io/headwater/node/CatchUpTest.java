@@ -44,6 +44,14 @@ class CatchUpTest {
         .hasSizeLessThanOrEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"queue=32GiB", "queue=2MiB", "writers=UNIFORM cut_seconds=10"})
+  void catchesUpWithDeflatedValuesThatExceedTheLinkFourTimes(String settings) {
+    Result result = measureCatchUp("nodes=1 partitions=2 format=DEFLATED " + settings);
+
+    assertThat(result.seconds()).isLessThan(30);
+  }
+
   @Test
   void throttledFullsyncOfManyPartitionsDoesNotDelayNewWrites() {
     Result result = measureCatchUp("nodes=1 partitions=64 queue=256KiB background_mib=0.75");

@@ -42,7 +42,8 @@ class LogEntryFuzzTest {
             1,
             2,
             new byte[2],
-            true);
+            true,
+            new byte[1]);
     Set<Change.Kind> kinds = new HashSet<>();
 
     fuzzParser(

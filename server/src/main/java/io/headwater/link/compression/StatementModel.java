@@ -2,6 +2,7 @@ package io.headwater.link.compression;
 
 import io.headwater.delta.Bytes;
 import io.headwater.delta.Decimals;
+import io.headwater.delta.InflatedDeltas;
 import io.headwater.link.Statement;
 import io.headwater.link.Statement.Kind;
 import io.headwater.record.Key;
@@ -35,6 +36,7 @@ final class StatementModel {
   private static final int PAYLOAD_CONTEXT = 6;
   private static final int EDITS_CONTEXT = 7;
   private static final int TRANSACTION_CONTEXT = 8;
+  private static final int INFLATED_CONTEXT = 9;
 
   // The epoch of a version.
   private static final int SAME_EPOCH = 0;
@@ -143,10 +145,13 @@ final class StatementModel {
 
   private byte[] codePayload(Kind kind, int family, byte[] payload, WorkBudget budget) {
     if (kind == Kind.DELTA) {
-      boolean hasEdits =
-          !coder.isDecoding() && budget.allowsDelta() && DeltaModel.canModel(payload);
+      boolean inflated = InflatedDeltas.hasMarker(payload);
+      byte[] edits = inflated ? InflatedDeltas.removeMarker(payload) : payload;
+      boolean hasEdits = !coder.isDecoding() && budget.allowsDelta() && DeltaModel.canModel(edits);
       if (direct.codeFlag(Bytes.computeHash(EDITS_CONTEXT, family), hasEdits)) {
-        return deltas.codeDelta(family, payload);
+        return direct.codeFlag(Bytes.computeHash(INFLATED_CONTEXT, family), inflated)
+            ? InflatedDeltas.addMarker(deltas.codeDelta(~family, edits))
+            : deltas.codeDelta(family, edits);
       }
     }
     int context = Bytes.computeHash(PAYLOAD_CONTEXT, family);

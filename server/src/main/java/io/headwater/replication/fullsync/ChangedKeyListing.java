@@ -26,6 +26,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,15 @@ final class ChangedKeyListing {
 
   private static final int MAX_PAGE_KEYS = 8192;
   private static final long MAX_PAGE_KEY_BYTES = 1 << 20;
+
+  /**
+   * A retained snapshot that lacks at most one in this many changes of the gap is assumed to hold
+   * the base of each record up to {@link #MAX_ASSUMED_BASE_BYTES}. That saves one read per key, and
+   * a wrong assumption costs the whole record.
+   */
+  private static final long MIN_CHANGES_PER_MISSING_BASE = 500;
+
+  private static final int MAX_ASSUMED_BASE_BYTES = 16 << 10;
 
   /** Candidates in key order, and whether the range has no later one. */
   record Page(List<Candidate> candidates, boolean last) {}
@@ -133,7 +143,7 @@ final class ChangedKeyListing {
             Page page = changedLeaves == null ? readIndex(view) : scanLeaves(view, changedLeaves);
             return retained == null || complete.equals(Version.ZERO)
                 ? page
-                : new Page(markRetainedKeys(page.candidates, retained.getView()), page.last);
+                : new Page(markRetainedKeys(page.candidates, retained), page.last);
           }
         },
         continuation);
@@ -225,24 +235,35 @@ final class ChangedKeyListing {
   }
 
   /** Marks the candidates whose record at the sink is in {@code retained} as unsigned. */
-  private List<Candidate> markRetainedKeys(List<Candidate> candidates, PartitionView retained) {
+  private List<Candidate> markRetainedKeys(
+      List<Candidate> candidates, RetainedSnapshot.Lease retained) {
+    Version position = retained.getPosition();
+    boolean nearlyComplete =
+        position.epoch() == complete.epoch()
+            && (position.sequence() - complete.sequence()) * MIN_CHANGES_PER_MISSING_BASE
+                <= skippedThrough.sequence() - complete.sequence();
+    Predicate<Candidate> isAssumed =
+        candidate ->
+            candidate.unsigned()
+                || (nearlyComplete && candidate.recordBytes() <= MAX_ASSUMED_BASE_BYTES);
     Iterator<@Nullable KeyMetadata> bases =
         retained
+            .getView()
             .getAllMetadata(
-                candidates.stream()
-                    .filter(candidate -> !candidate.unsigned())
-                    .map(Candidate::key)
-                    .toList())
+                candidates.stream().filter(isAssumed.negate()).map(Candidate::key).toList())
             .iterator();
     List<Candidate> marked = new ArrayList<>(candidates.size());
     for (Candidate candidate : candidates) {
-      KeyMetadata base = candidate.unsigned() ? null : bases.next();
-      boolean hasBase = base != null && !base.isTombstone() && !base.version().isAfter(complete);
+      boolean hasBase = isAssumed.test(candidate) || isRecordAtSink(bases.next());
       marked.add(
           hasBase
               ? new Candidate(candidate.key(), candidate.version(), candidate.recordBytes(), true)
               : candidate);
     }
     return marked;
+  }
+
+  private boolean isRecordAtSink(@Nullable KeyMetadata retained) {
+    return retained != null && !retained.isTombstone() && !retained.version().isAfter(complete);
   }
 }

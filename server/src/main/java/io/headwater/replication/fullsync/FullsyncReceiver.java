@@ -21,6 +21,7 @@ import io.headwater.replication.session.InboundBatches;
 import io.headwater.replication.session.SessionScope;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.ReplyCredit;
 import io.headwater.replication.stream.StagingArea;
 import io.headwater.replication.stream.StatementApplier;
 import java.util.Arrays;
@@ -54,7 +55,6 @@ public final class FullsyncReceiver {
   private final StagingArea staging;
   private final ReplicationState state;
   private final Map<Long, RequestedKeys> requestedKeys = new HashMap<>();
-  private double replyCreditBytes;
 
   public FullsyncReceiver(
       LeaderContext context,
@@ -181,17 +181,15 @@ public final class FullsyncReceiver {
 
   private void sendAnswer(
       SourceMessage.VersionRequest request, SinkVersionReader.Answer answer, long epoch) {
-    // Unused credit expires, so that no burst delays the acknowledgements behind it.
-    replyCreditBytes =
-        Math.min(replyCreditBytes, request.replyCreditBytes()) + request.replyCreditBytes();
-    Reply reply = answer.createReply(request.requestId(), epoch, replyCreditBytes > 0);
+    ReplyCredit credit = context.site().replyCredit();
+    boolean sendsRecords =
+        credit.addGrant(request.replyCreditBytes()) && !channel.getLink().isLinkLimited();
+    Reply reply = answer.createReply(request.requestId(), epoch, sendsRecords);
     Packet packet =
         channel.sendPacket(reply.message(), reply.statements(), SiteLink.Traffic.STREAM);
-    if (request.replyCreditBytes() > 0) {
-      replyCreditBytes -=
-          (double) packet.estimateBytes()
-              * channel.getLink().getCompressionRatio(SiteLink.Traffic.STREAM);
-    }
+    credit.chargeBytes(
+        (double) packet.estimateBytes()
+            * channel.getLink().getCompressionRatio(SiteLink.Traffic.STREAM));
   }
 
   /** Returns the keys of {@code repair}, or none if {@link #evaluateRepair} would refuse it. */

@@ -3,6 +3,7 @@ package io.headwater.replication.fullsync;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.delta.BlockSignatures;
 import io.headwater.delta.Deltas;
+import io.headwater.delta.InflatedDeltas;
 import io.headwater.link.Statement;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
@@ -13,9 +14,11 @@ import io.headwater.replication.protocol.SinkMessage.SinkKeyVersion;
 import io.headwater.replication.protocol.Statements;
 import io.headwater.replication.state.RepairCache;
 import io.headwater.storage.PartitionView;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,6 +38,7 @@ record RepairReader(
     RepairCache cache,
     Version position,
     Method method,
+    boolean inflatedDeltasAllowed,
     Predicate<KeyMetadata> transactional) {
 
   /**
@@ -54,6 +58,7 @@ record RepairReader(
     Map<Key, @Nullable KeyState> states = new HashMap<>();
     view.loadStates(
         keys.stream().filter(key -> !hasCachedDelta(key)).toList(), states, MAX_REPAIR_BYTES);
+    Map<Key, @Nullable KeyState> retainedStates = loadRetainedStates(keys, keyVersions, states);
     SortedMap<Integer, Statement> repairs = new TreeMap<>();
     long recordBytes = 0;
     for (int index = 0; index < keys.size() && recordBytes < MAX_REPAIR_BYTES; index++) {
@@ -71,11 +76,30 @@ record RepairReader(
         recordBytes += metadata.recordBytes();
         repairs.put(
             index,
-            createStatement(key, metadata, state, held)
+            createStatement(key, metadata, state, held, retainedStates)
                 .withTransactional(transactional.test(metadata)));
       }
     }
     return new Repairs(repairs, recordBytes);
+  }
+
+  /** Reads the probable bases of {@code states} in parallel, since few of them are cached. */
+  private Map<Key, @Nullable KeyState> loadRetainedStates(
+      List<Key> keys, List<SinkKeyVersion> keyVersions, Map<Key, @Nullable KeyState> states) {
+    Map<Key, @Nullable KeyState> retainedStates = new HashMap<>();
+    if (retained != null && method != Method.WHOLE) {
+      List<Key> overwrittenKeys = new ArrayList<>();
+      for (int index = 0; index < keys.size(); index++) {
+        KeyState state = states.get(keys.get(index));
+        if (state != null
+            && state.record() != null
+            && !keyVersions.get(index).version().equals(Version.ZERO)) {
+          overwrittenKeys.add(keys.get(index));
+        }
+      }
+      retained.loadStates(overwrittenKeys, retainedStates, MAX_REPAIR_BYTES);
+    }
+    return retainedStates;
   }
 
   private boolean hasCachedDelta(Key key) {
@@ -85,7 +109,11 @@ record RepairReader(
 
   /** {@code state} is null if the key's record has not been read. */
   private Statement createStatement(
-      Key key, KeyMetadata metadata, @Nullable KeyState state, SinkKeyVersion held) {
+      Key key,
+      KeyMetadata metadata,
+      @Nullable KeyState state,
+      SinkKeyVersion held,
+      Map<Key, @Nullable KeyState> retainedStates) {
     RepairCache.Entry cached = cache.findEntry(key);
     if (cached != null && !cached.baseVersion().equals(held.version())) {
       cached = null;
@@ -93,13 +121,21 @@ record RepairReader(
     if (method == Method.DELTA_IF_CHANGED
         && cached != null
         && cached.delta() != null
-        && cached.version().equals(metadata.version())) {
+        && cached.version().equals(metadata.version())
+        && (inflatedDeltasAllowed || !InflatedDeltas.hasMarker(cached.delta()))) {
       return createDeltaStatement(metadata, cached.delta());
     }
     byte[] record = state != null ? state.record() : view.getRecord(key);
     byte[] sentBase = cached == null ? null : cached.base();
     byte[] delta =
-        record == null || method == Method.WHOLE ? null : encodeDelta(key, held, sentBase, record);
+        record == null || method == Method.WHOLE
+            ? null
+            : encodeDelta(
+                held,
+                sentBase != null
+                    ? sentBase
+                    : readRetainedRecord(key, held.version(), retainedStates),
+                record);
     if (delta == null || delta.length >= metadata.recordBytes()) {
       return Statements.createWhole(
           null,
@@ -126,10 +162,13 @@ record RepairReader(
   }
 
   private byte @Nullable [] encodeDelta(
-      Key key, SinkKeyVersion held, byte @Nullable [] sentBase, byte[] record) {
-    byte[] base = sentBase != null ? sentBase : readRetainedRecord(key, held.version());
+      SinkKeyVersion held, byte @Nullable [] base, byte[] record) {
     if (base != null) {
-      return Deltas.encodeDelta(base, record);
+      byte[] delta = Deltas.encodeDelta(base, record);
+      return inflatedDeltasAllowed
+          ? Objects.requireNonNullElse(
+              InflatedDeltas.encodeDelta(base, record, delta.length), delta)
+          : delta;
     }
     try {
       return held.signatures().length == 0
@@ -140,9 +179,13 @@ record RepairReader(
     }
   }
 
-  private byte @Nullable [] readRetainedRecord(Key key, Version version) {
+  private byte @Nullable [] readRetainedRecord(
+      Key key, Version version, Map<Key, @Nullable KeyState> retainedStates) {
+    if (retained == null || version.equals(Version.ZERO)) {
+      return null;
+    }
     KeyState base =
-        retained == null || version.equals(Version.ZERO) ? null : retained.getState(key);
+        retainedStates.containsKey(key) ? retainedStates.get(key) : retained.getState(key);
     return base != null && base.metadata().version().equals(version) ? base.record() : null;
   }
 }

@@ -12,7 +12,6 @@ import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
 import io.headwater.replication.session.SendWindow;
 import io.headwater.replication.state.LeaderContext;
-import io.headwater.replication.state.RepairCache;
 import io.headwater.replication.stream.GapTracker;
 import io.headwater.replication.stream.RangePhase;
 import io.headwater.replication.stream.StreamSender;
@@ -59,7 +58,7 @@ final class RepairSender {
    * Its replies may take this share of the repairs' bytes; a full reverse link would delay
    * acknowledgements and slow the repairs (journal/repair-bases.md).
    */
-  private static final double REPLY_SHARE = 0.55;
+  private static final double REPLY_SHARE = 0.7;
 
   /** How the keys of a chunk are sent. */
   enum Method {
@@ -84,17 +83,20 @@ final class RepairSender {
   private static final class Request {
     private final Chunk chunk;
     private final long id;
+    private final PinnedBases bases;
     private @Nullable List<SinkMessage.SinkKeyVersion> keyVersions;
 
-    Request(Chunk chunk, long id) {
+    Request(Chunk chunk, long id, PinnedBases bases) {
       this.chunk = chunk;
       this.id = id;
+      this.bases = bases;
     }
   }
 
   private final LeaderContext context;
   private final SendWindow window;
   private final HeapBudget.Account memory;
+  private final HeapBudget.Account baseMemory;
   private final StreamSender stream;
   private final FullsyncRequests requests;
   private final Runnable onProgress;
@@ -115,6 +117,7 @@ final class RepairSender {
     this.context = context;
     this.window = window;
     this.memory = window.getMemory(SiteLink.Traffic.REPAIR);
+    this.baseMemory = window.getScope().openAccount(context.site().budgets().getBaseBudget());
     this.stream = stream;
     this.requests = requests;
     this.onProgress = onProgress;
@@ -174,7 +177,7 @@ final class RepairSender {
       if (request.id == reply.requestId()
           && request.chunk.candidates.size() == reply.keyVersions().size()) {
         request.keyVersions = reply.keyVersions();
-        records.forEach(record -> cacheSinkRecord(request.chunk, reply, record));
+        records.forEach(record -> addSinkRecord(request, reply, record));
         return;
       }
     }
@@ -183,31 +186,17 @@ final class RepairSender {
             .formatted(reply.requestId(), reply.keyVersions().size()));
   }
 
-  private void cacheSinkRecord(Chunk chunk, SinkMessage.VersionReply reply, Statement record) {
+  private static void addSinkRecord(
+      Request request, SinkMessage.VersionReply reply, Statement record) {
+    Chunk chunk = request.chunk;
     long index = record.version().sequence();
     if (index < 0 || index >= chunk.candidates.size()) {
       throw new MalformedDataException("VersionReply has a record for index=" + index);
     }
-    context
-        .site()
-        .repairCache()
-        .putEntry(
-            new RepairCache.Entry(
-                chunk.candidates.get((int) index).key,
-                reply.keyVersions().get((int) index).version(),
-                Statements.getWholeRecord(record),
-                Version.ZERO,
-                null));
-  }
-
-  /** Returns whether another sink has sent the record that this one probably holds. */
-  private boolean hasCachedBase(Key key, Chunk chunk) {
-    RepairCache.Entry cached = context.site().repairCache().findEntry(key);
-    return chunk.method == Method.DELTA_IF_CHANGED
-        && cached != null
-        && cached.base() != null
-        && !cached.baseVersion().isAfter(chunk.range.getCompletePosition())
-        && (cached.delta() == null || cached.version().isAfter(chunk.range.getCompletePosition()));
+    request.bases.addBase(
+        chunk.candidates.get((int) index).key,
+        reply.keyVersions().get((int) index).version(),
+        Statements.getWholeRecord(record));
   }
 
   void advanceRepairs() {
@@ -243,7 +232,9 @@ final class RepairSender {
   }
 
   private void requestVersions(Chunk chunk) {
-    var request = new Request(chunk, ++lastRequestId);
+    var request =
+        new Request(
+            chunk, ++lastRequestId, new PinnedBases(context.site().repairCache(), baseMemory));
     requestedChunks.add(request);
     if (chunk.candidates.isEmpty()) {
       request.keyVersions = List.of();
@@ -252,13 +243,14 @@ final class RepairSender {
     BitSet unsignedKeys = new BitSet();
     for (int index = 0; index < chunk.candidates.size(); index++) {
       Candidate candidate = chunk.candidates.get(index);
-      unsignedKeys.set(index, candidate.unsigned || hasCachedBase(candidate.key, chunk));
+      unsignedKeys.set(
+          index,
+          candidate.unsigned
+              || (chunk.method == Method.DELTA_IF_CHANGED
+                  && request.bases.tryPinCachedBase(
+                      candidate.key, chunk.range.getCompletePosition())));
     }
-    // Records cost CPU time at both sites, which pays only while the link is the bottleneck.
-    int replyCreditBytes =
-        window.getLink().isLinkLimited()
-            ? (int) (REPLY_SHARE * linkBytesPerRecordByte * getChunkBytes(chunk))
-            : 0;
+    int replyCreditBytes = (int) (REPLY_SHARE * linkBytesPerRecordByte * getChunkBytes(chunk));
     requests.countPacket(
         window.sendPacket(
             new SourceMessage.VersionRequest(request.id, unsignedKeys, replyCreditBytes),
@@ -269,6 +261,7 @@ final class RepairSender {
 
   private void loadChunk(Request request, List<SinkMessage.SinkKeyVersion> keyVersions) {
     recentLoadNanos.add(context.getNanoTime());
+    request.bases.releaseBases();
     Chunk chunk = request.chunk;
     StreamSender.Insertion insertion = stream.reserveInsertion();
     RetainedSnapshot.Lease retained = context.getReplica().getRetainedSnapshot().acquireLease();
@@ -288,6 +281,7 @@ final class RepairSender {
                         context.site().repairCache(),
                         insertion.getPosition(),
                         chunk.method,
+                        chunk.method == Method.DELTA_IF_CHANGED && stream.allowsInflatedDeltas(),
                         metadata -> markersLost || metadata.lastTransaction().isAfter(complete))
                     .readRepairs(keys, keyVersions);
               }

@@ -53,6 +53,7 @@ public sealed interface SinkMessage extends Message {
    * @param history empty if the sink has no data or is being reset
    * @param hasOffer whether it may have shown changes that the source lacks
    * @param tombstoneHorizon it may lack the tombstones through this position
+   * @param deflaterFingerprint the source sends inflated deltas only if it has the same one
    */
   record Hello(
       long nonce,
@@ -61,7 +62,8 @@ public sealed interface SinkMessage extends Message {
       Coverage coverage,
       long runId,
       boolean hasOffer,
-      Version tombstoneHorizon)
+      Version tombstoneHorizon,
+      int deflaterFingerprint)
       implements SinkMessage {
     static Hello readFrom(ByteReader reader) {
       return new Hello(
@@ -71,7 +73,8 @@ public sealed interface SinkMessage extends Message {
           Coverage.readFrom(reader),
           reader.readLong(),
           reader.readBoolean(),
-          Version.readFrom(reader));
+          Version.readFrom(reader),
+          reader.readInt());
     }
 
     /**
@@ -91,6 +94,7 @@ public sealed interface SinkMessage extends Message {
       position.writeTo(writer);
       coverage.writeTo(writer);
       tombstoneHorizon.writeTo(writer.writeLong(runId).writeBoolean(hasOffer));
+      writer.writeInt(deflaterFingerprint);
     }
   }
 

@@ -26,7 +26,7 @@ public final class RepairCache {
       byte @Nullable [] base,
       Version version,
       byte @Nullable [] delta) {
-    private long computeBytes() {
+    public long computeBytes() {
       return (long) ENTRY_OVERHEAD_BYTES
           + key.getBytes().length
           + (base == null ? 0 : base.length)
@@ -42,6 +42,14 @@ public final class RepairCache {
 
   public @Nullable Entry findEntry(Key key) {
     return entries.getValue(key);
+  }
+
+  /** Keeps an entry that has the base of {@code entry}, because it may also have a delta. */
+  public void putBaseIfAbsent(Entry entry) {
+    Entry cached = findEntry(entry.key);
+    if (cached == null || cached.base == null || !cached.baseVersion.equals(entry.baseVersion)) {
+      putEntry(entry);
+    }
   }
 
   public void putEntry(Entry entry) {

@@ -22,7 +22,8 @@ public record ReplicationContext(
     Consumer<EpochClaim> claimListener,
     ReadAdmission readAdmission,
     SessionBudgets budgets,
-    RepairCache repairCache) {
+    RepairCache repairCache,
+    ReplyCredit replyCredit) {
   /** Learns of epochs above that of the directive. */
   public interface EpochListener {
     /** Called on any thread, and again until the directive has caught up. */

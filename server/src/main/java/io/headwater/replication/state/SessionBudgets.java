@@ -17,12 +17,19 @@ public final class SessionBudgets {
   private final long poolBytes;
   private final long shareBytes;
   private final HeapBudget receiveBudget;
+  private final HeapBudget baseBudget;
   private final Map<Route, HeapBudget> sendBudgets = new ConcurrentHashMap<>();
 
   public SessionBudgets(long poolBytes, long shareBytes) {
     this.poolBytes = poolBytes;
     this.shareBytes = shareBytes;
     receiveBudget = new HeapBudget(RECEIVE_POOL_MULTIPLE * poolBytes, shareBytes);
+    baseBudget = new HeapBudget(poolBytes, 0);
+  }
+
+  /** Returns the budget of the sinks' records that requested repairs will use as delta bases. */
+  public HeapBudget getBaseBudget() {
+    return baseBudget;
   }
 
   /** Returns the budget of the packets that have arrived and are not evaluated. */

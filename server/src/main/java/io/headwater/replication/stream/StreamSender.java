@@ -65,6 +65,7 @@ public final class StreamSender {
   private final GapTracker gaps;
   private final SinkRecord record;
   private final QueueBuffer buffer;
+  private final boolean inflatedDeltasAllowed;
   private final Deque<Insertion> insertions = new ArrayDeque<>();
   private final Deque<PendingMark> marks = new ArrayDeque<>();
 
@@ -78,16 +79,27 @@ public final class StreamSender {
   private boolean sending;
 
   public StreamSender(
-      LeaderContext context, SendWindow window, GapTracker gaps, SinkRecord record, Version start) {
+      LeaderContext context,
+      SendWindow window,
+      GapTracker gaps,
+      SinkRecord record,
+      Version start,
+      boolean inflatedDeltasAllowed) {
     this.context = context;
     this.window = window;
     this.gaps = gaps;
     this.record = record;
+    this.inflatedDeltasAllowed = inflatedDeltasAllowed;
     this.sentPosition = start;
     this.buffer = new QueueBuffer(context, window, record, start, this::resumeStream);
     record.streamPosition = start;
     record.backlogDropped = false;
     this.lastBatchNanos = context.getNanoTime() - BATCH_INTERVAL.toNanos();
+  }
+
+  /** Returns whether the sink compresses a value to the same bytes as this node. */
+  public boolean allowsInflatedDeltas() {
+    return inflatedDeltasAllowed;
   }
 
   public GapTracker getGaps() {
@@ -243,7 +255,8 @@ public final class StreamSender {
             && sentVersions.get(KeyReferences.getIndex(base));
     Key key = referable ? null : change.key();
     OptionalInt checksum = hasGap ? OptionalInt.of(change.checksum()) : OptionalInt.empty();
-    if (change.kind() == Change.Kind.DELTA) {
+    byte[] inflatedDelta = inflatedDeltasAllowed ? change.inflatedDelta() : null;
+    if (inflatedDelta != null || change.kind() == Change.Kind.DELTA) {
       return new Statement(
           Statement.Kind.DELTA,
           key,
@@ -251,7 +264,7 @@ public final class StreamSender {
           change.origin(),
           referable || hasGap ? base : null,
           checksum,
-          change.payload());
+          inflatedDelta != null ? inflatedDelta : change.payload());
     }
     return Statements.createWhole(
         key,

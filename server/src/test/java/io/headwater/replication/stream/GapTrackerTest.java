@@ -41,6 +41,7 @@ final class GapTrackerTest {
         0,
         0,
         new byte[0],
-        false);
+        false,
+        null);
   }
 }
