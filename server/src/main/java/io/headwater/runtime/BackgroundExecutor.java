@@ -10,4 +10,9 @@ public interface BackgroundExecutor {
    * to the rate limit.
    */
   void submit(LongSupplier task);
+
+  /** Like {@link #submit}, for work that may slow down almost to a stop while other tasks read. */
+  default void submitDeferrable(LongSupplier task) {
+    submit(task);
+  }
 }

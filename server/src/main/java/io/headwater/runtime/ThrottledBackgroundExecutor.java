@@ -1,11 +1,12 @@
 package io.headwater.runtime;
 
 import java.time.Duration;
-import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -36,12 +37,19 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
 
   private static final long MAX_PARK_NANOS = 20_000_000;
 
+  /** While other tasks have read within this period, one deferrable task starts per period. */
+  private static final long DEFERRAL_NANOS = 200_000_000;
+
   private final ThreadPoolExecutor threads;
   private final AdaptiveRateLimiter limiter;
-  private final ScheduledExecutorService baselineTimer =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("background-baseline").daemon().factory());
+  private final ScheduledExecutorService timer =
+      new ScheduledThreadPoolExecutor(
+          1,
+          Thread.ofPlatform().name("background-timer").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
   private final Consumer<Throwable> fatalErrorHandler;
+  private final AtomicLong lastDeferredStartNanos = new AtomicLong(System.nanoTime());
+  private volatile long lastReadNanos = System.nanoTime() - DEFERRAL_NANOS;
 
   /**
    * @param readLatencyNanos returns a high percentile of the recent foreground read latency, or 0
@@ -67,13 +75,33 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
     this.fatalErrorHandler = fatalErrorHandler;
     long periodMillis = AdaptiveRateLimiter.BASELINE_PERIOD_MILLIS;
     var _ =
-        baselineTimer.scheduleWithFixedDelay(
+        timer.scheduleWithFixedDelay(
             limiter::sampleBaseline, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
   }
 
   @Override
   public void submit(LongSupplier task) {
-    threads.execute(() -> runThrottled(task));
+    enqueueTask(
+        () -> {
+          long byteCount = task.getAsLong();
+          if (byteCount > 0) {
+            lastReadNanos = System.nanoTime();
+          }
+          return byteCount;
+        });
+  }
+
+  @Override
+  public void submitDeferrable(LongSupplier task) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - lastReadNanos >= DEFERRAL_NANOS) {
+      enqueueTask(task);
+      return;
+    }
+    long startNanos =
+        lastDeferredStartNanos.updateAndGet(
+            lastNanos -> Math.max(lastNanos, nowNanos) + DEFERRAL_NANOS);
+    var _ = timer.schedule(() -> enqueueTask(task), startNanos - nowNanos, TimeUnit.NANOSECONDS);
   }
 
   /** Returns the current rate limit. */
@@ -84,8 +112,12 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
   /** Drops the queued tasks and waits for the running ones, which it does not interrupt. */
   @Override
   public void close() {
-    baselineTimer.close();
+    timer.shutdownNow();
     threads.close();
+  }
+
+  private void enqueueTask(LongSupplier task) {
+    threads.execute(() -> runThrottled(task));
   }
 
   private void runThrottled(LongSupplier task) {

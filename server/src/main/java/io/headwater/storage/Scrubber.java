@@ -78,7 +78,7 @@ public final class Scrubber {
           "firstLeaf=%d must be between 0 and %d".formatted(firstLeaf, Key.LEAF_COUNT));
     }
     Scrubber scrubber = new Scrubber((EnginePartitionStore) store, firstLeaf, executor, listener);
-    executor.submit(scrubber::runTask);
+    executor.submitDeferrable(scrubber::runTask);
     return scrubber;
   }
 
@@ -104,7 +104,7 @@ public final class Scrubber {
       listener.onDamageFound(String.valueOf(exception.getMessage()));
       return TASK_BYTES;
     }
-    executor.submit(this::runTask);
+    executor.submitDeferrable(this::runTask);
     return readBytes;
   }
 

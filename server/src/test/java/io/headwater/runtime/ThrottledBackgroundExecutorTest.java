@@ -9,7 +9,9 @@ import io.headwater.simulation.SimulatedProcess;
 import io.headwater.simulation.Simulator;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class ThrottledBackgroundExecutorTest {
@@ -41,6 +43,38 @@ class ThrottledBackgroundExecutorTest {
     latencyNanos.set(1_000_000);
     measureBytesPerSecond(3);
     assertThat(measureBytesPerSecond(1)).isCloseTo(100_000_000, withinPercentage(3));
+  }
+
+  @Test
+  void spacesDeferrableTasksWhileOtherTasksRead() throws Exception {
+    var fatalError = new CompletableFuture<Throwable>();
+    var readTasks = new CountDownLatch(2);
+    var deferrableTasks = new CountDownLatch(5);
+    try (var executor = new ThrottledBackgroundExecutor(1, LIMITS, () -> 0, fatalError::complete)) {
+      executor.submit(
+          new LongSupplier() {
+            @Override
+            public long getAsLong() {
+              readTasks.countDown();
+              executor.submit(this);
+              return 100_000;
+            }
+          });
+      assertThat(readTasks.await(20, SECONDS)).isTrue();
+
+      long startNanos = System.nanoTime();
+      for (long count = deferrableTasks.getCount(); count > 0; count--) {
+        executor.submitDeferrable(
+            () -> {
+              deferrableTasks.countDown();
+              return 1;
+            });
+      }
+
+      assertThat(deferrableTasks.await(20, SECONDS)).isTrue();
+      assertThat(System.nanoTime() - startNanos).isGreaterThan(150_000_000);
+    }
+    assertThat(fatalError).isNotDone();
   }
 
   @Test

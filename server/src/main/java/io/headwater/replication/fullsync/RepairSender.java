@@ -60,6 +60,12 @@ final class RepairSender {
    */
   private static final double REPLY_SHARE = 0.7;
 
+  /**
+   * Records are compressed on disk, and the second sink's reads are cached. Charged in full, the
+   * minimum background rate could not fill a node's share of the link (journal/repair-reads.md).
+   */
+  private static final int RECORD_BYTES_PER_THROTTLED_BYTE = 3;
+
   /** How the keys of a chunk are sent. */
   enum Method {
     /** Leaves out a key whose version the sink already holds. */
@@ -272,7 +278,7 @@ final class RepairSender {
     window
         .getScope()
         .readInBackground(
-            chunk.candidates.stream().mapToLong(Candidate::recordBytes).sum(),
+            getChunkBytes(chunk) / RECORD_BYTES_PER_THROTTLED_BYTE,
             view -> {
               try (retained) {
                 return new RepairReader(
