@@ -6,6 +6,7 @@ import io.headwater.replication.state.RepairCache;
 import io.headwater.runtime.HeapBudget;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sink's records on which one requested chunk depends. The sink sends no signatures for them,
@@ -35,7 +36,7 @@ final class PinnedBases {
   }
 
   /** Caches a {@code record} that the sink has sent, and pins it if the budget allows that. */
-  void addBase(Key key, Version version, byte[] record) {
+  void addBase(Key key, Version version, byte @Nullable [] record) {
     var entry = new RepairCache.Entry(key, version, record, Version.ZERO, null);
     cache.putBaseIfAbsent(entry);
     tryPinEntry(entry);
