@@ -159,6 +159,10 @@ class ForwardedWritesTest {
     sites.network.healAll();
     sites.waitForStatus(
         "b-1", status -> status.upstream().state() == ReplicationStatus.State.FULLSYNC);
+    // The sink reports that state from the start of the handshake.
+    sites.simulator.runUntil(
+        () -> findLeader("b").findPartition(0).findLeaderView().findLiveSession() != null,
+        CoreDeployment.TIMEOUT);
 
     assertThat(forwardCommands("b", "INCR {t}n")).isEqualTo(":1");
     assertThat(readStoredValue("b", "{t}n")).isEqualTo("1");
