@@ -7,6 +7,7 @@ import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
+import io.headwater.storage.PartitionStore;
 import io.headwater.storage.PartitionView;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -28,11 +29,13 @@ final class ReadKeyspace implements Keyspace {
   private @Nullable Key lastKey;
   private byte @Nullable [] lastRecord;
   private boolean expiredKeyRead;
+  private boolean metadataUncached;
   private boolean scanned;
 
   /**
-   * If {@code cachedRecord} is not null, it is the record of the only key that the operation reads.
-   * {@code committedStates} has the states that {@code view} may not hold yet.
+   * If {@code cachedRecord} is not null, it is {@link PartitionStore#findCachedRecord} of the only
+   * key that the operation reads. {@code committedStates} has the states that {@code view} may not
+   * hold yet.
    */
   ReadKeyspace(
       PartitionView view,
@@ -60,6 +63,11 @@ final class ReadKeyspace implements Keyspace {
     return expiredKeyRead && !scanned;
   }
 
+  /** Returns whether the result is void, because the cache lacks the metadata of a missing key. */
+  boolean isMetadataUncached() {
+    return metadataUncached;
+  }
+
   boolean hasCommittedState() {
     return !committedStates.isEmpty();
   }
@@ -70,6 +78,8 @@ final class ReadKeyspace implements Keyspace {
     if (record == null) {
       KeyState committedState = committedStates.get(key);
       record = committedState != null ? committedState.record() : readRecord(key);
+    } else if (record.length == 0) {
+      return null;
     }
     if (record != null) {
       checkExpiry(Records.getExpiryMillis(record));
@@ -101,6 +111,10 @@ final class ReadKeyspace implements Keyspace {
   }
 
   private @Nullable KeyMetadata readMetadata(Key key) {
+    if (cachedRecord != null && cachedRecord.length == 0) {
+      metadataUncached = true;
+      return null;
+    }
     KeyState committedState = committedStates.get(key);
     KeyMetadata metadata =
         committedState != null ? committedState.metadata() : view.getMetadata(key);

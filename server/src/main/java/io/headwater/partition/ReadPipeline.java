@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,20 +78,24 @@ final class ReadPipeline {
     replica
         .getReadBarrier()
         .awaitCurrentState(
-            () -> runOnReadPool(operations),
+            () ->
+                runOnReadPool(
+                    operations,
+                    operation -> runOperation(operation, Overlay.EMPTY, Operation::onSuccess)),
             () -> WritePipeline.failOperations(operations, Failure.UNAVAILABLE));
   }
 
   /**
    * Runs {@code operations} on the leader. It knows what its unapplied entries change, so a read of
    * known keys needs only the confirmation that it still leads, and rarely waits for the
-   * partition's scheduler. A cached record is read on the caller's thread meanwhile
-   * (journal/read-path.md).
+   * partition's scheduler. A single key without such a change is read meanwhile: on the caller's
+   * thread if it is cached (journal/read-path.md).
    */
   void submitToLeader(Leader leader, List<? extends Operation> operations) {
     List<Operation> awaitingApply = new ArrayList<>(0);
     List<Operation> deferred = new ArrayList<>(0);
-    List<Operation> executed = new ArrayList<>(operations.size());
+    List<Operation> uncached = new ArrayList<>(0);
+    UnconfirmedReads unconfirmed = new UnconfirmedReads();
     for (Operation operation : operations) {
       List<Key> keys = operation.getKeys();
       if (keys.isEmpty()
@@ -98,64 +103,89 @@ final class ReadPipeline {
           || !replica.isServing()
           || isPublishing(leader, keys)) {
         awaitingApply.add(operation);
-        continue;
+      } else if (keys.size() > 1 || leader.getUnappliedChanges().containsKey(keys.getFirst())) {
+        deferred.add(operation);
+      } else if (tryExecuteCached(operation)) {
+        unconfirmed.addOperation(operation);
+      } else {
+        uncached.add(operation);
       }
-      int initialAccessNumber = accessNumber;
-      byte[] record =
-          keys.size() > 1 || leader.getUnappliedChanges().containsKey(keys.getFirst())
-              ? null
-              : replica.getStore().findCachedRecord(keys.getFirst());
-      boolean finished =
-          record != null
-              && record.length <= MAX_INLINE_RECORD_BYTES
-              && executeOperation(operation, record, Overlay.EMPTY, initialAccessNumber)
-                  == Outcome.SUCCEEDED;
-      (finished ? executed : deferred).add(operation);
     }
     if (!awaitingApply.isEmpty()) {
       submitOperations(awaitingApply);
     }
+    runOnReadPool(
+        uncached, operation -> runOperation(operation, Overlay.EMPTY, unconfirmed::addOperation));
     if (awaitingApply.size() < operations.size()) {
       RaftGroup group = replica.getRaftGroup();
       group.requestLeaderReadIndex(
           index -> {
             if (index != RaftGroup.READ_FAILED && group.getStatus().term() == leader.getTerm()) {
-              executed.forEach(Operation::onSuccess);
-              if (!deferred.isEmpty()) {
-                replica
-                    .getContext()
-                    .readExecutor()
-                    .execute(
-                        () -> deferred.forEach(operation -> runAtIndex(leader, operation, index)));
-              }
+              unconfirmed.endRound(Operation::onSuccess);
+              deferred.removeIf(operation -> tryCompleteFromMemory(leader, operation, index));
+              runOnReadPool(deferred, operation -> runAtIndex(leader, operation, index));
             } else {
-              WritePipeline.failOperations(executed, Failure.UNAVAILABLE);
+              unconfirmed.endRound(operation -> operation.onFailure(Failure.UNAVAILABLE));
               WritePipeline.failOperations(deferred, Failure.UNAVAILABLE);
             }
           });
     }
   }
 
+  /** Executes an {@code operation} on one key if the cache holds its applied state. */
+  private boolean tryExecuteCached(Operation operation) {
+    int initialAccessNumber = accessNumber;
+    byte[] record = replica.getStore().findCachedRecord(operation.getKeys().getFirst());
+    return record != null
+        && record.length <= MAX_INLINE_RECORD_BYTES
+        && executeOperation(operation, record, Overlay.EMPTY, initialAccessNumber)
+            == Outcome.SUCCEEDED;
+  }
+
+  /** Like {@link #runAtIndex}, but returns false instead of blocking. */
+  private boolean tryCompleteFromMemory(Leader leader, Operation operation, long index) {
+    List<Key> keys = operation.getKeys();
+    Overlay overlay = keys.size() > 1 ? null : findOverlay(leader, keys, index);
+    if (overlay == null) {
+      return false;
+    }
+    KeyState state = overlay.states.get(keys.getFirst());
+    boolean executed =
+        state == null
+            ? tryExecuteCached(operation)
+            : state.metadata().recordBytes() <= MAX_INLINE_RECORD_BYTES
+                && executeOperation(operation, null, overlay, accessNumber) == Outcome.SUCCEEDED;
+    if (executed) {
+      operation.onSuccess();
+    }
+    return executed;
+  }
+
   /** Runs {@code operation} on a state that includes its keys' changes through {@code index}. */
   private void runAtIndex(Leader leader, Operation operation, long index) {
+    Overlay overlay = findOverlay(leader, operation.getKeys(), index);
+    if (overlay == null) {
+      submitOperations(List.of(operation));
+    } else {
+      runOperation(operation, overlay, Operation::onSuccess);
+    }
+  }
+
+  /** Returns null if a read of {@code keys} must wait until {@code index} is applied. */
+  private @Nullable Overlay findOverlay(Leader leader, List<Key> keys, long index) {
     Map<Key, KeyState> committedStates = new HashMap<>();
-    for (Key key : operation.getKeys()) {
+    for (Key key : keys) {
       UnappliedChanges.Node node = leader.getUnappliedChanges().findCommittedNode(key, index);
       if (node == null) {
         continue;
       }
       KeyState state = findVisibleState(node.mutation);
       if (state == null || node.entry.role != replica.getAppliedState().role()) {
-        submitOperations(List.of(operation));
-        return;
+        return null;
       }
       committedStates.put(key, state);
     }
-    if (isPublishing(leader, operation.getKeys())) {
-      submitOperations(List.of(operation));
-    } else {
-      runOperation(operation, new Overlay(index, committedStates));
-    }
+    return isPublishing(leader, keys) ? null : new Overlay(index, committedStates);
   }
 
   /**
@@ -179,18 +209,15 @@ final class ReadPipeline {
     return accessNumber % 2 == 0;
   }
 
-  private void runOnReadPool(List<? extends Operation> operations) {
+  private void runOnReadPool(List<? extends Operation> operations, Consumer<Operation> action) {
     if (!operations.isEmpty()) {
-      replica
-          .getContext()
-          .readExecutor()
-          .execute(() -> operations.forEach(operation -> runOperation(operation, Overlay.EMPTY)));
+      replica.getContext().readExecutor().execute(() -> operations.forEach(action));
     }
   }
 
-  private void runOperation(Operation operation, Overlay overlay) {
+  private void runOperation(Operation operation, Overlay overlay, Consumer<Operation> onExecuted) {
     switch (executeOperation(operation, null, overlay, accessNumber)) {
-      case SUCCEEDED -> operation.onSuccess();
+      case SUCCEEDED -> onExecuted.accept(operation);
       case EXPIRED_KEY_READ -> replica.submitWrites(List.of(operation));
       case NOT_READABLE -> operation.onFailure(Failure.LOADING);
       case FAILED -> operation.onFailure(Failure.UNAVAILABLE);
@@ -231,7 +258,7 @@ final class ReadPipeline {
               replica.getAppliedState(),
               replica.getContext().clock().getWallTimeMillis());
       operation.execute(keyspace);
-      if (accessNumber != initialAccessNumber) {
+      if (accessNumber != initialAccessNumber || keyspace.isMetadataUncached()) {
         return Outcome.FAILED;
       }
       return keyspace.isExpiredKeyRead() ? Outcome.EXPIRED_KEY_READ : Outcome.SUCCEEDED;

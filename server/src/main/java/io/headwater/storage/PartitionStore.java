@@ -21,8 +21,8 @@ public interface PartitionStore extends PartitionView {
   StoreBatch beginBatch();
 
   /**
-   * Returns the record of {@code key} if it is in memory, and otherwise null. Thread-safe; never
-   * blocks.
+   * Returns the record of {@code key} if it is in memory, an empty array if the key is known to
+   * have none, and otherwise null. Thread-safe; never blocks.
    */
   byte @Nullable [] findCachedRecord(Key key);
 

@@ -77,6 +77,8 @@ final class CoreDeployment {
   /** The configuration files that differ from those of {@link #configs}, by node. */
   final Map<String, String> configTexts = new HashMap<>();
 
+  long recordCacheBytes;
+
   CoreDeployment(long seed, List<String> siteNames, int nodeCount, int partitionCount) {
     this(seed, siteNames, nodeCount, partitionCount, "");
   }
@@ -152,7 +154,8 @@ final class CoreDeployment {
             host.engine == null ? MemoryEngineProvider.Image.EMPTY : host.engine.getDurableImage(),
             simulator.getRandom().nextLong(),
             process.createExecutor());
-    host.store = new EngineNodeStore(host.engine);
+    host.store =
+        new EngineNodeStore(host.engine, recordCacheBytes, host.engine.getWriteBufferBytes());
     host.core =
         new NodeCore(
             NodeConfig.parse(getConfigText(name), Path.of("/simulated/node.toml")),

@@ -43,6 +43,21 @@ class KeyspaceIsolationTest {
     assertThat(deployment.hasKey("a-1", NAME)).isTrue();
   }
 
+  @Test
+  void keyThatIsCachedAsMissingHasChangedByItsTombstone() {
+    deployment.recordCacheBytes = 8 << 10;
+    restartNodes();
+    Version token = runOperation(false, keyspace -> keyspace.getChangeToken(KEY));
+    createTombstone(NAME);
+    boolean present = runOperation(false, keyspace -> keyspace.hasRecord(KEY));
+
+    assertThat(present).isFalse();
+    assertThat(deployment.hosts.values())
+        .anySatisfy(
+            host -> assertThat(host.store.openPartition(0).findCachedRecord(KEY)).isEmpty());
+    assertThat(hasChangedSince(token, false)).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void absentKeyIsUnchangedWhenOtherTombstonesArePurged(boolean write) {
@@ -79,13 +94,17 @@ class KeyspaceIsolationTest {
     if (restart) {
       deployment.hosts.values().forEach(host -> host.store.openPartition(0).flush(() -> {}));
       deployment.simulator.runFor(Duration.ofSeconds(1));
-      List.of("a-1", "a-2", "a-3").forEach(deployment::crashNode);
-      List.of("a-1", "a-2", "a-3").forEach(deployment::startNode);
-      waitUntilWritable();
+      restartNodes();
     }
 
     assertThat(hasChangedSince(token, false)).isTrue();
     assertThat(hasChangedSince(token, true)).isTrue();
+  }
+
+  private void restartNodes() {
+    List.of("a-1", "a-2", "a-3").forEach(deployment::crashNode);
+    List.of("a-1", "a-2", "a-3").forEach(deployment::startNode);
+    waitUntilWritable();
   }
 
   private boolean hasChangedSince(Version token, boolean write) {

@@ -75,13 +75,17 @@ public final class CacheShard {
     return readEntry(owner, key, VALID_FLAG, this::readMetadata);
   }
 
-  /** Like {@link #getRecord}, but misses instead of waiting for the lock. */
+  /**
+   * Like {@link #getRecord}, but misses instead of waiting for the lock, and returns an empty array
+   * if the key {@link #isMissing}.
+   */
   public byte @Nullable [] tryGetRecord(int owner, Key key) {
     if (!lock.tryLock()) {
       return null;
     }
     try {
-      return getRecord(owner, key);
+      int offset = findEntry(owner, key, VALID_FLAG | MISSING_FLAG);
+      return offset == ABSENT ? null : copyRecord(offset);
     } finally {
       lock.unlock();
     }
@@ -182,16 +186,16 @@ public final class CacheShard {
     return key.getHash() + owner;
   }
 
-  private int findEntry(int owner, Key key, int typeFlag) {
+  private int findEntry(int owner, Key key, int typeFlags) {
     int offset = offsets.get(computeIndexKey(owner, key));
-    if (offset == ABSENT
-        || (getField(offset, FLAGS_OFFSET) & typeFlag) == 0
+    int flags = offset == ABSENT ? 0 : getField(offset, FLAGS_OFFSET);
+    if ((flags & typeFlags) == 0
         || !Arrays.equals(
             key.getBytes(),
             copyBytes(offset + HEADER_BYTES, getField(offset, KEY_LENGTH_OFFSET)))) {
       return ABSENT;
     }
-    ring.set(JAVA_INT, offset + FLAGS_OFFSET, INDEXED_FLAG | typeFlag | REFERENCED_FLAG);
+    ring.set(JAVA_INT, offset + FLAGS_OFFSET, flags | REFERENCED_FLAG);
     return offset;
   }
 
