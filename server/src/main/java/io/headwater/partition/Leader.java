@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The leader of a partition for one Raft term. It collects changes into a log entry, and shows its
  * callers the <i>evaluated</i> state: the applied state plus everything collected or proposed.
- * Nothing evaluated may leave the node before it is applied. A caller that changes anything calls
+ * Nothing evaluated may leave the node before it is committed. A caller that changes anything calls
  * {@link #commitEntry} in the same task.
  */
 public final class Leader implements KeyStates {
@@ -225,6 +225,11 @@ public final class Leader implements KeyStates {
    * first.
    */
   public void commitEntry(Runnable onApplied) {
+    commitEntry(() -> {}, onApplied);
+  }
+
+  /** Also passes {@code onCommitted} to the Raft group, which runs it on its own scheduler. */
+  void commitEntry(Runnable onCommitted, Runnable onApplied) {
     List<Change> changes = new ArrayList<>(mutations.size());
     List<Optional<KeyMetadata>> replacedMetadata = new ArrayList<>();
     for (Mutation mutation : mutations) {
@@ -255,7 +260,9 @@ public final class Leader implements KeyStates {
     long heapBytes = getEntryHeapBytes();
     memory.chargeBytes(heapBytes);
     proposals.add(new Proposal(entry, proposed, mutations, heapBytes, onApplied));
-    replica.getRaftGroup().propose(term, entry.encodeEntry(), index -> proposed.index = index);
+    replica
+        .getRaftGroup()
+        .propose(term, entry.encodeEntry(), index -> proposed.index = index, onCommitted);
     mutations = new ArrayList<>();
     rows = new ArrayList<>();
     replicationState = null;
@@ -304,12 +311,16 @@ public final class Leader implements KeyStates {
     replica.getScheduler().execute(() -> runTask(task));
   }
 
-  /** Runs {@code task} every {@code period} while this replica leads. */
+  /**
+   * Runs {@code task} at each multiple of {@code period} while this replica leads, so that the
+   * partitions of one scheduler share a wakeup.
+   */
   public void scheduleRepeatedly(Duration period, Runnable task) {
+    long nowNanos = replica.getContext().clock().getNanoTime();
     replica
         .getScheduler()
         .schedule(
-            period,
+            period.minusNanos(Math.floorMod(nowNanos, period.toNanos())),
             () ->
                 runTask(
                     () -> {
@@ -338,6 +349,10 @@ public final class Leader implements KeyStates {
   /** Thread-safe. */
   UnappliedChanges getUnappliedChanges() {
     return unappliedChanges;
+  }
+
+  UnappliedChanges.PendingEntry getPendingEntry() {
+    return pendingEntry;
   }
 
   Proposal takeProposal() {

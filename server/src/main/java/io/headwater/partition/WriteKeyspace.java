@@ -30,6 +30,7 @@ final class WriteKeyspace implements Keyspace {
   private final List<Key> missedRemovals = new ArrayList<>();
   private @Nullable Map<Key, byte @Nullable []> deltas;
   private int expiringRecordCount;
+  private UnappliedChanges.@Nullable PendingEntry entry;
 
   WriteKeyspace(Leader leader, KeyStates states, long timeMillis, boolean timeSliced) {
     this.leader = leader;
@@ -130,6 +131,11 @@ final class WriteKeyspace implements Keyspace {
     return expiringRecordCount;
   }
 
+  /** Returns the log entry that {@link #writeChanges} has added to. */
+  UnappliedChanges.PendingEntry getEntry() {
+    return Objects.requireNonNull(entry);
+  }
+
   int getChangeCount() {
     return stagedRecords.size();
   }
@@ -165,6 +171,7 @@ final class WriteKeyspace implements Keyspace {
 
   /** Adds the staged changes to the leader's entry. */
   void writeChanges(LeaderListener listener, boolean atomic) {
+    entry = leader.getPendingEntry();
     missedRemovals.forEach(listener::onMissedRemoval);
     if (!listener.isEveryDeleteRecorded()) {
       stagedRecords

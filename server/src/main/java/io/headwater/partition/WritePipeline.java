@@ -7,11 +7,13 @@ import io.headwater.runtime.Clock;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.KeyReads;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +39,10 @@ final class WritePipeline {
   private final KeyExpirer expirer;
   private final LargeOperations largeOperations;
   private final Deque<Operation> waitingOperations = new ArrayDeque<>();
-  private final Deque<List<Operation>> proposedOperations = new ArrayDeque<>();
+
+  /** By unapplied entry. The thread that removes an operation completes it. */
+  private final Deque<Queue<Operation>> proposedOperations = new ArrayDeque<>();
+
   private boolean proposalScheduled;
   private boolean waitingForMemory;
 
@@ -77,11 +82,20 @@ final class WritePipeline {
   /** Fails every unfinished operation, because the leadership has ended. */
   void abortOperations() {
     memory.closeReservation();
-    proposedOperations.forEach(operations -> failOperations(operations, Failure.UNKNOWN_OUTCOME));
+    for (Queue<Operation> operations : proposedOperations) {
+      completeOperations(operations, operation -> operation.onFailure(Failure.UNKNOWN_OUTCOME));
+    }
     proposedOperations.clear();
     largeOperations.abortOperations();
     failOperations(waitingOperations, Failure.NOT_LEADER);
     waitingOperations.clear();
+  }
+
+  private static void completeOperations(
+      Queue<Operation> operations, Consumer<Operation> completion) {
+    for (Operation operation; (operation = operations.poll()) != null; ) {
+      completion.accept(operation);
+    }
   }
 
   static void failOperations(Collection<? extends Operation> operations, Failure failure) {
@@ -141,10 +155,11 @@ final class WritePipeline {
     leader.prefetchKeys(reads);
     Clock clock = leader.getReplica().getContext().clock();
     long timeMillis = clock.getWallTimeMillis();
-    List<Operation> accepted = new ArrayList<>();
+    Queue<Operation> accepted = new ConcurrentLinkedQueue<>();
+    int acceptedCount = 0;
     proposedOperations.add(accepted);
     while (!waitingOperations.isEmpty()
-        && accepted.size() < MAX_ENTRY_OPERATIONS
+        && acceptedCount < MAX_ENTRY_OPERATIONS
         && leader.getEntryHeapBytes() < MAX_ENTRY_HEAP_BYTES) {
       Operation operation = waitingOperations.element();
       if (largeOperations.tryDefer(operation)) {
@@ -169,6 +184,7 @@ final class WritePipeline {
         keyspace.writeChanges(listener, operation.isAtomic());
         expirer.addExpiringRecords(keyspace.getExpiringRecordCount());
         accepted.add(waitingOperations.remove());
+        acceptedCount++;
       } else {
         // The result is dropped, and the operation runs again.
         waitingForMemory = true;
@@ -185,8 +201,9 @@ final class WritePipeline {
     } else {
       // An entry without changes still proves that this replica led when the operations read.
       leader.commitEntry(
+          () -> completeOperations(accepted, Operation::onSuccess),
           () -> {
-            proposedOperations.remove().forEach(Operation::onSuccess);
+            proposedOperations.remove();
             scheduleProposal();
           });
     }

@@ -31,12 +31,12 @@ final class GroupHandle implements RaftGroup {
   }
 
   @Override
-  public void propose(long term, byte[] payload, LongConsumer onAppended) {
+  public void propose(long term, byte[] payload, LongConsumer onAppended, Runnable onCommitted) {
     if (payload.length == 0 || payload.length > MAX_PAYLOAD_BYTES) {
       throw new IllegalArgumentException(
           "payload has %d bytes; expected 1 to %d".formatted(payload.length, MAX_PAYLOAD_BYTES));
     }
-    submitToLeader(leader -> leader.propose(term, payload, onAppended));
+    submitToLeader(leader -> leader.propose(term, payload, onAppended, onCommitted));
   }
 
   @Override

@@ -6,10 +6,12 @@ import io.headwater.raft.Message.SnapshotAck;
 import io.headwater.raft.Message.TimeoutNow;
 import io.headwater.wal.GroupLog;
 import io.headwater.wal.LogEntry;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SortedSet;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +34,15 @@ final class Leader implements Role {
   /** An incarnation takes three bytes of each message. */
   private static final int INCARNATION_BOUND = 1 << 21;
 
+  private record Proposal(long index, Runnable onCommitted) {}
+
   private final GroupReplica replica;
   private final GroupLog log;
   private final int localNodeId;
   private final long term;
   private final long firstIndexOfTerm;
   private final List<FollowerProgress> followers = new ArrayList<>();
+  private final Queue<Proposal> proposals = new ArrayDeque<>();
   private long durableIndex;
   private long awaitedDurableIndex;
   private long currentThroughIndex;
@@ -94,7 +99,7 @@ final class Leader implements Role {
     }
   }
 
-  void propose(long proposalTerm, byte[] payload, LongConsumer onAppended) {
+  void propose(long proposalTerm, byte[] payload, LongConsumer onAppended, Runnable onCommitted) {
     if (proposalTerm != term || !serving) {
       return;
     }
@@ -104,6 +109,7 @@ final class Leader implements Role {
     } else {
       onAppended.accept(log.getLastIndex() + 1);
       appendEntry(false, payload);
+      proposals.add(new Proposal(log.getLastIndex(), onCommitted));
     }
   }
 
@@ -143,6 +149,9 @@ final class Leader implements Role {
     if (!serving && !handingOver && dispatchedIndex >= firstIndexOfTerm) {
       serving = true;
       replica.machine.reportLeadershipGained(term);
+    }
+    while (!proposals.isEmpty() && proposals.element().index() <= dispatchedIndex) {
+      proposals.remove().onCommitted().run();
     }
   }
 

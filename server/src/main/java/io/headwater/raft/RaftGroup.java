@@ -44,14 +44,17 @@ public interface RaftGroup {
    * StateMachine#onLeadershipLost} is called.
    */
   default void propose(long term, byte[] payload) {
-    propose(term, payload, _ -> {});
+    propose(term, payload, _ -> {}, () -> {});
   }
 
   /**
-   * Also passes the entry's index to {@code onAppended}, on the consensus scheduler and before the
-   * entry can commit.
+   * Also calls back on the consensus scheduler.
+   *
+   * @param onAppended gets the entry's index, before the entry can commit
+   * @param onCommitted runs if the entry commits while this replica leads. Tasks that are then
+   *     submitted to the machine's scheduler run after the entry is applied.
    */
-  void propose(long term, byte[] payload, LongConsumer onAppended);
+  void propose(long term, byte[] payload, LongConsumer onAppended, Runnable onCommitted);
 
   /**
    * Passes {@code callback} an index at or above every entry committed before this call, or {@link

@@ -33,7 +33,9 @@ class MassExpiryTest {
         IntStream.range(0, PARTITION_COUNT)
             .mapToObj(deployment.hosts.get("a-1").store::openPartition)
             .toList();
-    assertThat(stores).allMatch(store -> store.getKeyCount() == KEYS_PER_PARTITION);
+    deployment.simulator.runUntil(
+        () -> stores.stream().allMatch(store -> store.getKeyCount() == KEYS_PER_PARTITION),
+        Duration.ofSeconds(1));
 
     deployment.simulator.runUntil(
         () -> {

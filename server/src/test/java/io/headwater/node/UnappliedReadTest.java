@@ -50,14 +50,15 @@ class UnappliedReadTest {
     }
 
     assertThat(readPresentKeys(KEYS)).isEmpty();
-    assertThat(delete).as("the entry is not applied").isNotDone();
+    assertThat(delete).isCompletedWithValue(null);
+    assertThat(getTombstoneBytes()).as("the entry is not applied").isZero();
   }
 
   @Test
   void readDoesNotWaitForThePurgeOfItsTombstone() {
     deployment.deleteKey(NODE, KEYS.getFirst());
+    deployment.simulator.runUntil(() -> getTombstoneBytes() > 0, CoreDeployment.TIMEOUT);
     holding = true;
-    assertThat(getTombstoneBytes()).isPositive();
 
     for (int count = 0; count < MAX_TASK_COUNT && getTombstoneBytes() > 0; count++) {
       assertThat(readPresentKeys(List.of(KEYS.getFirst()))).isEmpty();

@@ -9,8 +9,11 @@ import io.headwater.record.Records;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /** An operation that reads its keys and then may change all of them. */
 final class ClientOperation implements Operation {
@@ -41,6 +44,17 @@ final class ClientOperation implements Operation {
 
   /** Likewise {@link KeyHistory.Timeline#lastEarlyRead}. */
   private final EarlyRead[] precedingEarlyReads;
+
+  /** Likewise {@link KeyHistory.Timeline#unappliedWrite}. */
+  private final EarlyRead[] precedingWrites;
+
+  /** The log index of a write's entry, which is known once the write has succeeded. */
+  LongSupplier entryIndex = () -> 0;
+
+  long completedNanos;
+
+  /** Whether the write has succeeded, and no replica has applied its entry yet. */
+  boolean awaitingApply;
 
   boolean readUnappliedEntry;
 
@@ -78,6 +92,10 @@ final class ClientOperation implements Operation {
         keys.stream()
             .map(key -> key.getTimeline(partitionLog.site).lastEarlyRead)
             .toArray(EarlyRead[]::new);
+    precedingWrites =
+        keys.stream()
+            .map(key -> key.getTimeline(partitionLog.site).unappliedWrite)
+            .toArray(EarlyRead[]::new);
     initialEpoch = partitionLog.position.epoch();
     readRecords = new byte[keys.size()][];
     writtenRecords = new byte[keys.size()][];
@@ -85,12 +103,21 @@ final class ClientOperation implements Operation {
 
   /** Returns the index of the oldest state of a key that this operation may observe. */
   int findMinIndex(int keyIndex) {
-    EarlyRead preceding = precedingEarlyReads[keyIndex];
-    return Math.max(minIndexes[keyIndex], preceding == null ? 0 : preceding.findStateIndex());
+    return Stream.of(precedingEarlyReads[keyIndex], precedingWrites[keyIndex])
+        .filter(Objects::nonNull)
+        .mapToInt(EarlyRead::findStateIndex)
+        .reduce(minIndexes[keyIndex], Math::max);
+  }
+
+  /** Ends the chains of preceding results. Call it once the entry of this write is applied. */
+  void resolveMinIndexes() {
+    Arrays.setAll(minIndexes, this::findMinIndex);
+    Arrays.fill(precedingEarlyReads, null);
+    Arrays.fill(precedingWrites, null);
   }
 
   boolean isCompleted() {
-    return succeeded || failure != null;
+    return (succeeded && !awaitingApply) || failure != null;
   }
 
   boolean isRefused() {
@@ -112,6 +139,7 @@ final class ClientOperation implements Operation {
   public void execute(Keyspace keyspace) {
     timeMillis = keyspace.getTimeMillis();
     readUnappliedEntry = UnappliedReads.readsUnappliedEntry(keyspace);
+    entryIndex = UnappliedReads.trackEntryIndex(keyspace);
     long expiryMillis =
         kind == Kind.EXPIRE ? timeMillis + 1 + writeId * 397L % 3000 : Records.NO_EXPIRY;
     Arrays.setAll(readRecords, index -> keyspace.getRecord(keys.get(index).key));

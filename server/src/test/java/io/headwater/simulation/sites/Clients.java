@@ -177,10 +177,18 @@ final class Clients {
     if (!history.recording) {
       return;
     }
+    operation.completedNanos = deployment.simulator.getNanoTime();
     if (operation.succeeded) {
       NoAnswerWithoutData.checkAnswer(operation, deployment.log);
+      operation.partitionLog.unappliedWrites.runWhenApplied(
+          operation, () -> checkAgainstHistory(operation));
+    } else {
+      checkAgainstHistory(operation);
     }
-    history.durability.checkResult(operation, deployment.simulator.getNanoTime());
+  }
+
+  private void checkAgainstHistory(ClientOperation operation) {
+    history.durability.checkResult(operation, operation.completedNanos);
     if (operation.succeeded) {
       history.transactions.checkRead(operation);
       deployment.log.countEvent(operation.kind == Kind.READ ? "reads" : "writes");

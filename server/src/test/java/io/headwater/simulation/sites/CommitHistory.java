@@ -207,6 +207,7 @@ final class CommitHistory {
     }
     transactions.checkStreamingSink(partitionLog, onlyStreamed ? changedKeys : partition.keys);
     BoundedResources.checkQueue(partitionLog, header.state(), parameters, log);
+    partitionLog.unappliedWrites.checkAppliedWrites();
   }
 
   private void recordHeader(

@@ -158,6 +158,9 @@ final class DurableLinearizableSource {
 
   /** Call this once every committed entry is applied. */
   void checkEarlyReads() {
+    history.partitions.stream()
+        .flatMap(partition -> partition.logs.stream())
+        .forEach(log -> log.unappliedWrites.checkAllApplied(history.log));
     for (EarlyRead read : earlyReads) {
       ClientOperation operation = read.operation();
       if (read.findStateIndex() == read.getStates().size()) {

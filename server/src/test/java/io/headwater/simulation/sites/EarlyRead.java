@@ -4,8 +4,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * A read of a committed change that no replica had applied, and so recorded, when the read
- * completed. It must match a state of its key at or after {@code firstStateIndex}.
+ * A read or write of a committed change that no replica had applied, and so recorded, when the
+ * operation completed. Its resulting record must match a state of its key at or after {@code
+ * firstStateIndex}.
  */
 record EarlyRead(ClientOperation operation, int keyIndex, int firstStateIndex) {
   List<KeyHistory.State> getStates() {
@@ -18,7 +19,7 @@ record EarlyRead(ClientOperation operation, int keyIndex, int firstStateIndex) {
     int index = Math.max(firstStateIndex, operation.findMinIndex(keyIndex));
     while (index < states.size()
         && (states.get(index).hidden
-            || !Arrays.equals(states.get(index).record, operation.readRecords[keyIndex]))) {
+            || !Arrays.equals(states.get(index).record, operation.writtenRecords[keyIndex]))) {
       index++;
     }
     return index;

@@ -87,6 +87,16 @@ final class InjectedBugTest {
   }
 
   @Test
+  void catchesAReadThatMissesAnAcknowledgedUnappliedWrite() throws ReflectiveOperationException {
+    assertCaught(
+        DurableLinearizableSource.class,
+        ReplyAtCommitTest.class,
+        "readsEachWriteFromItsAcknowledgement",
+        new MethodReplacingLoader(
+            "partition.UnappliedChanges", "containsKey", code -> code.iconst_0().ireturn()));
+  }
+
+  @Test
   void catchesAWipedNodeThatVotes() throws ReflectiveOperationException {
     ClassDesc integrity = ClassDesc.of("io.headwater.wal.Integrity");
     assertCaught(

@@ -44,6 +44,9 @@ final class KeyHistory {
     /** The last completed read whose state was not recorded yet, or null. */
     EarlyRead lastEarlyRead;
 
+    /** The last acknowledged write, until a replica applies it. */
+    EarlyRead unappliedWrite;
+
     /** The original version of the newest write that the site has made readable. */
     Version shownVersion = Version.ZERO;
 
@@ -66,6 +69,7 @@ final class KeyHistory {
       observedIndex = states.size() - 1;
       lastEarlyRead = null;
       currentWrite = null;
+      unappliedWrite = null;
       maxReceivedVersion = Version.ZERO;
       lastAbsentPosition = Version.ZERO;
     }

@@ -29,6 +29,8 @@ final class PartitionLog {
    */
   boolean hasData;
 
+  final UnappliedWrites unappliedWrites = new UnappliedWrites();
+
   /** The epoch of {@link #position} when the site last lost its data. */
   long lostEpoch;
 
@@ -54,6 +56,7 @@ final class PartitionLog {
   void clearState() {
     changeCountsByIndex.clear();
     changeCountsByIndex.put(0, changeHashes.size());
+    unappliedWrites.discardWrites();
     appliedIndex = 0;
     role = Role.SINK;
     position = Version.ZERO;
