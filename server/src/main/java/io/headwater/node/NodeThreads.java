@@ -3,11 +3,13 @@ package io.headwater.node;
 import io.headwater.config.ConfigException;
 import io.headwater.config.NodeConfig;
 import io.headwater.resp.ClientMetrics;
+import io.headwater.runtime.BatchingScheduler;
 import io.headwater.runtime.CoreAffinity;
 import io.headwater.runtime.CpuAssignment;
 import io.headwater.runtime.LargeAllocations;
 import io.headwater.runtime.NativeHeapTrimmer;
 import io.headwater.runtime.Scheduler;
+import io.headwater.runtime.SystemClock;
 import io.headwater.runtime.ThreadScheduler;
 import io.headwater.runtime.ThrottledBackgroundExecutor;
 import io.headwater.runtime.ThrottledBackgroundExecutor.Limits;
@@ -15,6 +17,7 @@ import io.headwater.security.NodeSecurity;
 import io.headwater.transport.NettyNetwork;
 import io.headwater.transport.Network;
 import io.netty.channel.EventLoopGroup;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -35,6 +38,8 @@ final class NodeThreads implements AutoCloseable {
 
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
   private static final int MIN_CORES_FOR_CLIENT_LOOPS = 8;
+
+  private static final Duration PARTITION_BATCH_INTERVAL = Duration.ofMillis(2);
 
   private final int cores;
   private final @Nullable CpuAssignment cpus;
@@ -145,6 +150,8 @@ final class NodeThreads implements AutoCloseable {
     int workerCount = cpus == null ? cores / 2 : Math.min(cores, cpus.workerCpus().size());
     return IntStream.range(0, Math.clamp(workerCount, 2, 16))
         .mapToObj(index -> createScheduler("partition-" + index))
+        .<Scheduler>map(
+            thread -> new BatchingScheduler(thread, new SystemClock(), PARTITION_BATCH_INTERVAL))
         .toList();
   }
 

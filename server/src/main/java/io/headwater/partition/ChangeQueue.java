@@ -10,7 +10,9 @@ import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionView;
 import io.headwater.storage.StoreBatch;
 import io.headwater.storage.Table;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -46,10 +48,12 @@ public final class ChangeQueue {
     }
   }
 
+  private record RecentRow(Version position, byte[] value) {}
+
   private final PartitionView store;
 
-  /** The values of the queue's last rows, by position. Only a leader keeps them. */
-  private final NavigableMap<Version, byte[]> recentRows = new TreeMap<>();
+  /** The queue's last rows, in order. Only a leader keeps them. */
+  private final Deque<RecentRow> recentRows = new ArrayDeque<>();
 
   private long recentBytes;
 
@@ -81,7 +85,7 @@ public final class ChangeQueue {
               .toByteArray();
       batch.putRow(Table.QUEUE, before.position().encodeSortable(), value);
       if (leading) {
-        recentRows.put(before.position(), value);
+        recentRows.add(new RecentRow(before.position(), value));
         recentBytes += computeRowBytes(value);
       }
     }
@@ -90,8 +94,9 @@ public final class ChangeQueue {
       batch.deleteRowsBefore(Table.QUEUE, start.position().encodeSortable());
     }
     while (!recentRows.isEmpty()
-        && (recentBytes > MAX_RECENT_BYTES || start.position().isAfter(recentRows.firstKey()))) {
-      recentBytes -= computeRowBytes(recentRows.pollFirstEntry().getValue());
+        && (recentBytes > MAX_RECENT_BYTES
+            || start.position().isAfter(recentRows.getFirst().position))) {
+      recentBytes -= computeRowBytes(recentRows.removeFirst().value);
     }
   }
 
@@ -139,12 +144,19 @@ public final class ChangeQueue {
    * maxBytes}.
    */
   public List<Row> readRows(Version position, long maxBytes) {
-    if (recentRows.isEmpty() || recentRows.firstKey().isAfter(position)) {
+    if (recentRows.isEmpty() || recentRows.getFirst().position.isAfter(position)) {
       return readStoredRows(store, position, maxBytes);
     }
+    Deque<RecentRow> laterRows = new ArrayDeque<>();
+    for (RecentRow row : recentRows.reversed()) {
+      if (position.isAfter(row.position)) {
+        break;
+      }
+      laterRows.addFirst(row);
+    }
     List<Row> rows = new ArrayList<>();
-    for (Map.Entry<Version, byte[]> row : recentRows.tailMap(position, true).entrySet()) {
-      if (addRow(rows, decodeRow(row.getKey().encodeSortable(), row.getValue())) >= maxBytes) {
+    for (RecentRow row : laterRows) {
+      if (addRow(rows, decodeRow(row.position.encodeSortable(), row.value)) >= maxBytes) {
         break;
       }
     }

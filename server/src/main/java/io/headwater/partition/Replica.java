@@ -142,7 +142,7 @@ public final class Replica {
 
   /** See {@link KeyValueService#submitWrites}. Thread-safe. */
   public void submitWrites(List<? extends Operation> operations) {
-    scheduler.execute(
+    scheduler.executeInBatch(
         () -> prefetcher.runAfterPrefetch(operations, () -> acceptWrites(operations)));
   }
 

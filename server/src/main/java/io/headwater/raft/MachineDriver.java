@@ -6,6 +6,7 @@ import io.headwater.wal.GroupLog;
 import io.headwater.wal.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -203,6 +204,10 @@ final class MachineDriver {
         && log.getEntryBytes(dispatchedIndex + 1, commitIndex) < DEFERRED_BYTES;
   }
 
+  private boolean isReadAwaitingEntries() {
+    return replica.getRole() instanceof Follower && replica.reads.hasRecentReads();
+  }
+
   void applyCommittedEntries() {
     if (state == State.AHEAD_OF_LOG) {
       compareInitialPositionWithLog();
@@ -264,7 +269,9 @@ final class MachineDriver {
     long excessBytes = replica.context.getExcessBytes(byteCount);
     memory.chargeBytes(excessBytes);
     memory.cancelReservation();
-    machineScheduler.execute(
+    Executor executor =
+        isReadAwaitingEntries() ? machineScheduler : machineScheduler::executeInBatch;
+    executor.execute(
         () -> {
           applyOnMachine(entries, byteCount);
           memory.releaseBytes(excessBytes);

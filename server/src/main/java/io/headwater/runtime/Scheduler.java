@@ -8,6 +8,14 @@ import java.util.concurrent.Executor;
  * inline. An exception that escapes a task stops the node.
  */
 public interface Scheduler extends Executor {
+  /**
+   * Like {@link #execute} and in order with it, but a busy scheduler may delay {@code task} by a
+   * few milliseconds, so that it shares a wakeup with others.
+   */
+  default void executeInBatch(Runnable task) {
+    execute(task);
+  }
+
   /** Runs {@code task} once, no earlier than {@code delay} from now. */
   void schedule(Duration delay, Runnable task);
 

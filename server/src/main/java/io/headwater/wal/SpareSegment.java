@@ -9,7 +9,12 @@ import java.util.concurrent.Executor;
  */
 final class SpareSegment {
   private static final String FILE_NAME = "spare";
-  private static final int FILL_BYTES = 1 << 20;
+
+  /** Linux caches a write in one folio, and each later sync visits all blocks of its folio. */
+  private static final int FILL_BYTES = 32 << 10;
+
+  /** One large sync would delay the syncs of the active segment. */
+  private static final int SYNC_BYTES = 1 << 20;
 
   private final Disk disk;
   private final int segmentBytes;
@@ -72,9 +77,11 @@ final class SpareSegment {
     try (Disk.File file = disk.openOrCreateFile(FILE_NAME)) {
       byte[] zeros = new byte[Math.min(FILL_BYTES, segmentBytes)];
       for (long position = 0; position < segmentBytes; position += zeros.length) {
-        // One large sync would delay the syncs of the active segment.
         file.write(position, zeros, zeros.length);
-        file.sync();
+        long endPosition = position + zeros.length;
+        if (endPosition % SYNC_BYTES == 0 || endPosition >= segmentBytes) {
+          file.sync();
+        }
       }
       completion = () -> ready = true;
     } catch (DiskFullException exception) {
