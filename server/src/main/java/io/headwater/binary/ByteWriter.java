@@ -141,7 +141,8 @@ public final class ByteWriter {
     return Arrays.copyOf(buffer, length);
   }
 
-  private void reserveCapacity(int count) {
+  /** Makes room for {@code count} more bytes. */
+  public void reserveCapacity(int count) {
     if (count > buffer.length - length) {
       int required = Math.addExact(length, count);
       // A few bytes after a large record must not double the buffer.

@@ -38,6 +38,7 @@ final class HashCommands {
   private static void getAll(Call call, boolean withFields, boolean withValues) {
     PackedCollection hash = getHash(call);
     if (withFields && withValues) {
+      call.reply.expectBytes(hash.estimateMapBytes());
       call.reply.writeMapHeader(hash.getCount());
     } else {
       call.reply.writeArrayHeader(hash.getCount());

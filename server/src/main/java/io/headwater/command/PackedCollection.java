@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * equal bytes, and a change to one entry leaves the bytes of the others intact for a delta.
  */
 final class PackedCollection {
+  private static final int MAP_ENTRY_FRAMING_BYTES = 12;
+
   final ValueType type;
   final long expiryMillis;
 
@@ -73,6 +75,11 @@ final class PackedCollection {
 
   double getScore(int index) {
     return Double.longBitsToDouble(createReader(getOffset(index + 1) - Long.BYTES).readLong());
+  }
+
+  /** Returns about the size of a reply with all members and values. */
+  int estimateMapBytes() {
+    return record.length + MAP_ENTRY_FRAMING_BYTES * getCount();
   }
 
   void writeMember(int index, ReplyWriter reply) {

@@ -18,6 +18,7 @@ public final class ReplyWriter {
   public static final int MAX_REPLY_BYTES = 64 << 20;
 
   private static final int INITIAL_BYTES = 24;
+  private static final int MAX_EXPECTED_BYTES = 32 << 10;
   private static final int MIN_REFERENCED_BYTES = 256;
   private static final int MAX_PUBLICATION_BYTES = 4 << 20;
   private static final int PUBLICATION_OVERHEAD_BYTES = 32;
@@ -143,6 +144,11 @@ public final class ReplyWriter {
     var reader = new ByteReader(encoded);
     reader.readList(ByteReader::readSizedBytes).forEach(this::addPublication);
     copyBytes(encoded, reader.getOffset(), reader.getRemaining());
+  }
+
+  /** Makes room for about {@code byteCount} more bytes, which saves the steps of growing. */
+  void expectBytes(int byteCount) {
+    buffer.reserveCapacity(Math.min(byteCount, MAX_EXPECTED_BYTES));
   }
 
   public void writeOk() {

@@ -14,6 +14,8 @@ import java.util.function.LongConsumer;
  * <p>The replica probes the voters itself. A round is confirmed once the leader has reported its
  * commit index and a majority of the leader's membership has shown, after the round began, that it
  * is still in the leader's term. Among three voters, a follower and the leader are that majority.
+ * Under load a leader probes only a majority, and the other voters one batch later if the round is
+ * still open (journal/request-cpu.md).
  */
 final class ReadIndexTracker {
   private static final ReadReply NO_REPLY = new ReadReply(0, false, 0, 0);
@@ -26,6 +28,9 @@ final class ReadIndexTracker {
 
   /** The last round that each node has answered in the current term. */
   private final Int2LongOpenHashMap answeredRounds = new Int2LongOpenHashMap();
+
+  /** The last round that each node was sent. */
+  private final Int2LongOpenHashMap probedRounds = new Int2LongOpenHashMap();
 
   /** Random, so that replies to an earlier process do not match. */
   private final long firstRoundId;
@@ -91,6 +96,7 @@ final class ReadIndexTracker {
   /** Called when the term or the leader changes. */
   void forgetReplies() {
     answeredRounds.clear();
+    probedRounds.clear();
     leaderReply = NO_REPLY;
     probeDue = !rounds.isEmpty();
   }
@@ -99,7 +105,7 @@ final class ReadIndexTracker {
     if (!newCallbacks.isEmpty()) {
       rounds.add(new Round(++lastRoundId, tickCount, newCallbacks));
       newCallbacks = new ArrayList<>();
-      probeDue = true;
+      probeDue = probeDue || !tryProbeMajority();
     }
     if (probeDue || replica.getCommitIndex() > earlyReplyCommitIndex) {
       probeDue = false;
@@ -114,11 +120,11 @@ final class ReadIndexTracker {
 
   private void sendProbes() {
     List<Integer> voters = replica.getMembership().voters();
-    var probe = new ReadProbe(lastRoundId);
+
     int leaderNodeId = localNodeId;
     if (replica.getRole() instanceof Follower follower) {
       leaderNodeId = follower.leaderNodeId;
-      replica.sendMessage(leaderNodeId, probe);
+      sendProbe(leaderNodeId);
       if (!replica.isRecovering()
           && Memberships.hasQuorum(
               voters, nodeId -> nodeId == localNodeId || nodeId == follower.leaderNodeId)) {
@@ -129,9 +135,44 @@ final class ReadIndexTracker {
     }
     for (int nodeId : voters) {
       if (nodeId != localNodeId && nodeId != leaderNodeId) {
-        replica.sendMessage(nodeId, probe);
+        sendProbe(nodeId);
       }
     }
+  }
+
+  /**
+   * Probes the voters after this one, skipping those that owe a reply, until they form a majority.
+   */
+  private boolean tryProbeMajority() {
+    List<Integer> voters = replica.getMembership().voters();
+    int localIndex = voters.indexOf(localNodeId);
+    long roundId = lastRoundId;
+    if (localIndex < 0
+        || !(replica.getRole() instanceof Leader)
+        || !replica.context.requests.tryAddToNextBatch(() -> probeAllIfOpen(roundId))) {
+      return false;
+    }
+    int missingCount = Memberships.getQuorumSize(voters) - 1;
+    for (int offset = 1; offset < voters.size() && missingCount > 0; offset++) {
+      int nodeId = voters.get((localIndex + offset) % voters.size());
+      if (answeredRounds.get(nodeId) >= probedRounds.get(nodeId)) {
+        sendProbe(nodeId);
+        missingCount--;
+      }
+    }
+    return missingCount == 0;
+  }
+
+  private void probeAllIfOpen(long roundId) {
+    if (!rounds.isEmpty() && rounds.getFirst().id() <= roundId) {
+      probeDue = true;
+      replica.markChanged();
+    }
+  }
+
+  private void sendProbe(int nodeId) {
+    probedRounds.put(nodeId, lastRoundId);
+    replica.sendMessage(nodeId, new ReadProbe(lastRoundId));
   }
 
   /** Returns the read index of the round {@code roundId}, or 0 if it is not confirmed. */

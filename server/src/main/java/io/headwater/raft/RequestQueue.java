@@ -2,6 +2,7 @@ package io.headwater.raft;
 
 import io.headwater.runtime.Scheduler;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -24,6 +25,8 @@ final class RequestQueue {
   private final AtomicBoolean scheduled = new AtomicBoolean();
   private final Scheduler scheduler;
   private final Duration interval;
+  private final Queue<Runnable> nextBatchTasks = new ArrayDeque<>();
+  private boolean batchPending;
   private int undelayedBatchesLeft;
   private double meanDelayedBatchSize;
 
@@ -37,6 +40,14 @@ final class RequestQueue {
     scheduleBatch();
   }
 
+  /**
+   * Runs {@code task} with the next batch; returns false unless calls are being batched. Call it on
+   * the scheduler.
+   */
+  boolean tryAddToNextBatch(Runnable task) {
+    return batchPending && nextBatchTasks.add(task);
+  }
+
   private void scheduleBatch() {
     if (!scheduled.get() && scheduled.compareAndSet(false, true)) {
       scheduler.execute(() -> runBatch(false));
@@ -44,6 +55,10 @@ final class RequestQueue {
   }
 
   private void runBatch(boolean delayed) {
+    batchPending = false;
+    while (!nextBatchTasks.isEmpty()) {
+      nextBatchTasks.remove().run();
+    }
     int requestCount = 0;
     for (Runnable request; requestCount < MAX_BATCH_SIZE && (request = requests.poll()) != null; ) {
       request.run();
@@ -56,6 +71,7 @@ final class RequestQueue {
           meanDelayedBatchSize < MIN_USEFUL_BATCH_SIZE ? UNDELAYED_BATCH_COUNT : 0;
     }
     if (undelayedBatchesLeft == 0 && requestCount < MAX_BATCH_SIZE && interval.isPositive()) {
+      batchPending = true;
       scheduler.scheduleBatch(interval, () -> runBatch(true));
       return;
     }

@@ -59,15 +59,23 @@ final class RequestBatch implements Operation, TaskBatch {
     this.tasks = tasks;
     this.ordered = ordered;
     this.predecessor = predecessor;
-    keys =
-        tasks.size() == 1 && tasks.getFirst().task.getKeys().size() <= 1
-            ? tasks.getFirst().task.getKeys()
-            : tasks.stream().flatMap(routed -> routed.task.getKeys().stream()).distinct().toList();
+    keys = collectKeys(tasks);
     boolean scriptFound = false;
     for (int index = 0; index < tasks.size(); index++) {
       scriptFound |= tasks.get(index).task.containsScript();
     }
     containsScript = scriptFound;
+  }
+
+  private static List<Key> collectKeys(List<RoutedTask> tasks) {
+    List<Key> firstKeys = tasks.getFirst().task.getKeys();
+    boolean singleKey = firstKeys.size() <= 1;
+    for (int index = 1; singleKey && index < tasks.size(); index++) {
+      singleKey = tasks.get(index).task.getKeys().equals(firstKeys);
+    }
+    return singleKey
+        ? firstKeys
+        : tasks.stream().flatMap(routed -> routed.task.getKeys().stream()).distinct().toList();
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.headwater.transport;
 
-import io.headwater.runtime.EventExecutorScheduler;
 import io.headwater.security.NodeSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Network.Connection {
   private static final int MAX_WRITE_BYTES = 256 << 10;
 
-  private final EventExecutorScheduler scheduler;
+  private final NettyScheduler scheduler;
   private final ArrayDeque<byte[]> unwrittenMessages = new ArrayDeque<>();
   private Network.@Nullable Listener listener;
   private @Nullable Channel channel;
@@ -41,7 +40,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Netw
   private byte @Nullable [] incomingMessage;
   private int readOffset;
 
-  NettyConnection(EventExecutorScheduler scheduler) {
+  NettyConnection(NettyScheduler scheduler) {
     this.scheduler = scheduler;
   }
 
@@ -198,7 +197,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Netw
   private void scheduleFlush() {
     if (!flushScheduled && !unwrittenMessages.isEmpty()) {
       flushScheduled = true;
-      scheduler.execute(
+      scheduler.executeAfterTurn(
           () -> {
             flushScheduled = false;
             flushMessages();

@@ -30,8 +30,15 @@ final class NettyScheduler extends EventExecutorScheduler {
     pollBefore(task, POLLS_PER_BATCH, interval.toNanos() / POLLS_PER_BATCH);
   }
 
+  /** Runs {@code task} after the other tasks of this turn, and before the loop sleeps. */
+  void executeAfterTurn(Runnable task) {
+    if (!eventLoop.isShuttingDown()) {
+      eventLoop.executeAfterEventLoopIteration(() -> runInline(task));
+    }
+  }
+
   private void pollBefore(Runnable task, int pollCount, long periodNanos) {
-    eventLoop.executeAfterEventLoopIteration(
+    Runnable sleep =
         () -> {
           LockSupport.parkNanos(lastPollNanos + periodNanos - System.nanoTime());
           lastPollNanos = System.nanoTime();
@@ -39,6 +46,7 @@ final class NettyScheduler extends EventExecutorScheduler {
           schedule(
               Duration.ZERO,
               pollCount == 1 ? task : () -> pollBefore(task, pollCount - 1, periodNanos));
-        });
+        };
+    executeAfterTurn(() -> executeAfterTurn(sleep));
   }
 }
