@@ -65,9 +65,8 @@ public final class NodeJvmOptions {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
     options.addAll(createHeapOptions(config));
     options.add("-XX:+UseCompactObjectHeaders");
-    // A catch-up takes branches that steady load never took. These options compile such branches
-    // too (journal/latency.md).
-    options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+    // Nearly halves the compiler's work at the start of a catch-up (journal/catch-up-latency.md).
+    options.addAll(List.of("-XX:MaxInlineLevel=7", "-XX:InlineSmallCode=1200"));
 
     // Netty would record a stack trace for one buffer in 128, on the event loops.
     options.add("-Dio.netty.leakDetection.level=disabled");

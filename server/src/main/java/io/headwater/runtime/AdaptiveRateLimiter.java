@@ -25,6 +25,17 @@ final class AdaptiveRateLimiter {
   /** Background work counts as idle below this share of the minimum rate. */
   private static final double IDLE_SHARE = 0.25;
 
+  /**
+   * New work costs several times more per byte, until its code is compiled. Beside foreground
+   * requests it therefore starts at this share of the minimum rate (journal/catch-up-latency.md).
+   */
+  private static final double INITIAL_SHARE = 0.25;
+
+  /**
+   * The busy time in which the minimum rises to its full value, and the idle time that resets it.
+   */
+  private static final int SLOW_START_PERIOD_COUNT = 40;
+
   private final long[] baselineSamples = new long[BASELINE_SAMPLE_COUNT];
   private final Limits limits;
   private final Clock clock;
@@ -36,6 +47,7 @@ final class AdaptiveRateLimiter {
   private int baselineIndex;
   private long baselinePeriodBytes;
   private long baselineNanos;
+  private int busyPeriodCount;
 
   AdaptiveRateLimiter(Limits limits, Clock clock, LongSupplier readLatencyNanos) {
     this.limits = limits;
@@ -73,13 +85,23 @@ final class AdaptiveRateLimiter {
     boolean idle =
         getDelayNanos() <= 0
             && baselinePeriodBytes * 1000.0 / BASELINE_PERIOD_MILLIS
-                < IDLE_SHARE * limits.minBytesPerSecond();
+                < IDLE_SHARE * getMinBytesPerSecond();
     long latencyNanos = readLatencyNanos.getAsLong();
     baselineSamples[baselineIndex] = idle ? latencyNanos : Math.min(latencyNanos, baselineNanos);
     baselineIndex = (baselineIndex + 1) % BASELINE_SAMPLE_COUNT;
     baselinePeriodBytes = 0;
+    busyPeriodCount = Math.clamp(busyPeriodCount + (idle ? -1L : 1L), 0, SLOW_START_PERIOD_COUNT);
+    if (busyPeriodCount == 0) {
+      bytesPerSecond =
+          latencyNanos > 0 ? getMinBytesPerSecond() : (double) limits.maxBytesPerSecond();
+    }
     baselineNanos =
         Arrays.stream(baselineSamples).sorted().toArray()[BASELINE_SAMPLE_COUNT * 3 / 4];
+  }
+
+  private double getMinBytesPerSecond() {
+    double remainingShare = 1 - (double) busyPeriodCount / SLOW_START_PERIOD_COUNT;
+    return (double) limits.minBytesPerSecond() * Math.pow(INITIAL_SHARE, remainingShare);
   }
 
   private void adjustRate(long nowNanos) {
@@ -93,8 +115,7 @@ final class AdaptiveRateLimiter {
         readLatencyNanos.getAsLong() > maxLatencyNanos
             ? Math.min(bytesPerSecond, measuredRate) * DECREASE_FACTOR
             : bytesPerSecond * INCREASE_FACTOR;
-    bytesPerSecond =
-        Math.clamp(rate, (double) limits.minBytesPerSecond(), (double) limits.maxBytesPerSecond());
+    bytesPerSecond = Math.clamp(rate, getMinBytesPerSecond(), (double) limits.maxBytesPerSecond());
     periodStartNanos = nowNanos;
     periodBytes = 0;
   }

@@ -36,7 +36,7 @@ class AdaptiveRateLimiterTest {
   @Test
   void shortLatencySpikeDoesNotRaiseTheBaseline() {
     runSeconds(10, 100, false);
-    runSeconds(5, 6, true);
+    runSeconds(25, 6, true);
 
     assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.minBytesPerSecond());
   }
@@ -48,6 +48,29 @@ class AdaptiveRateLimiterTest {
     runSeconds(5, 6, true);
 
     assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.minBytesPerSecond());
+  }
+
+  @Test
+  void newWorkStartsBelowTheMinimumWhileItRaisesLatency() {
+    runSeconds(60, 2, false);
+    runSeconds(5, 10, true);
+
+    assertThat(limiter.getBytesPerSecond()).isLessThan(LIMITS.minBytesPerSecond() / 2);
+  }
+
+  @Test
+  void newWorkReachesTheMaximumWhileReadsStayFast() {
+    runSeconds(60, 2, false);
+    runSeconds(4, 2, true);
+
+    assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.maxBytesPerSecond());
+  }
+
+  @Test
+  void newWorkStartsAtTheMaximumWithoutRequests() {
+    runSeconds(60, 0, false);
+
+    assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.maxBytesPerSecond());
   }
 
   private void runSeconds(int seconds, int readLatencyMillis, boolean busy) {

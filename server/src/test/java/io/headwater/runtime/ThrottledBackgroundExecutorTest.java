@@ -23,12 +23,18 @@ class ThrottledBackgroundExecutorTest {
       new AdaptiveRateLimiter(
           LIMITS, new SimulatedProcess(simulator, "host").getClock(), latencyNanos::get);
 
+  private long nextSampleNanos;
+
   private long measureBytesPerSecond(int seconds) {
     long endNanos = simulator.getNanoTime() + seconds * 1_000_000_000L;
     long byteCount = 0;
     while (simulator.getNanoTime() < endNanos) {
       simulator.runFor(Duration.ofNanos(Math.max(1000, limiter.getDelayNanos())));
       limiter.chargeBytes(10_000);
+      if (simulator.getNanoTime() >= nextSampleNanos) {
+        nextSampleNanos += AdaptiveRateLimiter.BASELINE_PERIOD_MILLIS * 1_000_000;
+        limiter.sampleBaseline();
+      }
       byteCount += 10_000;
     }
     return byteCount / seconds;
@@ -38,7 +44,7 @@ class ThrottledBackgroundExecutorTest {
   void rateFallsToTheFloorWhileReadsAreSlowAndRecovers() {
     assertThat(measureBytesPerSecond(1)).isCloseTo(100_000_000, withinPercentage(3));
     latencyNanos.set(5_000_000);
-    measureBytesPerSecond(2);
+    measureBytesPerSecond(20);
     assertThat(measureBytesPerSecond(5)).isCloseTo(1_000_000, withinPercentage(3));
     latencyNanos.set(1_000_000);
     measureBytesPerSecond(3);
