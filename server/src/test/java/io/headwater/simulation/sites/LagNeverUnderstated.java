@@ -40,6 +40,29 @@ final class LagNeverUnderstated {
     }
   }
 
+  /** Returns whether the source may not know yet that {@code sink} has lost its disks. */
+  private boolean mayPrecedeContact(
+      CommitHistory.Partition partition,
+      EpochHistory epoch,
+      Site sink,
+      ReplicationStatus.State state,
+      long timeNanos) {
+    if (sink.dataLossNanos < 0) {
+      return false;
+    }
+    PartitionLog sinkLog = partition.logs.get(sink.index);
+    boolean restarted =
+        sinkLog.position.epoch() == epoch.start.epoch()
+            && epochsAtRequest.get(sinkLog) == epoch.start.epoch();
+    if (timeNanos < sink.dataLossNanos) {
+      return !restarted || state != ReplicationStatus.State.FULLSYNC;
+    }
+    return (!restarted || state == ReplicationStatus.State.DISCONNECTED)
+        && partition.keys.stream()
+            .map(key -> epoch.findAcknowledgedWrite(key, timeNanos))
+            .allMatch(write -> write == null || write.acknowledgedNanos < sink.dataLossNanos);
+  }
+
   private void checkProgress(
       Site reporter, Site sink, String epochId, SiteStatus.Progress progress) {
     long completeMillis =
@@ -59,19 +82,9 @@ final class LagNeverUnderstated {
           continue;
         }
         long toleranceNanos = partition.getClockToleranceNanos(reporter, epoch.start.epoch());
-        PartitionLog sinkLog = partition.logs.get(sink.index);
         if (!reporter.equals(sink)
-            && sink.dataLossNanos >= 0
-            && (timeNanos < sink.dataLossNanos + toleranceNanos
-                || (progress.state() == ReplicationStatus.State.DISCONNECTED
-                    && partition.keys.stream()
-                        .map(key -> epoch.findAcknowledgedWrite(key, timeNanos - toleranceNanos))
-                        .allMatch(
-                            write ->
-                                write == null || write.acknowledgedNanos < sink.dataLossNanos)))
-            && (progress.state() != ReplicationStatus.State.FULLSYNC
-                || sinkLog.position.epoch() != epoch.start.epoch()
-                || epochsAtRequest.get(sinkLog) != epoch.start.epoch())) {
+            && mayPrecedeContact(
+                partition, epoch, sink, progress.state(), timeNanos - toleranceNanos)) {
           continue;
         }
 
