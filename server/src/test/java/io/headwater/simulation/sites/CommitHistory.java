@@ -185,6 +185,9 @@ final class CommitHistory {
       if (change.next != null) {
         changedKeys.add(keys.get(change.key));
         recordChange(partitionLog, changedKeys.getLast(), change.next, hidden);
+      } else {
+        KeyHistory.Timeline timeline = keys.get(change.key).getTimeline(partitionLog.site);
+        timeline.purgedDelete = timeline.currentWrite;
       }
     }
     boolean onlyStreamed =
@@ -198,6 +201,8 @@ final class CommitHistory {
       log.countEvent(hadData ? "rejoins" : "first fullsyncs");
       monotonicReads.checkRejoinedPartition(partitionLog, !hadData);
       partitionLog.resetInProgress = false;
+      Site source = partition.epochs.get(partitionLog.position.epoch()).source.site;
+      partition.keys.forEach(key -> key.getTimeline(partitionLog.site).recordRejoin(source));
     }
     // A source can adopt and then be fenced in one batch.
     if (partitionLog.hasData

@@ -53,6 +53,9 @@ final class KeyHistory {
     /** The write behind the last stored record or tombstone; null if that has no known origin. */
     SourceWrite currentWrite;
 
+    /** The delete whose tombstone was purged last. */
+    SourceWrite purgedDelete;
+
     /** The highest original version that the site has ever held. */
     Version maxReceivedVersion = Version.ZERO;
 
@@ -61,6 +64,15 @@ final class KeyHistory {
 
     Version getAbsentThrough() {
       return states.getLast().record == null ? new Version(Long.MAX_VALUE, 0) : lastAbsentPosition;
+    }
+
+    /** A rejoin of {@code source} rolls a purged delete back without a change of the key. */
+    void recordRejoin(Site source) {
+      if (purgedDelete != null
+          && purgedDelete.equals(currentWrite)
+          && purgedDelete.getReceivedNanos(source) == Long.MAX_VALUE) {
+        currentWrite = null;
+      }
     }
 
     void recordDataLoss(int changeCount) {
