@@ -166,21 +166,22 @@ final class NodeScan {
     partitions.clear(partition);
     findKey(
         partition,
-        Integer.toUnsignedLong(random.nextInt()),
-        () -> findKey(partition, 0, () -> chooseRandomKey(partitions)));
+        Integer.toUnsignedLong(random.nextInt()), RANDOM_SAMPLE_COUNT,
+        () -> findKey(partition, 0, RANDOM_SAMPLE_COUNT, () -> chooseRandomKey(partitions)));
   }
 
   /** Replies with one of the first keys from {@code cursor} on, or runs {@code fallback}. */
-  private void findKey(int partition, long cursor, Runnable fallback) {
+  private void findKey(int partition, long cursor, int pageSize, Runnable fallback) {
     readPage(
         partition,
-        new PartitionScan(cursor, RANDOM_SAMPLE_COUNT, null, null),
+        new PartitionScan(cursor, pageSize, null, null),
         page -> {
           if (!page.keys().isEmpty()) {
             byte[] key = page.keys().get(ThreadLocalRandom.current().nextInt(page.keys().size()));
             finishRequest(() -> request.reply.writeBulk(key));
           } else if (page.nextCursor() != 0) {
-            findKey(partition, page.nextCursor(), fallback);
+            // The page held only tombstones, and after a mass delete many more follow.
+findKey(partition, page.nextCursor(), Math.min(8 * pageSize, PartitionScan.MAX_COUNT), fallback);
           } else {
             fallback.run();
           }
