@@ -63,10 +63,12 @@ from its commit. Three of 30,000 simulation seeds showed that both are wrong:
 | The target accepts a handover only in the drained epoch. | The two faults above. |
 | A rival with the same base raises its epoch instead of accepting the handover. | The target may already follow that rival, and no source remains. |
 | The former source records the epoch as followed before it answers the target's `Open`. | A rival takes a streaming sink from the target. |
+| A sink enters a higher epoch of its own source without a decision, unless that is a handover. | A late handover moves it to an epoch that its source never enters, and it then refuses that source's own handover. |
 | A source that hears of a higher epoch of its own site raises its epoch above it. | Its sinks wait for an epoch that it must not enter. |
 | A former source that is promoted again keeps the old base, and names its handover. | With the handover as its base it demotes a followed rival. Without naming it, sinks that heard of the handover refuse it. |
 
-The cost is one more metadata commit at each site during a switchover.
+The cost is one more metadata commit at each site during a switchover. With four or more sites, a site that has accepted
+a late handover can pass it on as followed. By reasoning, that can still leave no source until `promote` is run.
 
 A fourth seed reported a source that accepted no write for 90 s. The product was right: a `promote` had lost its node, the source
 handed over 1.5 s later, and the checker kept writing to the former source. The simulated operator now waits for such a request.

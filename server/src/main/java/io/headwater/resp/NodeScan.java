@@ -166,7 +166,8 @@ final class NodeScan {
     partitions.clear(partition);
     findKey(
         partition,
-        Integer.toUnsignedLong(random.nextInt()), RANDOM_SAMPLE_COUNT,
+        Integer.toUnsignedLong(random.nextInt()),
+        RANDOM_SAMPLE_COUNT,
         () -> findKey(partition, 0, RANDOM_SAMPLE_COUNT, () -> chooseRandomKey(partitions)));
   }
 
@@ -181,7 +182,11 @@ final class NodeScan {
             finishRequest(() -> request.reply.writeBulk(key));
           } else if (page.nextCursor() != 0) {
             // The page held only tombstones, and after a mass delete many more follow.
-findKey(partition, page.nextCursor(), Math.min(8 * pageSize, PartitionScan.MAX_COUNT), fallback);
+            findKey(
+                partition,
+                page.nextCursor(),
+                Math.min(8 * pageSize, PartitionScan.MAX_COUNT),
+                fallback);
           } else {
             fallback.run();
           }

@@ -39,7 +39,8 @@ public final class ClaimGate {
   public boolean admitClaim(EpochClaim claim) {
     if (claim.isFollowed()
         || claim.epoch() == context.getDirective().epoch()
-        || (claim.sourceSite().equals(context.state().sourceSite)
+        || (!claim.isHandover()
+            && claim.sourceSite().equals(context.state().sourceSite)
             && claim.sourceSite().equals(context.getDirective().sourceSite()))) {
       return true;
     }
@@ -125,7 +126,7 @@ public final class ClaimGate {
     String source = context.state().sourceSite;
     // The claim's site may have no link to this sink's source, which alone can raise the epoch.
     if (context.getDirective().findRemoteSite(source) != null
-        && !source.equals(claim.sourceSite())) {
+        && (claim.isHandover() || !source.equals(claim.sourceSite()))) {
       context.announceClaim(source, claim);
     }
   }

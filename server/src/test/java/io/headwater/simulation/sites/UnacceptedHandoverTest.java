@@ -20,12 +20,7 @@ final class UnacceptedHandoverTest {
 
   UnacceptedHandoverTest(long seed) {
     sites = new ScriptedSites(seed, RunParameters.createDefault(1, 2, 12)).startNodes();
-    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SinkMessage.Announce;
-    var _ = sites.deployment.operator.switchSource(sites.siteA, sites.siteC);
-    sites.waitUntilEpochEntered(sites.siteA, 2);
-    sites.isolateAllSites();
-    sites.runForSeconds(1);
-    sites.deployment.packets.filter = (_, _, _, _) -> false;
+    commitUnannouncedHandover(sites.siteA, sites.siteC, 2);
   }
 
   static LongStream listSeeds() {
@@ -78,8 +73,28 @@ final class UnacceptedHandoverTest {
   }
 
   @Test
+  void doesNotBlockALaterHandoverByItsTarget() {
+    sites.promoteSite(sites.siteC, 0);
+    sites.connectOnly(sites.siteB, sites.siteC);
+    sites.waitUntilPositionInEpoch(sites.siteB, 2);
+    commitUnannouncedHandover(sites.siteC, sites.siteB, 3);
+    sites.connectOnly(sites.siteA, sites.siteB);
+    sites.runForSeconds(5);
+    assertSourceAfterHealing(sites.siteB);
+  }
+
+  @Test
   void completesWithoutARival() {
     assertSourceAfterHealing(sites.siteC);
+  }
+
+  private void commitUnannouncedHandover(Site source, Site target, int epochNumber) {
+    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SinkMessage.Announce;
+    var _ = sites.deployment.operator.switchSource(source, target);
+    sites.waitUntilEpochEntered(source, epochNumber);
+    sites.isolateAllSites();
+    sites.runForSeconds(1);
+    sites.deployment.packets.filter = (_, _, _, _) -> false;
   }
 
   /** Promotes site B, which site C then follows. */
