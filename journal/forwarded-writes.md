@@ -18,7 +18,8 @@ A leader that does not know a request's session refuses it as not run. That is t
 The first version waited for `clients.forward_timeout` when a packet was lost, on the guess that only crashes lose any.
 Under `check`, membership changes caused 520 client timeouts and graceful restarts 763: the router dropped packets during leader transfers,
 gateways stopped, and each loss blocked all later replies of its connection. Now any node refuses a request without a leader,
-and the sink asks for a missing reply after 400 ms. SECONDRUN
+and the sink asks for a missing reply after 400 ms. The next run, with another seed, had no timeout in either fault: no error in the restarts, and
+16 unknown outcomes at the moment when a source node's connections ended during the membership changes.
 
 ## Latency
 

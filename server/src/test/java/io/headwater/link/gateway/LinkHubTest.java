@@ -85,14 +85,16 @@ class LinkHubTest {
   }
 
   @Test
-  void dropsPacketWithoutLeaderAndForwardsOnlyOnce() {
+  void deliversPacketWithoutLeaderAtTheGatewayAndForwardsOnlyOnce() {
     sites.leaderOverrides.put("b1", leader -> leader == 0 ? -1 : leader);
     sites.leaderOverrides.put("b2", _ -> 3);
     link.send(createPacket(0, 0), Traffic.STREAM);
     link.send(createPacket(2, 0), Traffic.STREAM);
     link.send(createPacket(4, 0), Traffic.STREAM);
     simulator.runFor(ONE_SECOND);
-    assertThat(deliveries).map(Delivery::hostName).containsExactly("b4");
+    assertThat(deliveries)
+        .map(delivery -> delivery.packet().partition() + " at " + delivery.hostName())
+        .containsExactlyInAnyOrder("0 at b1", "2 at b2", "4 at b4");
   }
 
   @Test
