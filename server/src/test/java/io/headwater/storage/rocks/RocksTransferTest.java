@@ -8,48 +8,25 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.storage.DamagedDataException;
-import io.headwater.storage.EngineNodeStore;
-import io.headwater.storage.Family;
 import io.headwater.storage.Importer;
-import io.headwater.storage.NodeStore;
 import io.headwater.storage.PartitionStore;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.ColumnFamilyOptions;
 
-class RocksTransferTest {
+class RocksTransferTest extends StorePairFixture {
   private static final int KEY_COUNT = 2000;
   private static final int PAYLOAD_BYTES = 3000;
 
-  @TempDir Path sourceDirectory;
-  @TempDir Path targetDirectory;
-
-  private NodeStore sourceNode;
-  private NodeStore targetNode;
-  private PartitionStore source;
-  private PartitionStore target;
-
   @BeforeEach
   void writeSource() {
-    openStores();
     TestStores.writeRecords(source, KEY_COUNT, PAYLOAD_BYTES);
     restartStores();
-  }
-
-  @AfterEach
-  void closeStores() {
-    sourceNode.close();
-    targetNode.close();
   }
 
   @Test
@@ -168,35 +145,8 @@ class RocksTransferTest {
     verifyTarget();
   }
 
-  /** The source has no compactions, which would replace its files at any time. */
-  private void openStores() {
-    sourceNode =
-        new EngineNodeStore(
-            new RocksEngineProvider(
-                TestStores.createConfig(sourceDirectory, false),
-                new RocksOptions.Adjuster() {
-                  @Override
-                  public void adjustFamily(
-                      Family family, ColumnFamilyOptions options, BlockBasedTableConfig table) {
-                    options.setDisableAutoCompactions(true);
-                  }
-                }));
-    targetNode = new EngineNodeStore(TestStores.openEngines(targetDirectory));
-    source = sourceNode.openPartition(0);
-    target = targetNode.openPartition(0);
-  }
-
-  private void restartStores() {
-    closeStores();
-    openStores();
-  }
-
   private List<byte[]> beginTransfer() {
     return TestStores.readChunks(source.openExport().join(), target.beginImport());
-  }
-
-  private void importChunks(List<byte[]> chunks) {
-    chunks.forEach(chunk -> target.importChunk(chunk).join());
   }
 
   private void verifyTarget() {

@@ -1,4 +1,4 @@
-package io.headwater.storage;
+package io.headwater.storage.rocks;
 
 import static io.headwater.storage.rocks.TestStores.createKey;
 import static io.headwater.storage.rocks.TestStores.createRecord;
@@ -8,35 +8,27 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
-import io.headwater.storage.rocks.TestStores;
-import java.nio.file.Path;
+import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.PartitionStore;
+import io.headwater.storage.StoreBatch;
+import io.headwater.storage.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Updates an outdated RocksDB replica from a current one. */
-class DifferenceTransferTest {
+class DifferenceTransferTest extends StorePairFixture {
   private static final int KEY_COUNT = 13_000;
   private static final int PAYLOAD_BYTES = 1000;
   private static final int TOTAL_BYTES = KEY_COUNT * PAYLOAD_BYTES;
 
-  @TempDir Path sourceDirectory;
-  @TempDir Path targetDirectory;
-
-  private NodeStore sourceNode;
-  private NodeStore targetNode;
-  private PartitionStore source;
-  private PartitionStore target;
   private long sequence = KEY_COUNT;
 
   /** Changes a twentieth of the keys, and every table, at the source only. */
   @BeforeEach
   void writeStores() {
-    openStores();
     for (PartitionStore store : List.of(source, target)) {
       TestStores.writeRecords(store, KEY_COUNT, PAYLOAD_BYTES);
       replaceTableRows(store, (byte) 1);
@@ -50,12 +42,6 @@ class DifferenceTransferTest {
     purge.changeKey(createKey(2), source.getMetadata(createKey(2)), null, null);
     purge.commit(TestStores.HEADER);
     replaceTableRows(source, (byte) 2);
-  }
-
-  @AfterEach
-  void closeStores() {
-    sourceNode.close();
-    targetNode.close();
   }
 
   @Test
@@ -77,8 +63,7 @@ class DifferenceTransferTest {
   @Test
   void isEmptyAfterARestartBetweenChunks() {
     importChunks(beginTransfer().subList(0, 2));
-    closeStores();
-    openStores();
+    restartStores();
 
     assertThat(target.getKeyCount()).isZero();
     assertThat(completeTransfer()).isGreaterThan(TOTAL_BYTES);
@@ -150,23 +135,12 @@ class DifferenceTransferTest {
     return lines;
   }
 
-  private void openStores() {
-    sourceNode = new EngineNodeStore(TestStores.openEngines(sourceDirectory));
-    targetNode = new EngineNodeStore(TestStores.openEngines(targetDirectory));
-    source = sourceNode.openPartition(0);
-    target = targetNode.openPartition(0);
-  }
-
   private void writeSource(int index, byte[] record) {
     TestStores.writeRecord(source, createKey(index), ++sequence, record);
   }
 
   private List<byte[]> beginTransfer() {
     return TestStores.readChunks(source.openExport().join(), target.beginUpdate());
-  }
-
-  private void importChunks(List<byte[]> chunks) {
-    chunks.forEach(chunk -> target.importChunk(chunk).join());
   }
 
   /** Returns the transferred bytes, after comparing the stores before and after a restart. */
@@ -176,8 +150,7 @@ class DifferenceTransferTest {
     target.finishImport();
     List<String> expected = describeContents(source);
     assertThat(describeContents(target)).isEqualTo(expected);
-    closeStores();
-    openStores();
+    restartStores();
     assertThat(describeContents(target)).isEqualTo(expected);
     return chunks.stream().mapToInt(chunk -> chunk.length).sum();
   }
