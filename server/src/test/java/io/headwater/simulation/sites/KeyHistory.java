@@ -72,6 +72,7 @@ final class KeyHistory {
           && purgedDelete.equals(currentWrite)
           && purgedDelete.getReceivedNanos(source) == Long.MAX_VALUE) {
         currentWrite = null;
+        states.getLast().tombstoneReplaced |= purgedDelete.equals(states.getLast().write);
       }
     }
 
