@@ -93,6 +93,10 @@ final class SourceRole implements SiteRole {
    */
   private Version getReleasedTombstonePosition() {
     Version confirmed = context.getAppliedState().confirmedPosition();
+    if (!context.state().takeover.isOwnEpoch(confirmed.epoch())) {
+      // A sink in another site's epoch may lack a delete with a lower version than its position.
+      return Version.ZERO;
+    }
     var firstOwnPosition = new Version(context.state().takeover.ownEpochs.getFirst(), 0);
     boolean retained =
         firstOwnPosition.isAfter(context.getTombstoneHorizon())
