@@ -92,6 +92,10 @@ final class OutboundSession {
     return window.getLink().getConnectionNumber() != connectionNumber;
   }
 
+  long getResetId() {
+    return resetId;
+  }
+
   boolean isUnansweredFor(Duration timeout) {
     return hello == null && context.hasElapsed(timeout, openNanos);
   }

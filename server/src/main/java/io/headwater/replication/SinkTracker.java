@@ -128,7 +128,9 @@ final class SinkTracker implements SessionOwner {
   void runTick() {
     SiteDirective.RemoteSite site = context.getDirective().findRemoteSite(name);
     boolean enabled = site != null && !site.paused() && link.isConnected();
-    if (session != null && (!enabled || session.isLinkReplaced())) {
+    long pendingResetId = site != null && site.resetId() > record.resetId ? site.resetId() : 0;
+    if (session != null
+        && (!enabled || session.isLinkReplaced() || pendingResetId > session.getResetId())) {
       closeSession();
       nextOpenNanos = context.getNanoTime();
       openTimeout = FIRST_OPEN_TIMEOUT;
@@ -137,10 +139,9 @@ final class SinkTracker implements SessionOwner {
       openTimeout = Collections.min(List.of(openTimeout.multipliedBy(2), MAX_OPEN_TIMEOUT));
     }
     EpochClaim claim = session == null ? context.findClaim() : null;
-    if (site != null && enabled && context.getNanoTime() - nextOpenNanos >= 0 && claim != null) {
-      boolean resetPending = site.resetId() > record.resetId;
-      record.aheadOfSource &= !resetPending;
-      session = new OutboundSession(context, this, claim, resetPending ? site.resetId() : 0);
+    if (enabled && context.getNanoTime() - nextOpenNanos >= 0 && claim != null) {
+      record.aheadOfSource &= pendingResetId == 0;
+      session = new OutboundSession(context, this, claim, pendingResetId);
     }
     if (session != null) {
       session.runTick();

@@ -137,6 +137,22 @@ class DataLossTest {
   }
 
   @Test
+  void resetOfAStreamingSinkDoesNotWaitForItsNextReconnection() {
+    startWithKey(1);
+    deployment.awaitResult(deployment.getOperations("a-1").resetSink("b", true, true));
+    deployment.simulator.runFor(SETTLING_TIME);
+    String epochId = deployment.waitUntilStreaming("a-1").epochId();
+
+    deployment.cutSite("b");
+    deployment.simulator.runFor(SETTLING_TIME);
+    deployment.network.healAll();
+    deployment.simulator.runFor(SETTLING_TIME);
+
+    assertThat(deployment.waitUntilStreaming("a-1").epochId()).isEqualTo(epochId);
+    assertThat(deployment.hasKey("b-1", "old")).isTrue();
+  }
+
+  @Test
   void formerSourceDoesNotFillALostPartitionOfItsSuccessor() {
     startWithReplicationFactor(3, 1);
     deployment.cutSite("a");
