@@ -90,3 +90,29 @@ Both reported a node that was ready before its site had its data. In both, a sin
 accepted a higher epoch in the next log entry. One store batch applied both entries. The checker sees a partition once per batch, and
 waited for a state without a gap in the accepted epoch, which it never saw. It now also accepts the batch in which a sink first claims its data, if
 every record equals the source's history just before or after that batch.
+
+## The 21 seeds, and 100,000 more
+
+Seventeen were faults of the product: [consecutive takeovers](consecutive-takeovers.md), [epochs that named a site](epoch-order.md),
+[a forgotten loss of a majority](disk-rollback.md) and [an unstaged reset](atomic-repair.md). Four were errors of the simulation.
+
+| Commit | Seeds | Failed |
+|---|--:|--:|
+| `4277b2c` | 30,000 | 21 |
+| `c6ba143` | 100,000 | 14 |
+| `cc3fd48` | 100,000 | 7 |
+| `cc3fd48`, takeover seeds | 4,000 | 2 |
+
+The last nine:
+
+| Seeds | Cause |
+|---|---|
+| 5047 | A late handover left no source. |
+| 72597 | `sink reset` of a streaming sink stayed pending until its next reconnection. |
+| 100002781 | A new source purged a lost delete because a sink's position in another epoch was higher. A later offer was undecidable. |
+| 70634 | A link was still slow 4 s after a change of its delay. |
+| 62439, 83876, 86758 | The checker: a source reports acknowledgements that a sink sent before it lost its disks. Only the first was traced. |
+| 58791, 100000986 | The checker kept a purged delete that a rejoin had rolled back. |
+
+An earlier run found that a site which was installed again announced its address only until it had an epoch.
+Each change of a checker had an independent review, of its diff and not of the traces.
