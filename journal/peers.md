@@ -56,3 +56,20 @@ The same commands for `cb49701` and `4954e25`, up to seven runs at once at a loa
 | 60 s cut: time, link use, bytes per missed write | 8.8 s, 90%, 21.9 | 11.3 s, 86%, 26.4 |
 | The same with an overflow | 10.9 s, 89%, 26.7 | Interrupted in the final comparison |
 | Lowest rate that failed | 8,000/s | 7,500/s |
+
+## The CPU driver on release 0.1.0
+
+`scripts/compare-peers headwater` ran both builds on each of three 8-core virtual machines, in alternating order.
+
+| Load | 0.1.0, µs | `4bd8aed`, µs | 0.1.0, thousand requests/s | `4bd8aed` |
+|---|---|---|---|---|
+| Write, 64 × 16 | 93, 82, 154 | 60, 58, 99 | 39, 43, 25 | 72, 71, 41 |
+| Write, 64 × 1 | 144, 130, 188 | 132, 117, 165 | 22, 24, 18 | 25, 26, 13 |
+| Read, 16 × 32 | 5.7, 6.3, 9.1 | 5.8, 4.6, 9.1 | 365, 303, 241 | 215, 275, 148 |
+| Read, 64 × 1 | 27, 31, 62 | 27, 28, 45 | 56, 49, 30 | 44, 42, 27 |
+
+A saturated node gains much less per read than one at the benchmark's load. A 4-core node's highest read rate fell by 9 to 41%,
+probably because its clients now share one event loop with consensus.
+
+Wrong guess: the first driver sent etcd several writes of one key at once, and read back the older value. etcd does not order
+concurrent requests, so the driver now does.
