@@ -107,6 +107,19 @@ On a link of 35 to 70 KB/s, two of six seeds of a catch-up used only 93% of it. 
 then fell to their minimum. A drain, timed by that old estimate, paused them for another 500 ms on an emptying link, and they
 overshot again. A connection now skips the drain while its estimate exceeds the longest pause: twelve seeds use 97.4 to 99.1%.
 
+## A connection that starts behind a queue
+
+After a cut, the sink at 150 ms connects later than the one at 80 ms. On a link of 0.45 Mbit/s it took 130 ms of queue for its base delay, and got
+up to ten times the other's rate for 12 s. Each drain corrected only a part of that, because its length comes from an estimate that is one round trip old.
+
+| 45 seeds; the first sink's time ÷ the second's | Below 0.8 | Lowest | Median |
+|---|---|---|---|
+| Before | 3 | 0.67 | 0.93 |
+| Wrong guess: the first two drains last half as long again | 7 | 0.68 | 0.93 |
+| **The first round trip's excess over that of the site's last connection counts as queue** | 0 | 0.84 | 0.97 |
+
+The rule applies only while another connection of the node sees a queue, so a longer route after a cut is not taken for one on an idle link.
+
 ## Limits
 
 - Shares converge over several seconds. From 2 to 4 s after a heal the slowest connection had 0.12

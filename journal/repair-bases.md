@@ -25,14 +25,38 @@ The reverse direction has the same capacity and is almost idle. A sink can send 
 | Within 0.8 | 184.9 | 93% | 26.9 | 25 |
 
 Wrong guess: the idle direction could be filled. The forward link then stands idle for seconds, probably because its
-acknowledgements wait in the reverse queue, and the scenario's small queue overflows again. The share is 0.55. The source grants it
-only while the link is its bottleneck, because a record costs CPU time to encode and decode.
+acknowledgements wait in the reverse queue, and the scenario's small queue overflows again. The share was at first 0.55, and granted
+only while the link was the bottleneck, because a record costs CPU time to encode and decode.
+
+## Bases that were not used
+
+The `slice` run needed 26.3 bytes per missed write, and over 28 on a source with 8 cores, against 22 with a retained snapshot. Counting
+the repairs by their base, in the scenario above with `partitions=8 queue=1MiB`, showed why.
+
+| Variant | Catch-up, s | Forward MB | Exact; by signatures; whole |
+|---|---|---|---|
+| Retained snapshot | 136 | 21.1 | 100%; 0; 0 |
+| A cache of 4 MiB, as configured | 165 | 25.2 | 55%; 22%; 23% |
+| A cache of 100 MiB | 143 | 21.8 | 91%; 9%; 0 |
+| The same, with a share of 0.9 | 140 | 21.4 | 97%; 3%; 0 |
+| The same, if each sink sends all its own bases | 155 | 22.8 | 76%; 24%; 0 |
+
+A larger cache was no option for a small heap, so three things changed:
+
+- A requested chunk pins its bases, within a budget. Evictions had caused the whole records, and none is left.
+- A sink's sessions share one credit, because the one that trails the other sink needs none.
+- The credit no longer depends on a full forward link. A source that was short of CPU time got no bases (43% signatures in a real run), although
+  the larger deltas then cost it encoding time for each sink. The share is 0.7, and the sink sends signatures while its own direction is congested. The next real run had 8% signatures.
+
+At `writes_per_second=3000 cut_seconds=300 memory=860MiB`, the first two give 23.0 bytes per missed write, and all three 22.6.
+On 1.25 Mbit/s the gain is smaller and erratic: six seeds of a 400 s cut took 49 to 55 s instead of 52 to 63, but the table's seed took 169 s. At
+that rate the windows oscillate for the first 10 s, the sinks drift further apart than the cache reaches, and live writes wait for 2 to 6 s. In single seeds of both
+builds they waited for 30 to 50 s. That is not fixed. Withholding the credit for a session's first eight chunks changed nothing (49 to 54 s).
 
 ## Once for both sinks
 
 The source keeps sent records and finished deltas in one bounded cache per node. The sink that trails sends no record for those
-keys and gets the cached delta without a record read, so it gains on the other. The cache is also the memory bound for records in flight: an
-eviction only makes the repair a whole record.
+keys and gets the cached delta without a record read, so it gains on the other. 
 
 Two things are still done per sink. A new record is read for each, the second time from the block cache. And the entropy coding
 is repeated, because each connection has its own adaptive model, which also learns from that sink's stream. Sharing it would tie both sinks to one
