@@ -110,6 +110,12 @@ final class RepairSender {
   private final Deque<Request> requestedChunks = new ArrayDeque<>();
   private final Deque<Long> recentLoadNanos = new ArrayDeque<>();
   private double linkBytesPerRecordByte = 1;
+
+  /**
+   * Of the repairs sent since the last request. Credit for requested chunks would come in bursts.
+   */
+  private double uncreditedLinkBytes;
+
   private int listedKeyCount;
   private long lastRequestId;
   private boolean loading;
@@ -256,7 +262,8 @@ final class RepairSender {
                   && request.bases.tryPinCachedBase(
                       candidate.key, chunk.range.getCompletePosition())));
     }
-    int replyCreditBytes = (int) (REPLY_SHARE * linkBytesPerRecordByte * getChunkBytes(chunk));
+    int replyCreditBytes = (int) (REPLY_SHARE * uncreditedLinkBytes);
+    uncreditedLinkBytes = 0;
     requests.countPacket(
         window.sendPacket(
             new SourceMessage.VersionRequest(request.id, unsignedKeys, replyCreditBytes),
@@ -322,6 +329,7 @@ final class RepairSender {
     double linkBytes =
         (double) packet.estimateBytes()
             * window.getLink().getCompressionRatio(SiteLink.Traffic.REPAIR);
+    uncreditedLinkBytes += linkBytes;
     long recordBytes = getChunkBytes(chunk);
     linkBytesPerRecordByte +=
         (linkBytes / (double) Math.max(1, recordBytes) - linkBytesPerRecordByte) / 2;
