@@ -14,8 +14,8 @@ import java.util.function.LongConsumer;
  * <p>The replica probes the voters itself. A round is confirmed once the leader has reported its
  * commit index and a majority of the leader's membership has shown, after the round began, that it
  * is still in the leader's term. Among three voters, a follower and the leader are that majority.
- * Under load a leader probes only a majority, and the other voters one batch later if the round is
- * still open (journal/request-cpu.md).
+ * Under a load of reads alone, a leader probes only a majority, and the other voters one batch
+ * later if the round is still open (journal/request-cpu.md).
  */
 final class ReadIndexTracker {
   private static final ReadReply NO_REPLY = new ReadReply(0, false, 0, 0);
@@ -39,6 +39,8 @@ final class ReadIndexTracker {
   private long lastRoundId;
   private long tickCount;
   private long lastReadTick;
+  private long commitIndexAtTick;
+  private boolean committedInLastTick;
   private boolean probeDue;
 
   /** The commit index at which a new leader answered before its first commit, if one did. */
@@ -147,7 +149,9 @@ final class ReadIndexTracker {
     List<Integer> voters = replica.getMembership().voters();
     int localIndex = voters.indexOf(localNodeId);
     long roundId = lastRoundId;
+    // While entries go to every voter anyway, the fastest reply costs little.
     if (localIndex < 0
+        || committedInLastTick
         || !(replica.getRole() instanceof Leader)
         || !replica.context.requests.tryAddToNextBatch(() -> probeAllIfOpen(roundId))) {
       return false;
@@ -205,6 +209,8 @@ final class ReadIndexTracker {
 
   void handleTick() {
     tickCount++;
+    committedInLastTick = replica.getCommitIndex() > commitIndexAtTick;
+    commitIndexAtTick = replica.getCommitIndex();
     while (!rounds.isEmpty() && tickCount - rounds.getFirst().startTick() >= Ticks.READ_TIMEOUT) {
       completeFirstRound(RaftGroup.READ_FAILED);
     }

@@ -66,6 +66,9 @@ final class RepairSender {
    */
   private static final int RECORD_BYTES_PER_THROTTLED_BYTE = 3;
 
+  /** The first repairs run in code that is not compiled yet, and are charged in full. */
+  private static final Duration FULL_CHARGE_PERIOD = Duration.ofSeconds(10);
+
   /** How the keys of a chunk are sent. */
   enum Method {
     /** Leaves out a key whose version the sink already holds. */
@@ -109,6 +112,7 @@ final class RepairSender {
   private final Deque<Chunk> listings = new ArrayDeque<>();
   private final Deque<Request> requestedChunks = new ArrayDeque<>();
   private final Deque<Long> recentLoadNanos = new ArrayDeque<>();
+  private final long startNanos;
   private double linkBytesPerRecordByte = 1;
 
   /**
@@ -133,6 +137,7 @@ final class RepairSender {
     this.stream = stream;
     this.requests = requests;
     this.onProgress = onProgress;
+    this.startNanos = context.getNanoTime();
   }
 
   boolean isReadyForKeys() {
@@ -285,7 +290,10 @@ final class RepairSender {
     window
         .getScope()
         .readInBackground(
-            getChunkBytes(chunk) / RECORD_BYTES_PER_THROTTLED_BYTE,
+            getChunkBytes(chunk)
+                / (context.hasElapsed(FULL_CHARGE_PERIOD, startNanos)
+                    ? RECORD_BYTES_PER_THROTTLED_BYTE
+                    : 1),
             view -> {
               try (retained) {
                 return new RepairReader(
