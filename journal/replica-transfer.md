@@ -78,7 +78,23 @@ Without Raft, the network and the rate limit, an uncached replica of 5.25 GB was
 8.0 and 8.6 s (460 to 650 MB/s), for 1.5 CPU seconds per GB. `cp` and `sync` of the same files took 11.0 and 10.0 s
 beside the last two runs.
 
-Extrapolated: 750 GB of records are about 280 GB of files at the game workload's compression. A disk that writes
-500 MB/s receives them in under 10 minutes, if at least five nodes send at the default limit.
+## Under load on separate machines
+
+[Node performance](../docs/node-performance.md#outages-and-replica-transfers) has the setup. Each row is one transfer of 5.4 to 5.6 GB under 37,500 offered writes/s.
+
+| Build | Reads/s | Time | Worst write p99 in 10 s, after the installation |
+|---|--:|--:|--:|
+| A fixed limit of 100 MiB/s | 187,500 | 113 s | Saturated |
+| Paced as background work, up to 500 MiB/s | 62,500 | 96 s | 1,843 ms |
+| The same, with batches of 32 KiB for the backlog | 62,500 | 106 s | 128 ms |
+
+- The first build reached under half of its limit. Its delay after a chunk did not count the time spent reading it. It also read chunks on
+  the log's two I/O threads. Without load, the second reached 225 of the network's 261 MB/s.
+- Under load that gained little. Whether the latency feedback or the window of four chunks limits it was not isolated; a read took 50 ms or more at p99 on these machines.
+- The receiver already led other partitions when it applied the entries that had arrived during the transfer, 512 KiB of uncached changes at a time.
+  The smaller batches apply only to those entries, so a restart's replay is unchanged.
+
+The first run also had an outage of 10 minutes. The saturated site accepted 25,000 writes/s during it, and the node was current 141 s after its start.
+With all 37,500 it took 189 s: 157,000 writes/s on 7 busy cores. The goal of 120 s needs 225,000.
 
 [Backups and restores](backup-files.md) use the same chunks.
