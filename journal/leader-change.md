@@ -52,6 +52,9 @@ With a hung sink node, about 1 simulated seed in 200 reported a lag of 2.2 s. Bo
 timeouts, and in the examined seed they split the vote repeatedly. Followers of a silent leader now campaign in a fixed order, 100 ms apart, as they already
 did after a closed connection. The highest lag of 300 seeds fell from 2.23 to 1.88 s, and the median stayed at 1.65 s.
 
+Six pauses of real processes gave 1.85 to 2.00 s before this change, and 1.92 to 2.19 s on another machine after it. The change removes only the
+outliers; the election timeout, the change of gateway and the session's handshake still leave no margin.
+
 ## What remains
 
 A sink transfer still costs three round trips, and `status` says `disconnected` during each handshake.
