@@ -53,6 +53,9 @@ On 1.25 Mbit/s the gain is smaller and erratic: six seeds of a 400 s cut took 49
 that rate the windows oscillate for the first 10 s, the sinks drift further apart than the cache reaches, and live writes wait for 2 to 6 s. In single seeds of both
 builds they waited for 30 to 50 s. That is not fixed. Withholding the credit for a session's first eight chunks changed nothing (49 to 54 s).
 
+Without the condition of a full link, the credit was at first too large for many throttled partitions: in `CatchUpTest`'s scenario with 64, live writes waited for up to 3.7 s. Only sent repairs earn credit now.
+The wait is at most 1.3 s in eight seeds, and that catch-up takes 19.4 to 20.6 s instead of 17.4 to 18.9. The scenario with 3,000 writes/s still takes 36 s, at 22.8 bytes per missed write; with signatures only it takes 45 s.
+
 ## Once for both sinks
 
 The source keeps sent records and finished deltas in one bounded cache per node. The sink that trails sends no record for those

@@ -18,7 +18,7 @@ uncached requests and 0.6 for the machines' network, and the hypervisor withheld
 
 A 300 s cut with an overflow took 60 s (0.20) with the first three changes. With all five, and with [bases on an unfilled link](repair-bases.md#bases-that-were-not-used),
 a 240 s cut took 31 s (0.13) in both recovery modes, one of them during a rebuild. These are single runs, read from progress lines, with 1.5 and 0.2 cores of
-steal time. The changes were not measured one by one.
+steal time. The changes were not measured one by one. The ratio did not hold for [20-minute cuts](catch-up-runs.md#20-minute-cuts), which took 182 s, 239 s and over 330 s.
 
 The lower charge lets a repair on a much faster link read 60 MiB/s of records while requests are slow, instead of 20.
 
