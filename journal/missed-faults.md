@@ -116,3 +116,9 @@ The last nine:
 
 An earlier run found that a site which was installed again announced its address only until it had an epoch.
 Each change of a checker had an independent review, of its diff and not of the traces.
+
+At `4bd8aed`, seeds 0 to 69,999 and 1,500 takeover seeds passed. At `93815e9`, two of 30,000 failed by errors of the checkers:
+
+- 2427: `lost-writes apply --overwrite` repeated a transaction and then a write of another key. Fullsync showed the latter first.
+- 20690: a second window did not repeat a write that the first had covered. A site had inherited it in a concurrent promotion,
+  and had then lost all its disks.

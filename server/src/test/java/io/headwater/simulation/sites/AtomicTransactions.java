@@ -76,6 +76,20 @@ final class AtomicTransactions {
                     adoptedWrites.stream().filter(write -> bank.equals(write.key.bank)).toList()));
   }
 
+  /**
+   * Call this before {@code write} replaces its key's record. With {@code --overwrite}, a lost
+   * write of one key changes the sum, and fullsync may show it before earlier transactions on other
+   * keys.
+   */
+  void recordSingleKeyWrite(SourceWrite write) {
+    if (write.repeated && history.lostWrites.overwriteRequested) {
+      Set<Long> sums = write.key.bank.validSums;
+      long change =
+          Values.getBalance(write.record) - Values.getBalance(write.key.getRecord(write.site));
+      sums.addAll(sums.stream().map(sum -> sum + change).toList());
+    }
+  }
+
   private void checkNewSum(PartitionLog log, Bank bank, List<SourceWrite> adoptedWrites) {
     long sum = bank.computeSum(log.site);
     String description =

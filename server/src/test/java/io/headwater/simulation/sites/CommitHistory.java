@@ -264,6 +264,9 @@ final class CommitHistory {
         key.writes.add(write);
         if (key.bank != null) {
           key.bank.writes.add(write);
+          if (!next.metadata().lastTransaction().equals(version)) {
+            transactions.recordSingleKeyWrite(write);
+          }
         }
         if (write.record == null) {
           key.deleteVersions.add(version);

@@ -45,7 +45,9 @@ final class EpochHistory {
    */
   boolean coversEpoch(EpochHistory other) {
     long epoch = other.start.epoch();
-    return previousEpochs.contains(epoch)
+    long dataEpoch = previousEpochs.getLast();
+    boolean concurrent = epoch != dataEpoch && other.previousEpochs.getLast() < dataEpoch;
+    return (previousEpochs.contains(epoch) && !(concurrent && other.sourceDataLost))
         || (!other.sourceDataLost
             && epoch < start.epoch()
             && Epochs.getNumber(epoch) == Epochs.getNumber(start.epoch()))
