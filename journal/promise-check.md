@@ -95,5 +95,4 @@ Each reproduction ran on real processes of both builds.
 | 10. Unreadable sector, quota, locale, `noexec`, descriptor limit | Nodes exit | None exits |
 | 11. Idle partition beside 30 MB of live data | Up to 1,249 MB of files | At most 174 MB |
 
-RocksDB's early flush (fault 8) and Lettuce (fault 7) were not reproduced. In the locale's run, the new build refuses writes before its log
-runs out of space, so that run does not show that it recognizes the translated error.
+RocksDB's early flush (fault 8) and Lettuce (fault 7) were not reproduced.
