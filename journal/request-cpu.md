@@ -44,6 +44,7 @@ and differences below about 5% may be noise. Runs in sequence, on shared 8-core 
 
 **Probing a majority** had been rejected because one slow follower would set the read latency. Now a round that is open at the next
 batch goes to all voters, and a follower that owes a reply is skipped. So a stall delays one round by 1 ms. An idle node has no next batch, and probes all.
+It still raised read p99 from about 4.1 to 4.8 ms, so a leader that has just committed an entry probes all voters too. The published CPU figures precede that rule.
 
 **Replying at the commit** happens after the entry is handed to the partition's thread. So any task that a client causes afterwards
 runs behind the apply, and only reads of named keys need the unapplied changes, which they already used.
@@ -67,3 +68,8 @@ What remains is mostly the fixed cost of each poll and sync, which only more lat
 |---|---|---|
 | glibc huge pages and reuse, 4 GiB nodes; three pairs | 163, 142, 143 µs per write | 171, 146, 151, and 260 to 330 MiB less memory |
 | glibc settings of smaller nodes; resident MiB with `768MiB` and `2GiB` | 463; 1,153 | 552; 1,306 |
+| Initializing classes at the start; a new node's first five commands, three runs | 83, 99, 109 ms | 104, 149, 150 |
+| Trimming the native heap; resident MiB with `560MiB`, `768MiB`, `2GiB` and `4GiB` | 357; 463; 1,153; 3,486 | 354; 467; 1,054; 3,481 |
+
+**Trimming showed no gain**, but it acts only above 85% of `node.memory`, which the last pair barely reached. It stays until a run
+of hours shows that the memory bound holds without it.
