@@ -122,3 +122,5 @@ At `4bd8aed`, seeds 0 to 69,999 and 1,500 takeover seeds passed. At `93815e9`, t
 - 2427: `lost-writes apply --overwrite` repeated a transaction and then a write of another key. Fullsync showed the latter first.
 - 20690: a second window did not repeat a write that the first had covered. A site had inherited it in a concurrent promotion,
   and had then lost all its disks.
+
+With both corrected, seeds 0 to 29,999 pass at `a9fd135`. The slow link of seed 70634 is not fixed.
