@@ -62,3 +62,9 @@ No increment was lost or repeated.
 
 Around a promotion, a client cannot tell which source ran its write. Counting such writes as unknown at both sources exhausted
 the heap in the linearizability search, because appends to an inherited list were legal in any order. The search now takes the order from the replies.
+
+## A leak in the request log
+
+The source's eviction of expired requests had no caller, which a search for unreferenced methods showed. Entries left only
+when the budget for kept replies was full, so those with replies above 1 KiB stayed until the leadership ended. No test had
+looked at the log's size. A timer now evicts once per second; doing it at every applied entry would add work to writes.

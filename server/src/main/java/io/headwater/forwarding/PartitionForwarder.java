@@ -4,6 +4,7 @@ import io.headwater.keyspace.Failure;
 import io.headwater.partition.Leader;
 import io.headwater.replication.LeaderView;
 import io.headwater.replication.ReplicationControl;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** The forwarding state of one partition's leader, from its first use until the term ends. */
@@ -25,6 +26,7 @@ final class PartitionForwarder implements LeaderView.Listener {
     sender = new RequestSender(context, view);
     receiver = new RequestReceiver(context, view, replies);
     waiters = new ConfirmationWaiters(context, view, replies);
+    leader.scheduleRepeatedly(Duration.ofSeconds(1), receiver::evictExpiredRequests);
   }
 
   void submitRequest(ForwardedBatch batch, ForwardMessage.Request request) {

@@ -22,9 +22,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -208,6 +210,22 @@ class ForwardedWritesTest {
     sites.simulator.runFor(LATENCY.dividedBy(2));
     sites.network.resetConnections("a-1", "b-1");
     assertThat(sites.awaitResult(lostReply)).isEqualTo(":1");
+  }
+
+  @Test
+  void sourceForgetsTheRequestsOfASessionThatHasEnded() {
+    startSites(14, 1);
+    forwardCommands("b", "INCR n");
+    var forwarder =
+        assertThat(getService("a"))
+            .extracting("forwarders")
+            .extracting(forwarders -> (Object) ((AtomicReferenceArray<?>) forwarders).get(0));
+    forwarder.extracting("receiver.logs", InstanceOfAssertFactories.MAP).hasSize(1);
+
+    sites.cutSite("b");
+    sites.simulator.runFor(Duration.ofSeconds(30));
+
+    forwarder.extracting("receiver.logs", InstanceOfAssertFactories.MAP).isEmpty();
   }
 
   @Test
