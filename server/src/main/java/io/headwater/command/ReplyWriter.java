@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.config.ClientLimits;
 import io.headwater.runtime.LargeAllocations;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * passed to this class must not change afterwards.
  */
 public final class ReplyWriter {
-  public static final int MAX_REPLY_BYTES = 64 << 20;
+  public static final int MAX_REPLY_BYTES = ClientLimits.MAX_REPLY_BYTES;
 
   private static final int INITIAL_BYTES = 24;
   private static final int MAX_EXPECTED_BYTES = 32 << 10;

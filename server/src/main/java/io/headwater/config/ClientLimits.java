@@ -1,6 +1,5 @@
 package io.headwater.config;
 
-import io.headwater.command.ReplyWriter;
 import java.time.Duration;
 
 /**
@@ -35,6 +34,8 @@ public record ClientLimits(
     Duration stallTimeout,
     boolean forwardWrites,
     Duration forwardTimeout) {
+  public static final int MAX_REPLY_BYTES = 64 << 20;
+
   /** Returns the defaults, which give clients a quarter of the Java heap. */
   public static ClientLimits createDefault() {
     return new ClientLimits(
@@ -44,7 +45,7 @@ public record ClientLimits(
         4096,
         64 << 20,
         // The upper half must hold the largest reply.
-        Math.max(Runtime.getRuntime().maxMemory() / 4, 5L * ReplyWriter.MAX_REPLY_BYTES / 2),
+        Math.max(Runtime.getRuntime().maxMemory() / 4, 5L * MAX_REPLY_BYTES / 2),
         // Longer than an election.
         Duration.ofSeconds(2),
         Duration.ofSeconds(30),
