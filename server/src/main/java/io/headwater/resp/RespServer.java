@@ -149,10 +149,6 @@ public final class RespServer implements AutoCloseable {
     return (InetSocketAddress) listener.localAddress();
   }
 
-  public ClientMetrics getMetrics() {
-    return state.metrics;
-  }
-
   /** Closes the port, and each connection once its client has moved on. Blocks for up to 9 s. */
   public void drainConnections() {
     listener.close().awaitUninterruptibly();

@@ -42,15 +42,6 @@ final class EnginePartitionSnapshot extends AbstractPartitionView implements Par
     return snapshot.view.openCursor(family, startKey, endKey);
   }
 
-  /** Starts after {@code lastKey}, or at the partition's first key if that is null. */
-  StateCursor openStateCursorAfter(@Nullable Key lastKey) {
-    byte[] startKey =
-        lastKey == null
-            ? rowKeys.getPartitionStart()
-            : RowKeys.getSuccessor(rowKeys.encodeKey(lastKey));
-    return new StateCursor(snapshot.view, startKey, rowKeys.getPartitionEnd());
-  }
-
   @Override
   public byte @Nullable [] readHeader() {
     return snapshot.header;

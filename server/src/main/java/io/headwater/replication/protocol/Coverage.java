@@ -5,7 +5,6 @@ import io.headwater.binary.ByteWriter;
 import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.Map;
@@ -82,13 +81,6 @@ public final class Coverage {
   /** Returns the position through which every leaf is complete, given {@code streamPosition}. */
   public Version getCompletePosition(Version streamPosition) {
     return Version.min(Collections.min(runs.values()), streamPosition);
-  }
-
-  public BitSet findGapLeaves() {
-    BitSet leaves = new BitSet(Key.LEAF_COUNT);
-    runs.forEach(
-        (firstLeaf, complete) -> leaves.set(firstLeaf, Key.LEAF_COUNT, !complete.equals(CURRENT)));
-    return leaves;
   }
 
   /** Returns the first of the leaves that are furthest behind. */
