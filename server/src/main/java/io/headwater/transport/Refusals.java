@@ -25,7 +25,8 @@ public final class Refusals {
   private static String describeRelease(String handshakeVersion) {
     return switch (handshakeVersion) {
       case "1", "2" -> "Headwater 0.1.0";
-      case "3" -> "Headwater " + Release.VERSION;
+      case "3" -> "Headwater 0.2.0";
+      case "4" -> "Headwater " + Release.VERSION;
       default -> "a release with handshake version " + handshakeVersion;
     };
   }

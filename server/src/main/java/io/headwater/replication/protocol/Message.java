@@ -13,7 +13,7 @@ public sealed interface Message permits SourceMessage, SinkMessage {
    * The version of the session protocol. Messages that do not follow an accepted {@code Open} carry
    * it.
    */
-  int FORMAT_VERSION = 2;
+  int FORMAT_VERSION = 3;
 
   /** The kinds of message. New ones go last. */
   enum Type {

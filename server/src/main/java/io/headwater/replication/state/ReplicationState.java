@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * the encoding, which is one version byte, the result of {@link #hasData} and the fields in order.
  */
 public final class ReplicationState {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   public static final ReplicationStateFormat FORMAT =
       new ReplicationStateFormat() {
