@@ -11,7 +11,7 @@ import java.nio.ByteOrder;
 /** Decodes an RDB value. The input is untrusted: each length is checked before it is allocated. */
 final class RdbReader {
   private static final int PLAIN_QUICKLIST_NODE = 1;
-  private static final int LISTPACK_HEADER_BYTES = 6;
+  private static final int UNKNOWN_ELEMENT_COUNT = 0xFFFF;
   private static final int LISTPACK_END = 0xFF;
 
   private final ByteBuffer input;
@@ -76,15 +76,32 @@ final class RdbReader {
   }
 
   private void readListpack(CollectionLoader loader) {
-    var _ = readBytes(LISTPACK_HEADER_BYTES);
+    requireValid(input.getInt() == input.limit());
+    int expectedCount = input.getChar();
+    int elementCount = 0;
     for (int tag = readUnsignedByte(); tag != LISTPACK_END; tag = readUnsignedByte()) {
       int start = input.position() - 1;
       loader.addElement(readListpackElement(tag));
-      // The element's length follows it, 7 bits per byte. From two bytes on, the maximum is unused.
-      int length = input.position() - start;
-      var _ = readBytes(length <= 0x7F ? 1 : length < 0x3FFF ? 2 : length < 0x1F_FFFF ? 3 : 4);
+      readBackLength(input.position() - start);
+      elementCount++;
     }
     requireValid(!input.hasRemaining());
+    requireValid(expectedCount == elementCount || expectedCount == UNKNOWN_ELEMENT_COUNT);
+  }
+
+  /**
+   * Reads the length that follows an element: 7 bits per byte, with the high bit set in all but the
+   * first. Releases differ in its width: those before Valkey 9.1 pad some lengths with a zero byte.
+   */
+  private void readBackLength(int expectedLength) {
+    long length = readUnsignedByte();
+    requireValid(length < 0x80);
+    while (length < expectedLength) {
+      int octet = readUnsignedByte();
+      requireValid(octet >= 0x80);
+      length = (length << 7) | (octet & 0x7F);
+    }
+    requireValid(length == expectedLength);
   }
 
   private byte[] readListpackElement(int tag) {
