@@ -120,24 +120,26 @@ public final class AdminServer implements AutoCloseable {
 
   private void acceptConnection(Channel channel) {
     authentication.secureChannel(channel);
+    var bodyFilter = new RequestBodyFilter(authentication);
     channel
         .pipeline()
         .addLast(
             new ReadTimeoutHandler(IO_TIMEOUT_SECONDS),
             new WriteTimeoutHandler(IO_TIMEOUT_SECONDS),
             new HttpServerCodec(),
+            bodyFilter,
             new HttpObjectAggregator(MAX_BODY_BYTES, /* closeOnExpectationFailed= */ true),
-            new RequestHandler());
+            new RequestHandler(bodyFilter));
   }
 
-  private CompletableFuture<AdminResponse> handleRequest(FullHttpRequest request) {
+  private CompletableFuture<AdminResponse> handleRequest(
+      FullHttpRequest request, @Nullable AdminResponse refusal) {
     if (!request.decoderResult().isSuccess()) {
       return rejectRequest(HttpResponseStatus.BAD_REQUEST, "malformed HTTP request");
     }
     var uri = new QueryStringDecoder(request.uri());
     String path = uri.rawPath();
     // This check is first, because other errors describe the API.
-    AdminResponse refusal = authentication.findRefusal(request, path);
     if (refusal != null) {
       return CompletableFuture.completedFuture(refusal);
     }
@@ -159,10 +161,15 @@ public final class AdminServer implements AutoCloseable {
   }
 
   private final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+    private final RequestBodyFilter bodyFilter;
     private boolean received;
 
     /** A pipelined request gets no response, so the connection must close. */
     private boolean pipelined;
+
+    RequestHandler(RequestBodyFilter bodyFilter) {
+      this.bodyFilter = bodyFilter;
+    }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
@@ -176,7 +183,7 @@ public final class AdminServer implements AutoCloseable {
       runningRequestCount++;
       boolean reusable = HttpUtil.isKeepAlive(request) && AdminApi.isTransferStep(request.uri());
       var _ =
-          handleRequest(request)
+          handleRequest(request, bodyFilter.getRefusal())
               .thenAcceptAsync(
                   response -> sendResponse(context, response, reusable), context.executor());
     }
