@@ -43,8 +43,17 @@ final class RedisReader {
     void handleBatch(List<Entry> entries) throws IOException, InterruptedException;
   }
 
-  private static final String PAGE_SIZE = "2000";
+  private static final int MAX_PAGE_SIZE = 2000;
   private static final long MAX_BATCH_BYTES = 8 << 20;
+
+  /** Replies of this size fit the buffer that every connection has. */
+  private static final long MIN_BATCH_BYTES = 16 << 10;
+
+  /** The server's memory for the requests and replies of one key, without its value. */
+  private static final long KEY_OVERHEAD_BYTES = 1024;
+
+  /** Replies count toward {@code maxmemory}, so a batch uses only this part of the free memory. */
+  private static final int FREE_MEMORY_DIVISOR = 4;
 
   /** An upper bound of Redis's memory per element beyond twice the element's bytes. */
   private static final long ELEMENT_OVERHEAD_BYTES = 256;
@@ -64,11 +73,21 @@ final class RedisReader {
   /** Redis has {@code PEXPIRETIME} from version 7. */
   private final boolean hasExpiryTime;
 
+  private final OriginState initialState;
+  private OriginState state;
+
   RedisReader(TransactionClient client, InetSocketAddress node, ImportReport report)
       throws IOException {
     this.client = client;
     this.node = node;
     this.report = report;
+    initialState = readState();
+    state = initialState;
+    if (state.runId().isEmpty()) {
+      report.addWarning(
+          "INFO of %s has no run_id, so a restart, after which the scan misses keys, is not detected"
+              .formatted(node));
+    }
     String keyspace = client.readInfo(node, "keyspace");
     hasFieldExpiry = FIELD_EXPIRY_COUNT.matcher(keyspace).find();
     Reply probe = client.sendCommand(node, encodeCommand("PEXPIRETIME", "")).join();
@@ -86,13 +105,17 @@ final class RedisReader {
 
   void readAllKeys(BatchHandler handler) throws IOException, InterruptedException {
     String cursor = "0";
+    refreshState();
     do {
-      List<?> page = client.runCommand(node, "SCAN", cursor, "COUNT", PAGE_SIZE).getList();
+      long maxBatchBytes =
+          Math.clamp(state.freeBytes() / FREE_MEMORY_DIVISOR, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
+      String pageSize = Long.toString(Math.min(MAX_PAGE_SIZE, maxBatchBytes / KEY_OVERHEAD_BYTES));
+      List<?> page = client.runCommand(node, "SCAN", cursor, "COUNT", pageSize).getList();
       cursor = new String(convertElements(page.get(0)).getFirst(), US_ASCII);
       List<Entry> batch = new ArrayList<>();
       long batchBytes = 0;
       for (Entry entry : readSizes(readTypes(convertElements(page.get(1))))) {
-        if (batchBytes + entry.estimatedBytes > MAX_BATCH_BYTES) {
+        if (batchBytes + entry.estimatedBytes > maxBatchBytes) {
           handler.handleBatch(readValues(batch));
           batch.clear();
           batchBytes = 0;
@@ -101,7 +124,26 @@ final class RedisReader {
         batchBytes += entry.estimatedBytes;
       }
       handler.handleBatch(readValues(batch));
+      refreshState();
     } while (!cursor.equals("0"));
+    if (state.evictedKeyCount() != initialState.evictedKeyCount()) {
+      report.addWarning(
+          "evicted_keys of %s changed from %d to %d during the import, so the target may lack evicted keys"
+              .formatted(node, initialState.evictedKeyCount(), state.evictedKeyCount()));
+    }
+  }
+
+  private OriginState readState() throws IOException {
+    return OriginState.parseInfo(client.readInfo(node, "default"));
+  }
+
+  private void refreshState() throws IOException {
+    state = readState();
+    if (!state.runId().equals(initialState.runId())) {
+      throw new IOException(
+          "%s restarted or failed over during the import, so the scan may have missed keys; repeat the import with --overwrite"
+              .formatted(node));
+    }
   }
 
   private List<Entry> readTypes(List<byte[]> keys) throws IOException {
@@ -155,7 +197,7 @@ final class RedisReader {
         minBytes = Math.max(length, (usage - length * ELEMENT_OVERHEAD_BYTES) / 2);
         entry.estimatedBytes = usage;
       }
-      if (checkSize(entry, minBytes)) {
+      if (checkSize(entry, minBytes) && checkFreeMemory(entry)) {
         accepted.add(entry);
       }
     }
@@ -223,6 +265,17 @@ final class RedisReader {
           entry.key,
           "too large: the value has at least %d bytes; the limit is %d"
               .formatted(valueBytes, Records.MAX_PAYLOAD_BYTES));
+    }
+    return fits;
+  }
+
+  private boolean checkFreeMemory(Entry entry) {
+    boolean fits = entry.estimatedBytes <= Math.max(MIN_BATCH_BYTES, state.freeBytes() / 2);
+    if (!fits) {
+      report.skipKey(
+          entry.key,
+          "low memory: reading about %d bytes could make %s evict keys; raise its maxmemory or set maxmemory-policy noeviction"
+              .formatted(entry.estimatedBytes, node));
     }
     return fits;
   }

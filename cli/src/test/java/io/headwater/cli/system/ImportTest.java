@@ -8,8 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.client.Reply;
 import io.headwater.node.Node;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -187,6 +194,77 @@ class ImportTest {
               List.of(
                   "backup", directory.resolve("backup").toString(), "--json", admin, credentials));
       assertThat(backup.parseJson().required("key_count").asInt()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void nearlyFullOriginEvictsNoKey() throws IOException {
+    String address = startValkey("--maxmemory", "40mb", "--maxmemory-policy", "allkeys-lru");
+    deployment.start(1, 1);
+    SiteClient valkey = deployment.registerResource(new SiteClient(List.of(address)));
+    List<String> keys = createKeys("key", 12_000);
+    keys.forEach(key -> runCommand(valkey, "SET", key, "x".repeat(3000)));
+
+    assertThat(runImport(address).parseJson().required("imported_count").asInt())
+        .isEqualTo(keys.size());
+
+    assertThat(valkey.sendToNode(valkey.getNodes().getFirst(), "DBSIZE").join().getLong())
+        .isEqualTo(keys.size());
+  }
+
+  @Test
+  void restartOrEvictionAtTheOriginFailsTheImport() throws IOException {
+    deployment.start(1, 1);
+
+    runImport(startMockOrigin("run_id:a")).assertSuccess();
+    runImport(startMockOrigin("run_id:b")).assertError(1, "restarted or failed over");
+    CommandResult eviction = runImport(startMockOrigin("run_id:a\r\nevicted_keys:3"));
+    assertThat(eviction.exitCode()).isEqualTo(1);
+    assertThat(eviction.parseOutput().required("warnings").toString()).contains("from 0 to 3");
+  }
+
+  /** Starts an empty server whose INFO is {@code run_id:a} until the first SCAN. */
+  private String startMockOrigin(String infoAfterScan) throws IOException {
+    var listener =
+        deployment.registerResource(new ServerSocket(0, 8, InetAddress.getLoopbackAddress()));
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            while (true) {
+              Socket socket = listener.accept();
+              Thread.startVirtualThread(() -> serveMockOrigin(socket, infoAfterScan));
+            }
+          } catch (IOException _) {
+            // The test has closed the listener.
+          }
+        });
+    return "127.0.0.1:" + listener.getLocalPort();
+  }
+
+  private static void serveMockOrigin(Socket socket, String infoAfterScan) {
+    try (var input =
+        new BufferedReader(
+            new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII))) {
+      String info = "run_id:a";
+      for (String line = input.readLine(); line != null; line = input.readLine()) {
+        if (!line.startsWith("*")) {
+          continue;
+        }
+        input.readLine();
+        String reply =
+            switch (input.readLine()) {
+              case "INFO" -> "$" + info.length() + "\r\n" + info;
+              case "SCAN" -> {
+                info = infoAfterScan;
+                yield "*2\r\n$1\r\n0\r\n*0";
+              }
+              case "CLUSTER" -> "-ERR This instance has cluster support disabled";
+              default -> "+OK";
+            };
+        socket.getOutputStream().write((reply + "\r\n").getBytes(StandardCharsets.US_ASCII));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
