@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -88,6 +89,7 @@ final class BackupCommand extends AdminCommand {
       Transfer transfer = options.createTransfer(spec);
       ObjectNode result = createOptions();
       ArrayNode backups = result.putArray("backups");
+      var failures = new StringJoiner("\n");
       try (var directory = BackupDirectory.openDirectory(path, Access.READ)) {
         int newestNumber = directory.selectNumber(selectedNumber);
         var verifier = new BackupVerifier(transfer, directory);
@@ -98,9 +100,12 @@ final class BackupCommand extends AdminCommand {
             verifier.verifyChecksums(manifest);
             backups.add(BackupReports.describeBackup(number, manifest));
           } catch (IOException e) {
-            throw new IOException("backup %d: %s".formatted(number, e.getMessage()), e);
+            failures.add("backup %d: %s".formatted(number, e.getMessage()));
           }
         }
+      }
+      if (failures.length() > 0) {
+        throw new IOException(failures.toString());
       }
       return printResult(
           result, report -> BackupReports.formatList(report) + "All files match their checksums.");

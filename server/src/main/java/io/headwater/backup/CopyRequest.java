@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks the node {@code nodeId} to start a copy between its replica and a backup directory.
  *
+ * @param backupId names the file list; in a backup, each attempt has its own
  * @param directory the absolute path of the backup directory, as the command sees it
  * @param directoryId the content of its file {@link #IDENTITY_NAME}
  * @param listSha256 in a restore, the checksum of the partition's file list; empty in a backup

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * FINGERPRINT-BYTES-SHA256  a file of a replica's database
  * BACKUP_ID.list            a line for each file of one backup: its name in the database, a space, its name here
+ * ATTEMPT_ID.list           the same for one copy, until the command accepts and renames it
  * RANDOM.partial            a file that is being written
  * </pre>
  */
@@ -107,6 +108,11 @@ public record PartitionFiles(Path directory, long backupId) {
               new CheckedFile(directory.resolve(names[1]), stored.byteCount, stored.sha256)));
     }
     return new FileList(listFile, files);
+  }
+
+  /** Durably makes this list that of {@code target}, which has the same directory. */
+  public void moveList(PartitionFiles target) throws IOException {
+    RocksFiles.renameDurably(getListPath(), target.getListPath());
   }
 
   /** Replaces the list atomically and durably. The keys are the names in the database. */

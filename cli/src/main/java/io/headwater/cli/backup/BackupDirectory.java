@@ -123,22 +123,31 @@ public final class BackupDirectory implements AutoCloseable {
 
   /**
    * Deletes the backups {@code numbers}, and then all files that no remaining backup needs. Returns
-   * the length of those files. It deletes nothing if it cannot tell which files are needed.
+   * the length of those files. If it cannot tell which files are needed, it keeps them all, and
+   * deletes only backups whose own manifest or lists are damaged.
    */
   public long deleteBackups(List<Integer> numbers) throws IOException {
     Set<Path> neededFiles = new HashSet<>();
+    boolean neededFilesKnown = true;
     for (int number : listNumbers()) {
-      if (!numbers.contains(number)) {
-        Manifest manifest = readManifest(number);
-        for (int partition : manifest.getPartitionIndexes()) {
-          listFiles(manifest, partition).forEach(file -> neededFiles.add(file.path()));
+      try {
+        if (!numbers.contains(number)) {
+          neededFiles.addAll(listPaths(number));
         }
+      } catch (IOException e) {
+        if (numbers.isEmpty() || numbers.stream().anyMatch(this::hasReadableLists)) {
+          throw e;
+        }
+        neededFilesKnown = false;
       }
     }
     for (int number : numbers) {
       RocksFiles.renameDurably(getManifestDirectory(number), deletePartialManifest());
     }
     deletePartialManifest();
+    if (!neededFilesKnown) {
+      return 0;
+    }
     long deletedBytes = 0;
     Path parent = path.resolve(PartitionFiles.PARENT_NAME);
     for (String partition : RocksFiles.listNames(parent)) {
@@ -192,19 +201,41 @@ public final class BackupDirectory implements AutoCloseable {
 
   CopyRequest createRequest(int nodeId, int partition, long backupId, String listSha256)
       throws IOException {
-    String identity = new String(CheckedFile.readSmallFile(identityFile), UTF_8);
+    // Without the file, no node recognizes the directory, and the command relays the data.
+    String identity = readOptionalFile(identityFile);
     return new CopyRequest(nodeId, partition, backupId, path.toString(), identity, listSha256);
   }
 
   /** Returns the last argument of {@link #writeReplicaName}, or an empty string. */
   static String readReplicaName(PartitionFiles files) throws IOException {
-    Path file = files.directory().resolve(REPLICA_NAME);
+    return readOptionalFile(files.directory().resolve(REPLICA_NAME));
+  }
+
+  private static String readOptionalFile(Path file) throws IOException {
     return Files.exists(file) ? new String(CheckedFile.readSmallFile(file), UTF_8) : "";
   }
 
   /** The name is only a hint, so it is not synced. */
   static void writeReplicaName(PartitionFiles files, String nodeName) throws IOException {
     Files.writeString(files.directory().resolve(REPLICA_NAME), nodeName);
+  }
+
+  private Set<Path> listPaths(int number) throws IOException {
+    Set<Path> paths = new HashSet<>();
+    Manifest manifest = readManifest(number);
+    for (int partition : manifest.getPartitionIndexes()) {
+      listFiles(manifest, partition).forEach(file -> paths.add(file.path()));
+    }
+    return paths;
+  }
+
+  private boolean hasReadableLists(int number) {
+    try {
+      var _ = listPaths(number);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private boolean hasSingleBackupLayout() {

@@ -23,7 +23,7 @@ public final class BackupVerifier {
     this.directory = directory;
   }
 
-  /** Reads all files of {@code manifest} that an earlier call has not read. */
+  /** Reads all files of {@code manifest} that an earlier call has not found intact. */
   public void verifyChecksums(Manifest manifest) throws IOException, InterruptedException {
     verifyLengths(manifest);
     transfer.runPhase(
@@ -31,8 +31,9 @@ public final class BackupVerifier {
         manifest.getPartitionIndexes(),
         partition -> {
           for (CheckedFile file : directory.listFiles(manifest, partition)) {
-            if (readFiles.add(file)) {
+            if (!readFiles.contains(file)) {
               verifyChecksum(file);
+              readFiles.add(file);
             }
           }
         });

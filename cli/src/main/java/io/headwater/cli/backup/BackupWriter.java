@@ -23,7 +23,7 @@ public final class BackupWriter {
   private final Transfer transfer;
   private final BackupDirectory directory;
   private final ReplicaCopier copier;
-  private final long backupId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+  private final long backupId = generateId();
   private final SortedMap<Integer, Manifest.Partition> partitions = new ConcurrentSkipListMap<>();
 
   public BackupWriter(AdminClient client, Transfer transfer, BackupDirectory directory) {
@@ -62,6 +62,10 @@ public final class BackupWriter {
     }
   }
 
+  private static long generateId() {
+    return new SecureRandom().nextLong(1, Long.MAX_VALUE);
+  }
+
   private void writePartition(int partition, int attemptIndex)
       throws IOException, InterruptedException {
     PartitionFiles files = directory.getFiles(partition, backupId);
@@ -80,7 +84,10 @@ public final class BackupWriter {
     if (previousName.isEmpty()) {
       BackupDirectory.writeReplicaName(files, node.name());
     }
-    BackupDescriptor descriptor = copier.copyFromReplica(node, partition, backupId);
+    // An abandoned attempt can finish at any later time, so no node writes the backup's own list.
+    long attemptId = generateId();
+    BackupDescriptor descriptor = copier.copyFromReplica(node, partition, attemptId);
+    directory.getFiles(partition, attemptId).moveList(files);
     BackupDirectory.writeReplicaName(files, node.name());
     PartitionFiles.FileList list = files.readList(null);
     partitions.put(

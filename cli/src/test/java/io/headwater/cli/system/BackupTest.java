@@ -6,6 +6,8 @@ import static io.headwater.cli.system.TestDeployment.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.HttpServer;
 import io.headwater.cli.backup.Manifest;
 import io.headwater.client.AdminClient;
 import io.headwater.cluster.model.Json;
@@ -13,6 +15,10 @@ import io.headwater.cluster.operations.DataOperations;
 import io.headwater.local.LocalNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -392,6 +399,95 @@ class BackupTest {
     command.addAll(List.of(getBackupDirectory().toString(), "--admin", getAdminAddress(SOURCE)));
     return CompletableFuture.supplyAsync(
         () -> CommandResult.runCommand(command), Thread::startVirtualThread);
+  }
+
+  @Test
+  void lateFileListOfAnAttemptDoesNotChangeTheBackup() throws Exception {
+    startSites(1, 1, true);
+    List<JsonNode> requests = new CopyOnWriteArrayList<>();
+    CommandResult.runCommand(
+            List.of(
+                "backup",
+                getBackupDirectory().toString(),
+                "--admin",
+                startRecordingProxy(requests)))
+        .assertSuccess();
+
+    assertThat(requests).isNotEmpty();
+    for (JsonNode request : requests) {
+      String name =
+          "partitions/%05d/%d.list"
+              .formatted(
+                  request.required("partition").asInt(), request.required("backup_id").asLong());
+      Files.writeString(getBackupDirectory().resolve(name), "the list of a node that resumed");
+    }
+
+    runOnDirectory("verify").assertSuccess();
+  }
+
+  @Test
+  void backupWithoutIdentityFileIsRestored() throws Exception {
+    startSites(1, 1, true);
+    new ExpectedData(deployment.getClient(SOURCE)).writeKeys(createKeys("key", 100), 10);
+    runTransfer(SOURCE, "backup").assertSuccess();
+    Files.delete(getBackupDirectory().resolve("identity"));
+    recreateSites(SOURCE);
+
+    assertThat(
+            runTransfer(SOURCE, "restore", "--as=source", "--yes")
+                .parseJson()
+                .required("key_count")
+                .asInt())
+        .isEqualTo(100);
+  }
+
+  @Test
+  void damagedBackupsAreAllNamedAndDeletedSeparately() throws Exception {
+    startSites(1, 1, false);
+    runTransfer(SOURCE, "backup").assertSuccess();
+    runTransfer(SOURCE, "backup").assertSuccess();
+    for (Path list : findFiles(getBackupDirectory(), ".*/00000/.*\\.list", 0)) {
+      Files.writeString(list, "");
+    }
+    runTransfer(SOURCE, "backup").assertSuccess();
+
+    assertThat(runOnDirectory("verify").errors()).contains("backup 1: ", "backup 2: ");
+    runOnDirectory("delete", "--backup=3", "--yes").assertError(1, "damaged");
+    runOnDirectory("delete", "--backup=1", "--yes").assertSuccess();
+    runOnDirectory("delete", "--backup=2", "--yes").assertSuccess();
+    runOnDirectory("verify").assertSuccess();
+  }
+
+  /** Returns the address of a proxy for the source's admin port that records each copy request. */
+  private String startRecordingProxy(List<JsonNode> copyRequests) throws IOException {
+    String target = "http://" + getAdminAddress(SOURCE);
+    var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            byte[] body = exchange.getRequestBody().readAllBytes();
+            if (exchange.getRequestURI().getPath().equals("/v1/backup/open")) {
+              copyRequests.add(new ObjectMapper().readTree(body));
+            }
+            var connection =
+                (HttpURLConnection)
+                    URI.create(target + exchange.getRequestURI()).toURL().openConnection();
+            if (exchange.getRequestMethod().equals("POST")) {
+              connection.setDoOutput(true);
+              connection.getOutputStream().write(body);
+            }
+            int status = connection.getResponseCode();
+            exchange.sendResponseHeaders(status, 0);
+            try (var response =
+                status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
+              response.transferTo(exchange.getResponseBody());
+            }
+          }
+        });
+    proxy.start();
+    deployment.registerResource(() -> proxy.stop(0));
+    return "127.0.0.1:" + proxy.getAddress().getPort();
   }
 
   private CommandResult runOnDirectory(String subcommand, String... options) {
