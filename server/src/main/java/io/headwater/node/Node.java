@@ -250,7 +250,9 @@ public final class Node implements AutoCloseable {
             config.storage().minFreeBytes()),
         new LogEnvironment(
             new FileDisk(directory.getLogDirectory()),
-            MappedHighWaterMark.openForDirectory(directory.getLogDirectory()),
+            MappedHighWaterMark.openForDirectory(
+                directory.getLogDirectory(),
+                config.node().name() + "@" + config.getLocalNode().addresses().peer()),
             new SystemClock(),
             threads.getConsensusLoop(),
             threads.createScheduler("log-sync"),

@@ -30,8 +30,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The file holds three native longs: a hash of the format version and the boot identifier, the
  * run identifier, and the location. It is never synced, so a file from another boot may be stale
- * and is ignored. The log directory's path follows in UTF-8. Opening a mark deletes those whose
- * directory is gone, which is safe: a missing mark proves nothing.
+ * and is ignored. The log directory's path, a zero byte and the node's identity follow in UTF-8.
+ * Opening a mark deletes those of the node's other directories, which become outdated, and those
+ * whose directory is gone. That is safe: a missing mark proves nothing.
  */
 public final class MappedHighWaterMark implements HighWaterMark {
   private static final Logger LOGGER = LoggerFactory.getLogger(MappedHighWaterMark.class);
@@ -51,10 +52,11 @@ public final class MappedHighWaterMark implements HighWaterMark {
   }
 
   /** Opens the mark of {@code logDirectory} under /dev/shm, or else the temporary directory. */
-  public static HighWaterMark openForDirectory(Path logDirectory) {
+  public static HighWaterMark openForDirectory(Path logDirectory, String nodeIdentity) {
     Path sharedMemory = Path.of("/dev/shm");
     return openForDirectory(
         logDirectory,
+        nodeIdentity,
         Files.isWritable(sharedMemory)
             ? sharedMemory
             : Path.of(System.getProperty("java.io.tmpdir")));
@@ -64,14 +66,15 @@ public final class MappedHighWaterMark implements HighWaterMark {
    * Opens the mark of {@code logDirectory} in a private subdirectory of {@code markRoot}. If that
    * fails, the mark lasts only as long as the process, and each restart counts as a reboot.
    */
-  public static HighWaterMark openForDirectory(Path logDirectory, Path markRoot) {
+  public static HighWaterMark openForDirectory(
+      Path logDirectory, String nodeIdentity, Path markRoot) {
     try {
       long bootHash = hashText(FORMAT_VERSION + ":" + readBootId());
       String logPath = logDirectory.toAbsolutePath().normalize().toString();
       Path directory = createPrivateDirectory(markRoot);
-      deleteOrphanedMarks(directory);
+      deleteObsoleteMarks(directory, logPath, nodeIdentity);
       Path file = directory.resolve("%016x.mark".formatted(hashText(logPath)));
-      return new MappedHighWaterMark(mapFile(file, logPath), bootHash);
+      return new MappedHighWaterMark(mapFile(file, logPath + '\0' + nodeIdentity), bootHash);
     } catch (IOException | UnsupportedOperationException exception) {
       LOGGER.warn(
           "Cannot keep the log's high-water mark under {}; after each restart, replicas will"
@@ -82,14 +85,19 @@ public final class MappedHighWaterMark implements HighWaterMark {
     }
   }
 
-  private static void deleteOrphanedMarks(Path directory) throws IOException {
+  private static void deleteObsoleteMarks(Path directory, String logPath, String nodeIdentity)
+      throws IOException {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.mark")) {
       for (Path file : files) {
         try {
           byte[] content = Files.readAllBytes(file);
-          if (content.length > FILE_BYTES
-              && Files.notExists(
-                  Path.of(new String(content, FILE_BYTES, content.length - FILE_BYTES, UTF_8)))) {
+          if (content.length <= FILE_BYTES) {
+            continue;
+          }
+          String[] owner =
+              new String(content, FILE_BYTES, content.length - FILE_BYTES, UTF_8).split("\0", 2);
+          boolean sameNode = owner.length == 2 && owner[1].equals(nodeIdentity);
+          if ((sameNode && !owner[0].equals(logPath)) || Files.notExists(Path.of(owner[0]))) {
             Files.delete(file);
           }
         } catch (IOException | InvalidPathException exception) {
@@ -100,7 +108,7 @@ public final class MappedHighWaterMark implements HighWaterMark {
     }
   }
 
-  private static MemorySegment mapFile(Path path, String logPath) throws IOException {
+  private static MemorySegment mapFile(Path path, String owner) throws IOException {
     try (FileChannel channel =
         FileChannel.open(
             path,
@@ -110,7 +118,7 @@ public final class MappedHighWaterMark implements HighWaterMark {
         // A store to a sparse mapping of a full file system would raise SIGBUS.
         Files.write(path, new byte[FILE_BYTES]);
       }
-      channel.write(UTF_8.encode(logPath), FILE_BYTES);
+      channel.truncate((long) FILE_BYTES + channel.write(UTF_8.encode(owner), FILE_BYTES));
       return channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES, Arena.ofAuto());
     }
   }

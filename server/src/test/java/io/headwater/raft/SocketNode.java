@@ -42,7 +42,7 @@ final class SocketNode implements AutoCloseable {
     var environment =
         new LogEnvironment(
             new FileDisk(directory),
-            MappedHighWaterMark.openForDirectory(directory, siteDirectory),
+            MappedHighWaterMark.openForDirectory(directory, directory.toString(), siteDirectory),
             new SystemClock(),
             consensus,
             syncScheduler,

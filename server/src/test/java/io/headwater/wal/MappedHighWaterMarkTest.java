@@ -1,5 +1,6 @@
 package io.headwater.wal;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -62,7 +63,26 @@ class MappedHighWaterMarkTest {
     assertFalse(Files.exists(markFile));
   }
 
+  @Test
+  void runAtAnotherPathInvalidatesOnlyTheSameNodesMark() throws Exception {
+    var mark = new HighWaterMark.Mark(1, 2);
+    Files.createDirectories(markRoot.resolve("original"));
+    openMark("original", "node-1").storeMark(mark);
+    Files.createDirectories(markRoot.resolve("unrelated"));
+    openMark("unrelated", "node-2").storeMark(mark);
+    assertThat(openMark("original", "node-1").loadMark()).isEqualTo(mark);
+
+    openMark("copy", "node-1").storeMark(new HighWaterMark.Mark(3, 4));
+
+    assertThat(openMark("original", "node-1").loadMark()).isNull();
+  }
+
   private HighWaterMark openMark(String directoryName) {
-    return MappedHighWaterMark.openForDirectory(markRoot.resolve(directoryName), markRoot);
+    return openMark(directoryName, directoryName);
+  }
+
+  private HighWaterMark openMark(String directoryName, String nodeIdentity) {
+    return MappedHighWaterMark.openForDirectory(
+        markRoot.resolve(directoryName), nodeIdentity, markRoot);
   }
 }
