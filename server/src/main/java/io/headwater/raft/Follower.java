@@ -87,9 +87,14 @@ final class Follower implements Role {
     if (index > replica.getCommitIndex()) {
       return false;
     }
-    return index < log.getBaseIndex()
-        ? term > log.getTermAt(log.getBaseIndex())
-        : term != log.getTermAt(index);
+    if (index >= log.getBaseIndex()) {
+      return term != log.getTermAt(index);
+    }
+    // A leader of a later generation need not have the compacted entries.
+    long baseTerm = log.getTermAt(log.getBaseIndex());
+    return term > baseTerm
+        || (matchedIndex == 0
+            && Terms.getGeneration(replica.getTerm()) > Terms.getGeneration(baseTerm));
   }
 
   /** Raft's own entries pass a pause, because committing them may be what ends it. */

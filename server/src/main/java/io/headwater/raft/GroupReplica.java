@@ -389,6 +389,10 @@ final class GroupReplica {
       context.existingGroupIds.remove(groupId);
       return false;
     }
+    // A leader has the committed entries, and ends this replica's recovery without a loss.
+    if (voter.hasLiveLeader()) {
+      return false;
+    }
     voter.acceptLoss();
     if (isRecovering() && !recreated) {
       finishRecovery(log.getVotedFor());

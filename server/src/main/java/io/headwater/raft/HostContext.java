@@ -179,4 +179,8 @@ final class HostContext {
     log.submitWrites();
     snapshotOutbox.sendBatches();
   }
+
+  long getWallTimeMillis() {
+    return clock.getWallTimeMillis();
+  }
 }

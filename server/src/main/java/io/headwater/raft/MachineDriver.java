@@ -90,6 +90,14 @@ final class MachineDriver {
     return state == State.AHEAD_OF_LOG;
   }
 
+  /**
+   * Returns whether the machine's state derives only from the log's entries up to {@code index}.
+   * After an override, a later entry may be one that the group has lost.
+   */
+  boolean hasOnlyEntriesThrough(long index) {
+    return state == State.VALID && dispatchedIndex <= index;
+  }
+
   /** Returns whether the machine fell far behind its group and has not caught up since. */
   boolean isReplaying() {
     return state == State.VALID && replay.isReplaying();

@@ -200,11 +200,10 @@ final class ReadIndexTracker {
   }
 
   private boolean hasUsableLeaderReply(Follower follower, long roundId) {
-    // A machine that is ahead of the log is not yet known to share the leader's history.
     return leaderReply.round() >= roundId
         && leaderReply.membershipIndex() == replica.getMembershipIndex()
         && follower.getMatchedIndex() >= replica.getMembershipIndex()
-        && !replica.machine.isAheadOfLog();
+        && replica.machine.hasOnlyEntriesThrough(follower.getMatchedIndex());
   }
 
   void handleTick() {

@@ -191,9 +191,17 @@ final class Voter {
         lossAccepted);
   }
 
-  /** Permits the next election even if the logs of a majority have lost records. */
+  /**
+   * Permits the next election even if the logs of a majority have lost records. Each election that
+   * this replica then votes in has a term of a new generation.
+   */
   void acceptLoss() {
-    lossAccepted = !hasLiveLeader();
+    if (!lossAccepted) {
+      lossAccepted = true;
+      replica.enterTerm(
+          Terms.getNextGenerationStart(replica.getTerm(), replica.context.getWallTimeMillis()),
+          GroupLog.NO_VOTE);
+    }
   }
 
   void noteFailedElection(ElectionFailure failure) {
@@ -205,7 +213,7 @@ final class Voter {
     return electionFailure;
   }
 
-  private boolean hasLiveLeader() {
+  boolean hasLiveLeader() {
     return replica.getRole() instanceof Leader
         || (replica.getRole() instanceof Follower
             && ticksSinceLeaderContact < Ticks.LEADER_STICKINESS);

@@ -2,6 +2,7 @@ package io.headwater.raft;
 
 import static io.headwater.raft.SimulatedSite.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -60,6 +62,77 @@ class DiskRollbackTest {
     assertEquals(1, site.waitForLeader(0).nodeId);
     assertEquals(List.of(0), overridden.join());
     site.commitEntries(0, 1);
+  }
+
+  /** Node 0 alone has the entries of several terms, and returns after others replaced them. */
+  @ParameterizedTest
+  @CsvSource({"false, 2", "false, 100", "true, 2", "true, 100"})
+  void replicaThatMissedAnOverrideNeitherErasesNorHidesLaterEntries(
+      boolean compacting, int laterEntryCount) {
+    site =
+        SimulatedSite.startSite(
+            1, compacting ? SimulatedSite.TINY_CONFIG : RaftConfig.DEFAULT, 3, 1);
+    HistoryChecker checker = site.checkers.getFirst();
+    SimulatedNode absentNode = site.getNode(0);
+    SimulatedNode restoredNode = site.getNode(1);
+    int sharedIndex = (int) checker.getLastIndex();
+    DataDirectory olderCopy = restoredNode.copyData();
+    site.getNode(2).kill();
+    for (int termCount = 0; termCount < 4; termCount++) {
+      List.of(absentNode, restoredNode).forEach(SimulatedNode::kill);
+      List.of(absentNode, restoredNode).forEach(SimulatedNode::start);
+      site.commitEntries(0, 20);
+    }
+    site.simulator.runFor(LONG_WAIT);
+    restoredNode.kill();
+    site.simulator.runFor(LONG_WAIT);
+    absentNode.process.pause();
+    restoredNode.data = olderCopy;
+    checker.discardEntriesAfter(sharedIndex);
+    List.of(restoredNode, site.getNode(2)).forEach(SimulatedNode::start);
+    site.simulator.runFor(LONG_WAIT);
+    var _ = restoredNode.host.overrideRecovery();
+    site.commitEntries(0, laterEntryCount);
+
+    absentNode.process.resume();
+
+    List<HashingMachine.State> readStates = new ArrayList<>();
+    for (int readCount = 0; readCount < 5000; readCount++) {
+      absentNode
+          .groups
+          .getFirst()
+          .requestReadIndex(
+              readIndex -> {
+                var state = absentNode.machines.getFirst().getState();
+                if (readIndex != RaftGroup.READ_FAILED && state.position().index() >= readIndex) {
+                  readStates.add(state);
+                }
+              });
+      site.simulator.runFor(Duration.ofMillis(1));
+    }
+    site.waitUntilConverged();
+    assertFalse(readStates.isEmpty());
+    for (HashingMachine.State state : readStates) {
+      assertTrue(state.position().index() <= checker.getLastIndex(), "read at " + state);
+      checker.checkState(state.position(), state.hash());
+    }
+  }
+
+  @Test
+  void overrideLeavesRecoveryToALiveLeader() {
+    site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 1);
+    site.commitEntries(0, 5);
+    SimulatedNode node = site.getNode(1);
+    node.losePower();
+    site.messageFilter = (sender, _, _) -> sender != 1;
+    node.start();
+    site.simulator.runFor(LONG_WAIT);
+
+    var overridden = node.host.overrideRecovery();
+    site.simulator.runFor(LONG_WAIT);
+
+    assertEquals(List.of(), overridden.join());
+    assertTrue(node.groups.getFirst().getStatus().recovering());
   }
 
   @Test

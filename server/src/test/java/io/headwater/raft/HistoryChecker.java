@@ -25,6 +25,13 @@ final class HistoryChecker {
     return entries.size();
   }
 
+  /** Accepts the loss of the entries after {@code index}, as an operator's override does. */
+  void discardEntriesAfter(int index) {
+    entries.subList(index, entries.size()).clear();
+    stateHashes.subList(index + 1, stateHashes.size()).clear();
+    leaderByTerm.clear();
+  }
+
   /** Log matching and durability: an index that was applied anywhere never changes. */
   void checkApplied(Entry entry) {
     int index = (int) entry.position().index();
