@@ -61,6 +61,11 @@ public final class ReplyWriter {
     return buffer.getLength() > 0 && buffer.getBuffer()[0] == '-';
   }
 
+  /** Returns whether the reply is an error whose first word is {@code code}. */
+  public boolean hasErrorCode(String code) {
+    return isError() && new String(toByteArray(), ISO_8859_1).startsWith(code + " ", 1);
+  }
+
   /** Returns whether the reply is a null string or a null array. */
   public boolean isNull() {
     byte[] bytes = buffer.getBuffer();

@@ -10,6 +10,13 @@ public interface Task {
   /** Returns the keys that the task accesses, possibly with duplicates. */
   List<Key> getKeys();
 
+  /**
+   * Returns {@link #getKeys}, and the other keys with blocked clients that a script has written.
+   */
+  default List<Key> getSignalledKeys() {
+    return getKeys();
+  }
+
   /** Returns whether the task may change data. */
   boolean isWrite();
 

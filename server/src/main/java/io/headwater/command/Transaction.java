@@ -23,7 +23,7 @@ public final class Transaction implements Task {
   private boolean write;
   private boolean containsScript;
 
-  /** A step whose reply was computed when it was queued. */
+  /** A step whose reply was computed when {@code EXEC} arrived. */
   record ConstantStep(ReplyWriter result) implements Task {
     @Override
     public List<Key> getKeys() {
@@ -79,6 +79,13 @@ public final class Transaction implements Task {
   @Override
   public boolean containsScript() {
     return containsScript;
+  }
+
+  @Override
+  public List<Key> getSignalledKeys() {
+    return containsScript
+        ? steps.stream().flatMap(step -> step.getSignalledKeys().stream()).toList()
+        : keys;
   }
 
   @Override

@@ -21,6 +21,9 @@ public interface ForwardedBatch {
    */
   long getMaxReplyBytes();
 
+  /** Returns whether the batch must fail instead of being sent, or sent again. Thread-safe. */
+  boolean isCancelled();
+
   /**
    * The first {@code executedCount} tasks have taken effect at both sites, and their replies are
    * written. The others have not run.

@@ -141,7 +141,9 @@ final class RequestSender {
     while (!unsentRequests.isEmpty()) {
       LeaderView.Session session = view.findLiveSession();
       SiteLink link = session == null ? null : context.findLink(session.remoteSite());
-      if (!replica.isServing()) {
+      if (unsentRequests.element().batch.isCancelled()) {
+        unsentRequests.remove().batch.onFailure(Failure.UNAVAILABLE);
+      } else if (!replica.isServing()) {
         unsentRequests.remove().batch.onFailure(Failure.LOADING);
       } else if (session == null || link == null) {
         unsentRequests

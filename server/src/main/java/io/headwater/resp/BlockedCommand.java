@@ -82,7 +82,7 @@ final class BlockedCommand {
       throw new CommandException(Routing.MEMORY_ERROR);
     }
     request.argumentBytes += waiterBytes;
-    connection.runAlone(request, command::startCommand);
+    connection.runBlocking(request, command::startCommand);
   }
 
   /** One of the keys may have been created. Thread-safe. */
@@ -109,21 +109,23 @@ final class BlockedCommand {
   private void submitTask(Task task, Runnable continuation) {
     request.dropReply();
     request.receivedNanos = System.nanoTime();
-    connection.submitTask(
-        slot,
+    var routed =
         new RoutedTask(
             request,
             task,
             false,
             () -> {
               if (request.reply.isError()) {
-                finishCommand();
+                finishWithoutElement();
               } else if (request.reply.isNull()) {
                 scheduleCheck();
               } else {
                 continuation.run();
               }
-            }));
+            });
+    // An element that is popped for a disconnected client would be lost.
+    routed.cancelledByClose = true;
+    connection.submitTask(slot, routed);
   }
 
   private void scheduleCheck() {
@@ -143,17 +145,28 @@ final class BlockedCommand {
         new ExistenceTask(awaitedKeys), () -> submitUnlessEnded(attempt, this::finishCommand));
   }
 
-  /** An element that is popped for a disconnected client would be lost. */
   private void submitUnlessEnded(Task task, Runnable continuation) {
-    if (getRemainingMillis() <= 0
-        || connection.isEnding()
-        || connection.session.authentication.isRevoked()) {
+    if (connection.session.authentication.isRevoked()) {
+      connection.closeAfterReplies();
+    }
+    if (getRemainingMillis() <= 0) {
       request.dropReply();
       request.reply.writeNullArray();
-      finishCommand();
+      finishWithoutElement();
+    } else if (connection.isReadAheadFull()) {
+      request.reply.setError(Routing.MEMORY_ERROR);
+      finishWithoutElement();
     } else {
       submitTask(task, continuation);
     }
+  }
+
+  /** Discards the commands that waited behind this one if the connection is ending. */
+  private void finishWithoutElement() {
+    if (connection.isEnding()) {
+      connection.closeAfterReplies();
+    }
+    finishCommand();
   }
 
   private long getRemainingMillis() {

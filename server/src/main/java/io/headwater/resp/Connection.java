@@ -45,6 +45,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final AdmissionControl.Share admissionShare;
   private final RequestParser parser;
   private final ReplyOutput output;
+  private final ReadAheadBuffer readAhead;
 
   private final ArrayDeque<Request> pendingRequests = new ArrayDeque<>();
   private final Int2ObjectOpenHashMap<SlotQueue> queuesBySlot = new Int2ObjectOpenHashMap<>();
@@ -55,6 +56,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable Request barrier;
 
   private @Nullable Runnable barrierAction;
+
+  /** Whether {@link #barrier} may wait without a limit. */
+  private boolean barrierBlocks;
+
+  /** The number of finished requests whose messages wait for earlier requests. */
+  private int unpublishedRequestCount;
+
   private int submittedBatchCount;
   private long memoryWaitMillis;
   private boolean memoryRetryScheduled;
@@ -62,8 +70,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean inputRetained;
   private boolean inputStalled;
   private boolean authenticatedAtLastCheck;
-  private boolean inputEnded;
-  private boolean closing;
+  private volatile boolean inputEnded;
+  private volatile boolean closing;
   private boolean closed;
 
   Connection(SocketChannel channel, Dispatcher dispatcher, ServerState server) {
@@ -74,6 +82,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     admissionShare = dispatcher.admissionControl.createShare();
     channel.config().setRecvByteBufAllocator(dispatcher.inputAllocator);
     output = new ReplyOutput(this, channel);
+    readAhead = new ReadAheadBuffer(memory, server.limits.connectionMemoryBytes());
     session = new Session(this);
     parser = new RequestParser(server.limits, memory, session.authentication::isAuthenticated);
     server.sessions.add(session);
@@ -94,7 +103,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
       received.release();
       return;
     }
-    setInput(ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, received));
+    if (!readAhead.isEmpty() || (paused && isBlocked())) {
+      readAhead.addChunk(received);
+    } else {
+      appendInput(received);
+    }
     parseRequests();
   }
 
@@ -103,6 +116,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (event instanceof ChannelInputShutdownEvent) {
       inputEnded = true;
       dispatcher.markChanged(this);
+      wakeBlockedCommand();
     }
   }
 
@@ -124,9 +138,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (session.blockedCommand != null) {
       session.blockedCommand.removeWaiter();
     }
+    pendingRequests.removeIf(
+        request -> request.finished && request.reply.getPublicationBytes() == 0);
     closeAccountIfUnused();
     admissionShare.releaseAllBytes();
-    pendingRequests.clear();
     input.release();
     setInput(Unpooled.EMPTY_BUFFER);
   }
@@ -141,6 +156,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
    */
   private void closeAccountIfUnused() {
     if (closed && submittedBatchCount == 0) {
+      while (!pendingRequests.isEmpty()) {
+        publishMessages(pendingRequests.removeFirst());
+      }
       memory.closeAccount();
     }
   }
@@ -149,13 +167,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return !closed;
   }
 
-  /** Returns whether the client or the node is closing the connection. */
+  /** Returns whether the client or the node is closing the connection. Thread-safe. */
   boolean isEnding() {
     return inputEnded || closing;
   }
 
+  /** Returns whether the node has stopped reading, and so would miss the client's close. */
+  boolean isReadAheadFull() {
+    return readAhead.isFull();
+  }
+
   boolean hasUnparsedInput() {
-    return input.isReadable();
+    return input.isReadable() || !readAhead.isEmpty();
   }
 
   /** Returns whether the client has been sent everything before the reply to {@code request}. */
@@ -182,7 +205,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void runAlone(Request request, Runnable action) {
     barrier = request;
     barrierAction = action;
+    barrierBlocks = false;
     dispatcher.markChanged(this);
+  }
+
+  /** Like {@link #runAlone}, but keeps reading, so that the node notices the client's close. */
+  void runBlocking(Request request, Runnable action) {
+    runAlone(request, action);
+    barrierBlocks = true;
+  }
+
+  private boolean isBlocked() {
+    return barrier != null && barrierBlocks;
+  }
+
+  private void wakeBlockedCommand() {
+    if (session.blockedCommand != null) {
+      session.blockedCommand.signalWrite();
+    }
   }
 
   /** Finishes {@code request} with {@code action}, once all earlier requests have taken effect. */
@@ -197,21 +237,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
           finishRequest(request);
         };
     // A subscriber's earlier replies must also have been written, because messages follow them.
-    if (queuesBySlot.isEmpty() && !session.subscriptions.isSubscribed()) {
+    if (queuesBySlot.isEmpty()
+        && unpublishedRequestCount == 0
+        && !session.subscriptions.isSubscribed()) {
       finishingAction.run();
     } else {
       runAlone(request, finishingAction);
     }
   }
 
-  /** Marks the reply of {@code request} as complete, and publishes its messages. */
+  /** Marks the reply of {@code request} as complete. */
   void finishRequest(Request request) {
     request.finished = true;
     if (request.reply.getPublicationBytes() > 0) {
-      request
-          .reply
-          .getPublications()
-          .forEach(message -> server.broker.publishMessage(Publication.decodeMessage(message)));
+      unpublishedRequestCount++;
     }
     releaseAdmission(request);
     if (request.reply.getLength() > request.chargedReplyBytes) {
@@ -220,6 +259,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     if (paused || request == pendingRequests.peek()) {
       dispatcher.markChanged(this);
+    }
+  }
+
+  /** Call this in request order, once no earlier request can still take effect. */
+  private void publishMessages(Request request) {
+    if (request.finished && request.reply.getPublicationBytes() > 0) {
+      unpublishedRequestCount--;
+      for (byte[] message : request.reply.getPublications()) {
+        server.broker.publishMessage(Publication.decodeMessage(message));
+      }
     }
   }
 
@@ -234,6 +283,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Parses no further request, and closes once the pending ones are answered. */
   void closeAfterReplies() {
     closing = true;
+    wakeBlockedCommand();
   }
 
   void closeWithError(@Nullable String message) {
@@ -297,13 +347,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void parseRequests() {
-    if (input.isReadable() || parser.isWaitingForMemory()) {
+    if (hasUnparsedInput() || parser.isWaitingForMemory()) {
       long nowNanos = System.nanoTime();
       boolean parsed = true;
       while (parsed && !closing && canAcceptRequest()) {
-        parsed = parseRequest(nowNanos);
+        parsed = parseRequest(nowNanos) || tryRefillInput();
       }
-      paused = !closing && (parsed ? input.isReadable() : parser.isWaitingForMemory());
+      paused = !closing && (parsed ? hasUnparsedInput() : parser.isWaitingForMemory());
       if (!input.isReadable()) {
         input.release();
         setInput(Unpooled.EMPTY_BUFFER);
@@ -313,10 +363,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else {
       paused = false;
     }
+    boolean reading = !paused || (isBlocked() && !readAhead.isFull());
     // Netty's epoll transport fails if reading is enabled after the end of the input.
-    if (!inputEnded && channel.config().isAutoRead() == paused) {
-      channel.config().setAutoRead(!paused);
+    if (!inputEnded && channel.config().isAutoRead() != reading) {
+      channel.config().setAutoRead(reading);
     }
+  }
+
+  private boolean tryRefillInput() {
+    if (readAhead.isEmpty() || parser.isWaitingForMemory()) {
+      return false;
+    }
+    input.discardSomeReadBytes();
+    appendInput(readAhead.takeChunk());
+    return true;
+  }
+
+  private void appendInput(ByteBuf received) {
+    setInput(ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(channel.alloc(), input, received));
   }
 
   private void setInput(ByteBuf buffer) {
@@ -348,7 +412,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       }
     } catch (CommandException rejection) {
       memoryWaitMillis = 0;
-      session.rejectRequest(addRequest(0, nowNanos), rejection);
+      session.rejectRequest(addRequest(0, nowNanos), parser.getRejectedName(), rejection);
       return true;
     } catch (ProtocolException malformed) {
       server.metrics.addCount(Counter.PROTOCOL_ERRORS, 1);
@@ -406,7 +470,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     memory.chargeBytes(replyBytes - chargedBytes);
     output.startReplies(replyBytes);
     for (int index = 0; index < replyCount; index++) {
-      ReplyWriter reply = pendingRequests.removeFirst().reply;
+      Request request = pendingRequests.removeFirst();
+      publishMessages(request);
+      ReplyWriter reply = request.reply;
       if (reply.isError()) {
         server.metrics.addCount(Counter.ERROR_REPLIES, 1);
       }

@@ -120,7 +120,7 @@ final class Dispatcher {
           .recordValue(Math.max(0, turnNanos - routed.request.receivedNanos) / 1000);
       server.slowLog.recordRequest(session, routed.request, turnNanos);
       if (write) {
-        server.keyWaiters.signalWrites(routed.task.getKeys());
+        server.keyWaiters.signalWrites(routed.task.getSignalledKeys());
       }
     }
   }

@@ -25,6 +25,11 @@ record ForwardedRequestBatch(RequestBatch batch) implements ForwardedBatch {
   }
 
   @Override
+  public boolean isCancelled() {
+    return batch.isCancelled();
+  }
+
+  @Override
   public void onSuccess(int executedCount, int requiredReplyBytes, Version position) {
     batch.executedCount = executedCount;
     if (requiredReplyBytes > CrossSiteService.MAX_FORWARDED_BYTES) {

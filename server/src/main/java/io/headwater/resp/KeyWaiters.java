@@ -29,10 +29,14 @@ final class KeyWaiters {
     }
   }
 
+  boolean hasWaiter(Key key) {
+    return waitersByKey.containsKey(key);
+  }
+
   /** Takes no lock unless one of the written {@code keys} has a waiter. */
   void signalWrites(List<Key> keys) {
     for (int index = 0; index < keys.size() && !waitersByKey.isEmpty(); index++) {
-      if (waitersByKey.containsKey(keys.get(index))) {
+      if (hasWaiter(keys.get(index))) {
         signalKey(keys.get(index));
       }
     }

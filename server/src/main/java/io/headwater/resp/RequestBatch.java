@@ -111,12 +111,19 @@ final class RequestBatch implements Operation, TaskBatch {
   public void execute(Keyspace keyspace) {
     executedCount = 0;
     RequestBatch previous = predecessor;
-    if (previous == null || previous.intact) {
+    if ((previous == null || previous.intact) && !isCancelled()) {
       executedCount = executeTasks(keyspace);
     }
     if (ordered) {
       intact = executedCount == tasks.size();
     }
+  }
+
+  /**
+   * Returns whether the batch must not start. A task that a close cancels is alone in its batch.
+   */
+  boolean isCancelled() {
+    return tasks.getFirst().cancelledByClose && queue.connection.isEnding();
   }
 
   @Override

@@ -29,6 +29,7 @@ final class RequestParser {
   private static final int MIN_CHARGE_BYTES = 8 << 10;
 
   private static final int MAX_HEADER_BYTES = 16;
+  private static final int MAX_COMMAND_NAME_BYTES = 32;
   private static final long INCOMPLETE = Long.MIN_VALUE;
   private static final byte[][] NO_ARGUMENTS = {};
 
@@ -48,6 +49,7 @@ final class RequestParser {
   private long chargedBytes;
   private boolean skipping;
   private boolean waitingForMemory;
+  private @Nullable Arguments rejectedName;
 
   RequestParser(ClientLimits limits, MemoryAccount memory, BooleanSupplier authenticated) {
     this.limits = limits;
@@ -103,8 +105,15 @@ final class RequestParser {
     return chargedBytes > 0;
   }
 
+  /** Returns the command name of the last rejected request, or null if it had not arrived. */
+  @Nullable Arguments getRejectedName() {
+    return rejectedName;
+  }
+
   /** Skips the rest of the current request, and returns {@code error} for convenience. */
   CommandException rejectRequest(CommandException error) {
+    boolean hasName = argumentIndex > 0 && arguments[0].length <= MAX_COMMAND_NAME_BYTES;
+    rejectedName = hasName ? new Arguments(Arrays.copyOf(arguments, 1)) : null;
     skipping = true;
     waitingForMemory = false;
     releaseArguments();

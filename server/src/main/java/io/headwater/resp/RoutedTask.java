@@ -15,6 +15,9 @@ final class RoutedTask {
   boolean followerAllowed;
   boolean held;
 
+  /** Whether the task must not start once its connection is ending. */
+  boolean cancelledByClose;
+
   /** Why the last attempt failed, or null. */
   @Nullable Failure failure;
 

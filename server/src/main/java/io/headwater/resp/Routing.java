@@ -17,6 +17,8 @@ final class Routing {
       "READONLY You can't write against a read only replica. This site is a sink.";
   static final String MEMORY_ERROR =
       "TRYAGAIN The node's memory for client requests and replies is exhausted";
+  static final String CLOSING_ERROR =
+      "TRYAGAIN The command did not take effect: the connection is closing";
   static final String STALL_ERROR =
       "TRYAGAIN The slot's partition is stalled: its earlier writes have not completed";
   static final String ORDER_ERROR =

@@ -13,7 +13,10 @@ import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
 import io.headwater.script.ScriptCall;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One call of a script. Its commands may access any key in the slot of {@code keys}. */
@@ -24,6 +27,7 @@ final class ScriptTask implements Task {
   private final List<Key> keys;
   private final int slot;
   private final boolean write;
+  private final Set<Key> awaitedWrittenKeys = new LinkedHashSet<>();
 
   ScriptTask(ServerState server, ScriptCall call, List<Key> keys, boolean write) {
     this.server = server;
@@ -48,6 +52,13 @@ final class ScriptTask implements Task {
   @Override
   public List<Key> getKeys() {
     return keys;
+  }
+
+  @Override
+  public List<Key> getSignalledKeys() {
+    return awaitedWrittenKeys.isEmpty()
+        ? keys
+        : Stream.concat(keys.stream(), awaitedWrittenKeys.stream()).toList();
   }
 
   @Override
@@ -110,6 +121,12 @@ final class ScriptTask implements Task {
           "ERR Script attempted to access a key in slot %d, but %s"
               .formatted(
                   commandSlot, keys.isEmpty() ? "has no KEYS" : "its KEYS are in slot " + slot));
+    }
+    for (Key key : invocation.getKeys()) {
+      // A client that blocks later makes its first attempt after this script.
+      if (invocation.isWrite() && server.keyWaiters.hasWaiter(key)) {
+        awaitedWrittenKeys.add(key);
+      }
     }
     return invocation.evaluateTask(keyspace, reply);
   }

@@ -54,7 +54,7 @@ final class Session {
       }
     } catch (CommandException error) {
       boolean endsTransaction = arguments.isKeyword(0, "exec") && authentication.isAuthenticated();
-      rejectRequest(request, endsTransaction ? transaction.abortExec(error) : error);
+      rejectRequest(request, arguments, endsTransaction ? transaction.abortExec(error) : error);
       return;
     }
     try {
@@ -75,8 +75,11 @@ final class Session {
   }
 
   /** Answers a request that names no valid command. It aborts an open transaction. */
-  void rejectRequest(Request request, CommandException error) {
-    transaction.markAborted();
+  void rejectRequest(Request request, @Nullable Arguments arguments, CommandException error) {
+    transaction.markAborted(error);
+    if (arguments != null && arguments.isKeyword(0, "watch")) {
+      transaction.recordRejectedWatch();
+    }
     request.reply.setError(error.getMessage());
     connection.finishRequest(request);
   }

@@ -50,6 +50,10 @@ final class SlotQueue {
   void dispatchTasks(Topology topology) {
     boolean blocked = held || retryTasks != null || !connection.isOpen();
     while (!blocked && !waitingTasks.isEmpty() && (lastBatch == null || lastBatch.ordered)) {
+      if (waitingTasks.getFirst().cancelledByClose && connection.isEnding()) {
+        failTask(waitingTasks.removeFirst(), Routing.CLOSING_ERROR);
+        continue;
+      }
       if (topology.sink()
           && chooseRoute(topology, waitingTasks.getFirst()) == Routing.Route.FORWARD) {
         if (lastBatch == null) {

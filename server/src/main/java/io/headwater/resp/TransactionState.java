@@ -14,6 +14,7 @@ import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Topology;
 import io.headwater.record.Key;
+import io.headwater.record.Slots;
 import io.headwater.resp.ServerCommands.AsyncHandler;
 import io.headwater.resp.ServerCommands.QueryHandler;
 import io.headwater.resp.ServerCommands.SessionHandler;
@@ -23,20 +24,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A connection's watched keys and the commands queued since {@code MULTI}. */
 final class TransactionState {
   private static final Set<String> IMMEDIATE_COMMANDS = Set.of("exec", "discard", "quit", "reset");
 
+  private static final List<String> RETRIED_ERROR_CODES =
+      List.of("TRYAGAIN", "CLUSTERDOWN", "LOADING");
+
   /** The heap that a queued command or watched key needs beside its arguments. */
   private static final int ENTRY_OVERHEAD_BYTES = 128;
 
   private final Session session;
   private final Map<Key, WatchedKey> watchedKeys = new LinkedHashMap<>();
-  private @Nullable Transaction queued;
+  private final UnguardedKeys unguardedKeys = new UnguardedKeys();
+
+  /** Each adds its command to the transaction at {@code EXEC}. */
+  private @Nullable List<Consumer<Transaction>> queued;
+
   private long chargedBytes;
   private boolean aborted;
+
+  /** Whether a queued command got an error after which libraries repeat the transaction. */
+  private boolean abortRetriable;
 
   /** Whether a {@code WATCH} failed although the client had already sent further commands. */
   private boolean watchFailed;
@@ -100,7 +112,9 @@ final class TransactionState {
     return queued != null;
   }
 
-  /** A failed {@code WATCH} concerns only a transaction that begins in the same pipeline. */
+  /**
+   * After its pipeline, a failed {@code WATCH} concerns only the slots of {@link #unguardedKeys}.
+   */
   void onRequestParsed(Arguments arguments) {
     if (watchFailed
         && queued == null
@@ -110,9 +124,18 @@ final class TransactionState {
     }
   }
 
-  /** Makes the {@code EXEC} of an open transaction fail. */
-  void markAborted() {
+  /** Records a {@code WATCH} that was refused before its keys were known. */
+  void recordRejectedWatch() {
+    unguardedKeys.addUnknownKeys();
+  }
+
+  /** Makes the {@code EXEC} of an open transaction fail because of {@code error}. */
+  void markAborted(CommandException error) {
     aborted = queued != null;
+    abortRetriable |=
+        aborted
+            && RETRIED_ERROR_CODES.stream()
+                .anyMatch(String.valueOf(error.getMessage())::startsWith);
   }
 
   /** Ends the transaction because of a malformed {@code EXEC}, and returns the error for that. */
@@ -127,41 +150,54 @@ final class TransactionState {
     session.connection.memory.chargeBytes(-chargedBytes);
     chargedBytes = 0;
     watchedKeys.clear();
+    unguardedKeys.removeAllKeys();
     queued = null;
     aborted = false;
+    abortRetriable = false;
     watchFailed = false;
   }
 
   /** Queues a command. One that is refused aborts the transaction. */
   void queueCommand(Request request, Command command, Arguments arguments) {
-    Transaction transaction = Objects.requireNonNull(queued);
+    List<Consumer<Transaction>> steps = Objects.requireNonNull(queued);
     try {
       if (command.handler() instanceof SessionHandler
           || command.handler() instanceof AsyncHandler) {
-        ReplyWriter result = evaluateQuery(command, arguments);
-        if (chargeEntry((long) result.getLength() + result.getPublicationBytes())) {
-          transaction.addConstantStep(result);
+        requireQuery(command, arguments);
+        if (chargeEntry(request.argumentBytes)) {
+          long argumentBytes = request.argumentBytes;
+          steps.add(
+              transaction ->
+                  transaction.addConstantStep(evaluateQuery(command, arguments, argumentBytes)));
         }
       } else {
         Task task = session.server.createTask(command, arguments);
         requireLocalRoute(task);
         if (chargeEntry(request.argumentBytes)) {
-          transaction.addStep(task);
+          steps.add(transaction -> transaction.addStep(task));
         }
       }
     } catch (CommandException error) {
-      markAborted();
+      markAborted(error);
       throw error;
     }
     request.reply.writeStatus("QUEUED");
     session.connection.finishRequest(request);
   }
 
-  private ReplyWriter evaluateQuery(Command command, Arguments arguments) {
+  private static void requireQuery(Command command, Arguments arguments) {
+    if (PubSubCommands.isPublishCommand(command)) {
+      var _ = Publication.parseRequest(arguments);
+    } else if (!(command.handler() instanceof QueryHandler) && !command.name().equals("unwatch")) {
+      throw new CommandException(
+          "ERR Command '" + command.name() + "' not allowed inside a transaction");
+    }
+  }
+
+  /** Charges the result in place of the {@code argumentBytes} of the queued command. */
+  private ReplyWriter evaluateQuery(Command command, Arguments arguments, long argumentBytes) {
     ReplyWriter result = new ReplyWriter(session.resp3);
-    if (command.name().equals("unwatch")) {
-      result.writeOk();
-    } else if (PubSubCommands.isPublishCommand(command)) {
+    if (PubSubCommands.isPublishCommand(command)) {
       session.server.broker.deferMessage(arguments, result, result);
     } else if (command.handler() instanceof QueryHandler handler) {
       try {
@@ -170,8 +206,11 @@ final class TransactionState {
         result.setError(error.getMessage());
       }
     } else {
-      throw new CommandException(
-          "ERR Command '" + command.name() + "' not allowed inside a transaction");
+      result.writeOk();
+    }
+    long addedBytes = (long) result.getLength() + result.getPublicationBytes() - argumentBytes;
+    if (addedBytes > ENTRY_OVERHEAD_BYTES) {
+      chargeEntry(addedBytes);
     }
     return result;
   }
@@ -188,9 +227,24 @@ final class TransactionState {
       case READ_ONLY ->
           throw new CommandException(
               Routing.formatFailure(session.server, Failure.READ_ONLY, slot));
-      case REDIRECT -> throw new CommandException(Routing.formatRedirect(topology, slot));
+      case REDIRECT -> {
+        if (!isWatchedAtLeader(slot)) {
+          throw new CommandException(Routing.formatRedirect(topology, slot));
+        }
+      }
       case LOCAL, FORWARD, NO_LEADER -> {}
     }
+  }
+
+  /**
+   * Returns whether this node led {@code slot} when it watched a key of it. A transaction then
+   * aborts after a leader change, because libraries follow a redirect without repeating the {@code
+   * WATCH}.
+   */
+  private boolean isWatchedAtLeader(int slot) {
+    return !session.readOnly
+        && !watchedKeys.isEmpty()
+        && Slots.computeSlot(watchedKeys.keySet().iterator().next().getBytes()) == slot;
   }
 
   /** Charges an entry of {@code bytes}, and returns false if it need not be kept. */
@@ -211,7 +265,7 @@ final class TransactionState {
   }
 
   private void startQueueing(ReplyWriter reply) {
-    queued = new Transaction(watchedKeys.values());
+    queued = new ArrayList<>();
     reply.writeOk();
   }
 
@@ -224,37 +278,84 @@ final class TransactionState {
   }
 
   private void executeQueue(Request request) {
-    Transaction transaction = queued;
-    if (transaction == null) {
+    if (queued == null) {
       throw new CommandException("ERR EXEC without MULTI");
     }
-    boolean wasAborted = aborted;
-    boolean unguarded = watchFailed;
+    List<Key> keys = List.copyOf(watchedKeys.keySet());
+    if (aborted) {
+      boolean retriable = abortRetriable;
+      resetState();
+      if (retriable) {
+        unguardedKeys.addKeys(keys);
+      }
+      throw new CommandException("EXECABORT Transaction discarded because of previous errors.");
+    }
+    var transaction = new Transaction(watchedKeys.values());
+    try {
+      queued.forEach(step -> step.accept(transaction));
+    } catch (CommandException error) {
+      throw abortExec(error);
+    }
+    boolean unguarded = watchFailed || unguardedKeys.sharesSlot(transaction.getKeys());
     request.argumentBytes += chargedBytes;
     chargedBytes = 0;
     resetState();
-    if (wasAborted) {
-      throw new CommandException("EXECABORT Transaction discarded because of previous errors.");
-    } else if (unguarded) {
+    if (unguarded) {
       request.reply.writeNullArray();
       session.connection.finishRequest(request);
-    } else {
+    } else if (keys.isEmpty()) {
       session.submitTask(request, transaction);
+    } else {
+      submitWatchingTransaction(request, transaction, keys);
     }
+  }
+
+  private void submitWatchingTransaction(Request request, Transaction transaction, List<Key> keys) {
+    int slot = Invocation.computeCommonSlot(transaction.getKeys(), Invocation.NO_SLOT);
+    boolean followerAllowed = session.readOnly;
+    Runnable completionHandler =
+        () -> {
+          if (request.reply.hasErrorCode("MOVED") && !followerAllowed) {
+            // See isWatchedAtLeader.
+            request.dropReply();
+            request.reply.writeNullArray();
+          } else if (RETRIED_ERROR_CODES.stream().anyMatch(request.reply::hasErrorCode)) {
+            unguardedKeys.addKeys(keys);
+          }
+          session.connection.finishRequest(request);
+        };
+    session.connection.submitTask(
+        slot, new RoutedTask(request, transaction, followerAllowed, completionHandler));
   }
 
   private void watchKeys(Arguments arguments, Request request) {
     Connection connection = session.connection;
     boolean failedBefore = watchFailed;
     watchFailed |= connection.hasUnparsedInput();
-    List<Key> keys = KeyPositions.ALL.extractKeys(arguments);
-    int slot = Invocation.computeCommonSlot(keys, Invocation.NO_SLOT);
-    chargeEntry(request.argumentBytes + (long) keys.size() * ENTRY_OVERHEAD_BYTES);
+    List<Key> keys;
+    try {
+      keys = KeyPositions.ALL.extractKeys(arguments);
+    } catch (CommandException error) {
+      recordRejectedWatch();
+      throw error;
+    }
+    List<Key> newKeys = keys.stream().filter(key -> !watchedKeys.containsKey(key)).toList();
+    int slot;
+    try {
+      slot = Invocation.computeCommonSlot(keys, Invocation.NO_SLOT);
+      chargeEntry(request.argumentBytes + (long) keys.size() * ENTRY_OVERHEAD_BYTES);
+    } catch (CommandException error) {
+      unguardedKeys.addKeys(newKeys);
+      throw error;
+    }
     WatchTask task = new WatchTask(keys, new ArrayList<>());
     Runnable completionHandler =
         () -> {
           watchFailed = failedBefore || (request.reply.isError() && connection.hasUnparsedInput());
-          if (!request.reply.isError()) {
+          if (request.reply.isError()) {
+            unguardedKeys.addKeys(newKeys);
+          } else {
+            unguardedKeys.removeKeys(keys);
             task.result.forEach(watched -> watchedKeys.putIfAbsent(watched.key(), watched));
           }
           connection.finishRequest(request);

@@ -48,7 +48,7 @@ final class WaitCommand {
         Command.Access.NONE,
         Command.KeyPositions.NONE,
         (session, arguments, request) ->
-            session.connection.runAlone(
+            session.connection.runBlocking(
                 request, new WaitCommand(session, arguments, request)::startWait));
   }
 
@@ -100,8 +100,11 @@ final class WaitCommand {
             .toList();
     if (unconfirmed.isEmpty()
         || sinkCounts.containsValue(ConfirmationQuery.LOST)
-        || getRemainingMillis() <= 0
-        || connection.isEnding()) {
+        || getRemainingMillis() <= 0) {
+      finishWait();
+    } else if (connection.isEnding()) {
+      // The commands behind this one must not run before its condition holds.
+      connection.closeAfterReplies();
       finishWait();
     } else {
       connection.dispatcher.scheduleTask(

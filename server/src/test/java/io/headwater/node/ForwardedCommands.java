@@ -26,6 +26,7 @@ final class ForwardedCommands implements ForwardedBatch, TaskBatch {
 
   long maxReplyBytes = 4 << 10;
   boolean containsScript;
+  boolean cancelled;
   int requiredReplyBytes;
   Version position;
 
@@ -63,6 +64,11 @@ final class ForwardedCommands implements ForwardedBatch, TaskBatch {
   @Override
   public long getMaxReplyBytes() {
     return maxReplyBytes;
+  }
+
+  @Override
+  public boolean isCancelled() {
+    return cancelled;
   }
 
   @Override

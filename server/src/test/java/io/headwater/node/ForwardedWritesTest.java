@@ -71,6 +71,16 @@ class ForwardedWritesTest {
   }
 
   @Test
+  void doesNotSendACancelledBatch() {
+    startSites(2, 1);
+    var batch = new ForwardedCommands("SET k 1");
+    CompletableFuture<String> outcome = submitBatch("b", batch);
+    batch.cancelled = true;
+    assertThat(sites.awaitResult(outcome)).isEqualTo("UNAVAILABLE");
+    assertThat(readStoredValue("a", "k")).isNull();
+  }
+
+  @Test
   void transactionComparesTheSinksWatchedKeyAtTheSource() {
     startSites(3, 1);
     assertThat(forwardTransaction(watchKey("k"))).isEqualTo("*2 :1 :2");

@@ -3,6 +3,7 @@ package io.headwater.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.headwater.config.ClientLimits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,8 +12,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands that wait. {@link ValkeyDifferentialTest} compares their immediate replies. */
 class BlockingCommandsTest {
@@ -80,6 +83,90 @@ class BlockingCommandsTest {
     await().until(() -> server.metrics.getConnectionCount() == 1);
 
     assertThat(producer.callCommands("RPUSH q a", "BLPOP q 0")).containsExactly(":1", "*[$q, $a]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 300_000})
+  void discardsTheCommandsBehindThePopOfAClosedConnection(int valueBytes) throws IOException {
+    startConsumer("BLPOP q 0", "SET a " + "x".repeat(valueBytes), "BLPOP q 0").close();
+    await().until(() -> server.metrics.getConnectionCount() == 1);
+
+    assertThat(producer.callCommands("EXISTS a")).containsExactly(":0");
+    await().until(() -> server.metrics.getMemoryBytes() == 0);
+  }
+
+  @Test
+  void runsALargePipelineBehindAPopInOrder() throws IOException {
+    String append = "APPEND a " + "x".repeat(100_000);
+    WireClient consumer = startConsumer("BLPOP q 0", append, "BLPOP q 0", append, append);
+    producer.callCommand("RPUSH q a b");
+
+    assertThat(consumer.readReplies(5))
+        .containsExactly("*[$q, $a]", ":100000", "*[$q, $b]", ":200000", ":300000");
+    await().until(() -> server.metrics.getMemoryBytes() == 0);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void failsAPopOnceTheInputBehindItExceedsTheConnectionMemory() throws IOException {
+    WireClient consumer = startConsumer("BLPOP q 0");
+    int writeCount = (int) (ClientLimits.createDefault().connectionMemoryBytes() >> 20) + 2;
+    for (int index = 0; index < writeCount; index++) {
+      consumer.sendCommands("SET a " + "x".repeat(1 << 20));
+    }
+
+    assertThat(consumer.readReply().text()).isEqualTo(Routing.MEMORY_ERROR);
+    assertThat(consumer.readReplies(writeCount)).containsOnly("+OK");
+  }
+
+  @Test
+  void doesNotRetryAHeldPopAfterTheEndOfTheInput() throws IOException {
+    server.setLeaders(false, _ -> TestServer.NO_LEADER);
+    WireClient consumer = server.connectClient();
+    consumer.sendCommands("BLPOP q 0");
+    consumer.socket.shutdownOutput();
+
+    assertThat(consumer.readReply().text()).endsWith("the connection is closing");
+  }
+
+  @Test
+  void doesNotRunASubmittedPopAfterTheClose() throws IOException {
+    producer.callCommand("RPUSH q a");
+    server.service.holding = true;
+    WireClient consumer = server.connectClient();
+    consumer.sendCommands("BLPOP q 0");
+    MemoryService.Submission attempt = server.service.takeSubmission();
+    server.service.holding = false;
+    producer.callCommand("CLIENT KILL ADDR 127.0.0.1:" + consumer.socket.getLocalPort());
+    await().until(() -> server.metrics.getConnectionCount() == 1);
+    server.service.completeSubmission(attempt);
+
+    assertThat(producer.callCommands("LLEN q")).containsExactly(":1");
+  }
+
+  @Test
+  void failsAPopWithoutATimeoutWhenTheNodeStops() throws IOException {
+    WireClient consumer = startConsumer("BLPOP q 0");
+    server.server.drainConnections();
+
+    assertThat(consumer.readReply().toString()).startsWith("-TRYAGAIN");
+  }
+
+  @Test
+  void wakesTheOldestWaiterOfAKeyThatAScriptDoesNotDeclare() throws IOException {
+    server.service.holding = true;
+    WireClient consumer = server.connectClient();
+    consumer.sendCommands("BLPOP q 0");
+    MemoryService.Submission attempt = server.service.takeSubmission();
+    producer.sendCommands("MULTI", "EVAL redis.call('rpush','q','a') 1 {q}other", "EXEC");
+    MemoryService.Submission push = server.service.takeSubmission();
+    server.service.holding = false;
+    List.of(attempt, push).forEach(server.service::completeSubmission);
+
+    assertThat(((RequestBatch) push.operation()).getTask(0).getSignalledKeys())
+        .map(Object::toString)
+        .contains("q");
+    assertThat(consumer.readReply()).hasToString("*[$q, $a]");
   }
 
   @Test

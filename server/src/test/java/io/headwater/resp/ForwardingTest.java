@@ -161,6 +161,17 @@ class ForwardingTest {
   }
 
   @Test
+  void discardsTheCommandsBehindTheWaitOfAClosedConnection() throws IOException {
+    server.setLeaders(false, _ -> 0);
+    client.callCommand("SET a 1");
+    client.sendCommands("WAIT 1 0", "SET b 1");
+    client.close();
+    await().until(() -> server.metrics.getConnectionCount() == 0);
+
+    assertThat(server.service.getStoredRecord("b")).isNull();
+  }
+
+  @Test
   void waitRejectsInvalidArguments() throws IOException {
     assertThat(client.callCommands("WAIT x 0", "WAIT 1 x", "WAIT 1 -1"))
         .containsExactly(

@@ -164,10 +164,10 @@ class PipeliningTest {
   }
 
   @Test
-  void executesATransactionAfterThePipelineOfAFailedWatch() throws IOException {
+  void executesATransactionOnAnotherSlotAfterThePipelineOfAFailedWatch() throws IOException {
     service.holding = false;
     assertThat(client.callCommands("WATCH a b", "GET a").getFirst()).startsWith("-CROSSSLOT");
-    assertThat(client.callCommands("MULTI", "SET a 1", "EXEC", "GET a")).endsWith("$1");
+    assertThat(client.callCommands("MULTI", "SET c 1", "EXEC", "GET c")).endsWith("$1");
   }
 
   @Test

@@ -55,6 +55,43 @@ class PubSubTest {
     assertThat(subscriber.readReply().getTexts()).endsWith("next");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void publishesTheMessagesOfTransactionsInRequestOrder(boolean reset) throws IOException {
+    server.service.holding = true;
+    publisher.sendCommands(
+        "MULTI", "SET a 1", "PUBLISH news 1", "EXEC", "MULTI", "PUBLISH news 2", "EXEC");
+    MemoryService.Submission first = server.service.takeSubmission();
+    publisher.sendCommands("EVAL redis.call('publish','news','3') 1 b");
+    server.service.completeSubmission(server.service.takeSubmission());
+    if (reset) {
+      server
+          .connectClient()
+          .callCommand("CLIENT KILL ADDR 127.0.0.1:" + publisher.socket.getLocalPort());
+    }
+    server.service.completeSubmission(first);
+
+    assertThat(subscriber.readReplies(3))
+        .containsExactly(
+            "*[$message, $news, $1]", "*[$message, $news, $2]", "*[$message, $news, $3]");
+  }
+
+  @Test
+  void publishesAPlainMessageAfterThatOfAnEarlierTransaction() throws IOException {
+    publisher.sendCommands("MULTI", "PUBLISH news 1", "EXEC", "PUBLISH news 2");
+
+    assertThat(subscriber.readReplies(2))
+        .containsExactly("*[$message, $news, $1]", "*[$message, $news, $2]");
+  }
+
+  @Test
+  void evaluatesTheQueriesOfATransactionAtExec() throws IOException {
+    publisher.callCommands("MULTI", "PUBSUB NUMSUB news", "PUBLISH news 1");
+    server.connectClient().callCommand("SUBSCRIBE news");
+
+    assertThat(publisher.callCommand("EXEC")).hasToString("*[*[$news, :2], :2]");
+  }
+
   @Test
   void sendsNoMessageAfterTheLastConfirmation() throws IOException {
     publisher.sendCommands(Collections.nCopies(3000, "PUBLISH news 1").toArray(String[]::new));

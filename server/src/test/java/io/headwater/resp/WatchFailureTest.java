@@ -1,0 +1,105 @@
+package io.headwater.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.keyspace.Failure;
+import io.headwater.record.Records;
+import java.io.IOException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** No error lets a transaction commit without the comparison that its client asked for. */
+class WatchFailureTest {
+  private static final String ABORTED = "*-1";
+  private static final String COMMITTED = "*[+OK]";
+
+  private final TestServer server = new TestServer();
+  private final WireClient client;
+
+  WatchFailureTest() throws IOException {
+    client = server.connectClient();
+  }
+
+  @AfterEach
+  void closeServer() throws IOException {
+    server.close();
+  }
+
+  @Test
+  void abortsOneTransactionThatArrivesAfterItsWatchFailed() throws IOException {
+    failWatch();
+    client.callCommand("GET a");
+
+    assertThat(runTransaction("SET a 1")).isEqualTo(ABORTED);
+    assertThat(runTransaction("SET a 1")).isEqualTo(COMMITTED);
+  }
+
+  @Test
+  void commitsOnlyOnceEveryKeyOfAFailedWatchIsWatched() throws IOException {
+    failWatch();
+    client.callCommand("WATCH {a}other");
+    assertThat(runTransaction("SET {a}other 1")).isEqualTo(ABORTED);
+
+    failWatch();
+    client.callCommand("WATCH a");
+    assertThat(runTransaction("SET a 1")).isEqualTo(COMMITTED);
+  }
+
+  @Test
+  void commitsOnAnotherSlotOrAfterUnwatch() throws IOException {
+    failWatch();
+    assertThat(runTransaction("SET b 1")).isEqualTo(COMMITTED);
+
+    failWatch();
+    client.callCommand("UNWATCH");
+    assertThat(runTransaction("SET a 1")).isEqualTo(COMMITTED);
+  }
+
+  @Test
+  void abortsATransactionAfterAWatchThatTheParserRefused() throws IOException {
+    String key = "x".repeat(Records.MAX_PAYLOAD_BYTES + 1);
+    assertThat(client.callWithArguments("WATCH", "a", key)).startsWith("-ERR");
+
+    assertThat(runTransaction("SET a 1")).isEqualTo(ABORTED);
+  }
+
+  @Test
+  void abortsATransactionThatIsRetriedWithoutItsWatch() throws IOException {
+    client.callCommands("WATCH a", "MULTI", "SET a 1");
+    server.connectClient().callCommand("SET a 2");
+    server.service.holding = true;
+    client.sendCommands("EXEC");
+    server.service.takeSubmission().operation().onFailure(Failure.SOURCE_UNREACHABLE);
+    server.service.holding = false;
+    assertThat(client.readReply().text()).startsWith("TRYAGAIN");
+
+    assertThat(runTransaction("SET a 1")).isEqualTo(ABORTED);
+  }
+
+  @Test
+  void abortsInsteadOfRedirectingATransactionAwayFromItsWatch() throws IOException {
+    client.callCommand("WATCH a");
+    server.setLeaders(false, _ -> 1);
+
+    assertThat(client.callCommands("MULTI", "SET a 1", "EXEC", "WATCH a"))
+        .containsExactly("+OK", "+QUEUED", ABORTED, "-MOVED 15495 127.0.0.1:1");
+  }
+
+  @Test
+  void redirectsAWriteWhoseKeyWasWatchedAtAFollower() throws IOException {
+    server.setLeaders(false, _ -> 1);
+
+    assertThat(client.callCommands("READONLY", "WATCH a", "MULTI", "SET a 1"))
+        .containsExactly("+OK", "+OK", "+OK", "-MOVED 15495 127.0.0.1:1");
+  }
+
+  private void failWatch() throws IOException {
+    server.setLeaders(false, _ -> 1);
+    assertThat(client.callCommand("WATCH a").text()).startsWith("MOVED");
+    server.setLeaders(false, _ -> 0);
+  }
+
+  private String runTransaction(String command) throws IOException {
+    return client.callCommands("MULTI", command, "EXEC").getLast();
+  }
+}
