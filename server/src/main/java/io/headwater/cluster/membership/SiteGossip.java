@@ -11,6 +11,7 @@ import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.rpc.SiteMessageType;
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
+import io.headwater.record.Epochs;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -23,8 +24,8 @@ import java.util.stream.Stream;
  * Tells the other sites which sites exist and which link addresses this one has. The leaders of
  * partition 0 exchange the messages.
  *
- * <p>After its header, a message holds the sender's own {@link SiteEntry}, and the list of its
- * other ones.
+ * <p>After its header, a message holds the sender's own {@link SiteEntry}, the list of its other
+ * ones, and its epoch.
  */
 public final class SiteGossip {
   /** Each site costs every node two threads, also after its removal and until a restart. */
@@ -32,7 +33,7 @@ public final class SiteGossip {
 
   private static final Duration PERIOD = Duration.ofSeconds(5);
 
-  private record Message(SiteEntry sender, List<SiteEntry> others) {}
+  private record Message(SiteEntry sender, List<SiteEntry> others, long epoch) {}
 
   private record Delivery(Message message, long repeatNanos) {}
 
@@ -87,7 +88,8 @@ public final class SiteGossip {
                         .filter(member -> member.state() != Member.State.JOINING)),
                 listLinkAddresses(document.layout().formerMembers().stream()),
                 true),
-            document.sites());
+            document.sites(),
+            document.epoch());
     for (var site : document.toDirective().remoteSites()) {
       Delivery previous = deliveries.get(site.name());
       if ((previous == null
@@ -100,7 +102,9 @@ public final class SiteGossip {
   }
 
   public void handleMessage(String remoteSite, ByteReader reader) {
-    var message = new Message(SiteEntry.readFrom(reader), reader.readList(SiteEntry::readFrom));
+    var message =
+        new Message(
+            SiteEntry.readFrom(reader), reader.readList(SiteEntry::readFrom), reader.readLong());
     if (message.sender().name().equals(remoteSite) && message.others().size() <= MAX_SITE_COUNT) {
       pendingMessages.put(remoteSite, message);
     }
@@ -126,13 +130,25 @@ public final class SiteGossip {
               ? (fromSource || entry.version() > 0) && result.sites().size() < MAX_SITE_COUNT
               : entry.supersedes(known);
       if (newer && !entry.name().equals(context.getSiteName())) {
-        result = result.putSite(entry);
+        result =
+            result.putSite(
+                entry.removed()
+                        && known != null
+                        && !known.removed()
+                        && isAuthority(document, message)
+                    ? known.overruleRemoval(entry)
+                    : entry);
       }
     }
     SiteEntry sender = message.sender();
     SiteEntry known = result.findSite(sender.name());
     if (known == null || sender.linkAddresses().isEmpty()) {
       return result;
+    }
+    if (fromSource && known.removed() && message.epoch() >= document.epoch()) {
+      // Otherwise the next source would stop replicating to this one.
+      var entry = new SiteEntry(known.name(), 0, false, sender.linkAddresses(), List.of(), false);
+      return result.putSite(entry.overruleRemoval(known));
     }
     // If none of the dialed addresses is the site's own, a proxy or NAT is in between, and the
     // site's own addresses may be unreachable from here.
@@ -149,6 +165,16 @@ public final class SiteGossip {
         : result;
   }
 
+  /**
+   * Returns whether this site is the newest source that it or the sender of {@code message} knows.
+   * A removal that it has not made may come from a source that had already been replaced.
+   */
+  private boolean isAuthority(SiteMetadata document, Message message) {
+    return document.sourceSite().equals(context.getSiteName())
+        && document.epoch() != Epochs.NONE
+        && document.epoch() >= message.epoch();
+  }
+
   private static List<Address> listLinkAddresses(Stream<Member> members) {
     return members.map(member -> member.addresses().link()).toList();
   }
@@ -156,6 +182,9 @@ public final class SiteGossip {
   private static byte[] encodeMessage(Message message) {
     var writer = SiteMessageType.GOSSIP.beginMessage();
     message.sender().writeTo(writer);
-    return writer.writeList(message.others(), SiteEntry::writeTo).toByteArray();
+    return writer
+        .writeList(message.others(), SiteEntry::writeTo)
+        .writeLong(message.epoch())
+        .toByteArray();
   }
 }

@@ -26,6 +26,12 @@ public record SiteEntry(
     return version > other.version || (version == other.version && removed && !other.removed);
   }
 
+  /** Returns this entry with a version that supersedes {@code removal}. */
+  public SiteEntry overruleRemoval(SiteEntry removal) {
+    return new SiteEntry(
+        name, removal.version + 1, false, linkAddresses, formerAddresses, overridesConfig);
+  }
+
   public SiteEntry withAddresses(List<Address> current, List<Address> former) {
     return new SiteEntry(name, version, removed, current, former, true);
   }
