@@ -289,7 +289,8 @@ public final class NodeCore implements KeyValueService {
         settings.queueMaxBytes() / maxReplicasPerNode,
         settings.tombstoneMaxBytes() / maxReplicasPerNode,
         settings.fullsyncInterval(),
-        settings.catchUp());
+        settings.catchUp(),
+        config.node().getHeapBytes() / HEAP_BUDGET_DIVISOR / maxReplicasPerNode);
   }
 
   private SiteStatus.Link describeLink(String remoteSite) {

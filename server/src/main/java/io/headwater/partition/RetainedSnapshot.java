@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * A snapshot of a source replica from the position that all sinks have confirmed, or just after it.
  * There is none while they have confirmed everything. After a cut it holds the records that the
  * sinks hold, so a repair can be one exact delta however often the key was written. It is only an
- * optimization: a restart or its byte bound discards it.
+ * optimization: a restart or its byte bound discards it. If it keeps too large a write buffer on
+ * the heap, it goes back to the preceding checkpoint, so a reader must compare the version of each
+ * record.
  */
 public final class RetainedSnapshot {
   /** A reference to the snapshot. Thread-safe. */
@@ -115,6 +117,11 @@ public final class RetainedSnapshot {
       discardSnapshot();
     } else if (state.confirmedPosition().isAfter(position) || position.equals(Version.ZERO)) {
       replaceSnapshot(state);
+    }
+    if (lease != null && lease.snapshot.exceedsHeapShare()) {
+      try (Lease buffered = lease) {
+        lease = new Lease(buffered.snapshot.openCheckpointSnapshot(), position);
+      }
     }
     bytesWithQueue = retainedBytes + state.getQueueBytes();
   }

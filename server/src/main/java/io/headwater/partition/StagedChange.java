@@ -3,6 +3,7 @@ package io.headwater.partition;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.delta.Deltas;
+import io.headwater.record.HashRange;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -77,9 +78,18 @@ public record StagedChange(
       LeafRange range,
       @Nullable Key previousKey,
       BiPredicate<Key, StagedChange> visitor) {
+    scanChanges(view, HashRange.convertLeaves(range), previousKey, visitor);
+  }
+
+  /** Like the other overload, for the keys whose hash is in {@code range}. */
+  static void scanChanges(
+      PartitionView view,
+      HashRange range,
+      @Nullable Key previousKey,
+      BiPredicate<Key, StagedChange> visitor) {
     byte[] firstRowKey =
         previousKey == null
-            ? startRowKey(Key.getFirstHash(range.start())).toByteArray()
+            ? startRowKey(range.first()).toByteArray()
             : Arrays.copyOf(
                 encodeRowKey(previousKey), KEY_OFFSET + previousKey.getBytes().length + 1);
     view.scanTable(
@@ -87,7 +97,7 @@ public record StagedChange(
         firstRowKey,
         (rowKey, value) -> {
           Key key = new Key(Arrays.copyOfRange(rowKey, KEY_OFFSET, rowKey.length));
-          return range.containsKey(key) && visitor.test(key, decodeChange(value));
+          return range.containsHash(key.getHash()) && visitor.test(key, decodeChange(value));
         });
   }
 

@@ -1,5 +1,6 @@
 package io.headwater.partition;
 
+import io.headwater.record.HashRange;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -64,7 +65,7 @@ public final class StagedView implements PartitionView {
   }
 
   @Override
-  public void scanMetadata(LeafRange range, BiPredicate<Key, KeyMetadata> visitor) {
+  public void scanMetadata(HashRange range, BiPredicate<Key, KeyMetadata> visitor) {
     var scan = new MergingScan(range, visitor);
     snapshot.scanMetadata(range, scan::visitStoredKey);
     scan.visitStagedKeysBefore(null);
@@ -100,16 +101,14 @@ public final class StagedView implements PartitionView {
     private final NavigableMap<Key, KeyMetadata> page = new TreeMap<>();
 
     /** Null once the last page has been read. */
-    private @Nullable LeafRange stagedLeaves;
+    private @Nullable HashRange stagedHashes;
 
     private @Nullable Key lastReadKey;
     private boolean stopped;
 
-    MergingScan(LeafRange range, BiPredicate<Key, KeyMetadata> visitor) {
+    MergingScan(HashRange range, BiPredicate<Key, KeyMetadata> visitor) {
       this.visitor = visitor;
-      int start = Math.max(range.start(), leaves.start());
-      int end = Math.min(range.end(), leaves.end());
-      stagedLeaves = start < end ? new LeafRange(start, end) : null;
+      stagedHashes = range.findIntersection(HashRange.convertLeaves(leaves));
     }
 
     boolean visitStoredKey(Key key, KeyMetadata metadata) {
@@ -128,17 +127,17 @@ public final class StagedView implements PartitionView {
     }
 
     private boolean fillPage() {
-      if (page.isEmpty() && stagedLeaves != null) {
+      if (page.isEmpty() && stagedHashes != null) {
         StagedChange.scanChanges(
             snapshot,
-            stagedLeaves,
+            stagedHashes,
             lastReadKey,
             (key, change) -> {
               page.put(key, change.metadata());
               lastReadKey = key;
               return page.size() < PAGE_SIZE;
             });
-        stagedLeaves = page.size() < PAGE_SIZE ? null : stagedLeaves;
+        stagedHashes = page.size() < PAGE_SIZE ? null : stagedHashes;
       }
       return !page.isEmpty();
     }

@@ -71,7 +71,8 @@ final class InboundHandshake {
                     0,
                     false,
                     Version.ZERO,
-                    InflatedDeltas.DEFLATER_FINGERPRINT);
+                    InflatedDeltas.DEFLATER_FINGERPRINT,
+                    scope.getHeapShareBytes());
           } else {
             offers = new OfferReader(context, received.history());
             hello =
@@ -83,7 +84,8 @@ final class InboundHandshake {
                     state.sink.runId,
                     offers.hasOffer(),
                     offers.getTombstoneHorizon(),
-                    InflatedDeltas.DEFLATER_FINGERPRINT);
+                    InflatedDeltas.DEFLATER_FINGERPRINT,
+                    scope.getHeapShareBytes());
           }
           channel.sendMessage(hello);
         });

@@ -7,6 +7,7 @@ import io.headwater.partition.EntryReservation;
 import io.headwater.replication.fullsync.FullsyncReceiver;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.lostwrites.LostWriteRestore;
+import io.headwater.replication.protocol.KeyReferences;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
@@ -109,7 +110,8 @@ final class InboundSession {
     this.staging = new StagingArea(context, batches);
     this.divergentTombstones =
         new DivergentTombstones(context, scope, batches, staging, this::scheduleInbox);
-    var applier = new StatementApplier(context, staging);
+    var applier =
+        new StatementApplier(context, staging, new KeyReferences(scope.getHeapShareBytes()));
     this.liveness = new StreamLiveness(context, channel.getLink());
     this.streamReceiver = new StreamReceiver(context, role, batches, applier);
     this.fullsyncReceiver =

@@ -1,7 +1,6 @@
 package io.headwater.replication;
 
 import io.headwater.binary.MalformedDataException;
-import io.headwater.delta.InflatedDeltas;
 import io.headwater.link.Packet;
 import io.headwater.record.Epochs;
 import io.headwater.record.Version;
@@ -15,7 +14,6 @@ import io.headwater.replication.session.StreamLiveness;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.stream.CatchUpPolicy;
-import io.headwater.replication.stream.GapTracker;
 import io.headwater.replication.stream.StreamSender;
 import io.headwater.replication.takeover.Adoption;
 import io.headwater.replication.takeover.LossWindows;
@@ -271,14 +269,7 @@ final class OutboundSession {
               received.openStartGap(received.coverage(), context.state().history, start);
               startOffset =
                   window.sendMessage(new SourceMessage.Start(received.nonce(), runId, start));
-              stream =
-                  new StreamSender(
-                      context,
-                      window,
-                      new GapTracker(received.coverage(), start),
-                      sink.getRecord(),
-                      start,
-                      received.deflaterFingerprint() == InflatedDeltas.DEFLATER_FINGERPRINT);
+              stream = new StreamSender(context, window, sink.getRecord(), start, received);
               fullsync = new Fullsync(context, window, stream, sink.getRequests());
               runTick();
             });

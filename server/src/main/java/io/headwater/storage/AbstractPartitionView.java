@@ -1,10 +1,10 @@
 package io.headwater.storage;
 
 import io.headwater.binary.ByteReader;
+import io.headwater.record.HashRange;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
-import io.headwater.record.LeafRange;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
 import io.headwater.runtime.LargeAllocations;
@@ -89,11 +89,13 @@ public abstract class AbstractPartitionView implements PartitionView {
   }
 
   @Override
-  public void scanMetadata(LeafRange range, BiPredicate<Key, KeyMetadata> visitor) {
+  public void scanMetadata(HashRange range, BiPredicate<Key, KeyMetadata> visitor) {
     scanRows(
         Family.METADATA,
-        rowKeys.getLeafStart(range.start()),
-        rowKeys.getLeafStart(range.end()),
+        rowKeys.getHashStart(range.first()),
+        range.last() == HashRange.ALL.last()
+            ? rowKeys.getLeafStart(Key.LEAF_COUNT)
+            : rowKeys.getHashStart(range.last() + 1),
         (rowKey, value) ->
             visitor.test(
                 RowKeys.decodeKey(rowKey, RowKeys.KEY_OFFSET),

@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
  */
 record BufferedChanges(
     KeyChangeLog keyLog, long endAddress, RowChanges indexRows, RowChanges queueRows) {
+  /** Includes the ignored entries of {@code keyLog}. Only for the appending thread. */
+  long getHeapBytes() {
+    return keyLog.getHeapBytes() + indexRows.getHeapBytes() + queueRows.getHeapBytes();
+  }
+
   @Nullable KeyChange findChange(Key key) {
     return keyLog.findChange(key, endAddress);
   }

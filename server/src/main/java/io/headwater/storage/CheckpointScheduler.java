@@ -41,6 +41,14 @@ public final class CheckpointScheduler {
     return bufferBytes / partitions.size();
   }
 
+  /**
+   * Returns the size of the write buffer that a long-lived snapshot may keep. A buffer grows a
+   * little between the request of its checkpoint and the start.
+   */
+  long getSnapshotBufferBytes() {
+    return getPartitionBufferBytes() * 5 / 4;
+  }
+
   /** Returns the {@link WriteBuffer#getCheckpointBytes} that starts a checkpoint too. */
   long getCheckpointBytes() {
     return Math.min(MAX_CHECKPOINT_BYTES, bufferBytes / (2 * MAX_RUNNING_CHECKPOINTS));

@@ -11,11 +11,17 @@ import org.jspecify.annotations.Nullable;
 final class EnginePartitionSnapshot extends AbstractPartitionView implements PartitionSnapshot {
   private final WriteBuffer.Snapshot snapshot;
   private final KeyRows keyRows;
+  private final CheckpointScheduler scheduler;
 
-  EnginePartitionSnapshot(WriteBuffer.Snapshot snapshot, RowKeys rowKeys, KeyRows keyRows) {
+  EnginePartitionSnapshot(
+      WriteBuffer.Snapshot snapshot,
+      RowKeys rowKeys,
+      KeyRows keyRows,
+      CheckpointScheduler scheduler) {
     super(snapshot.view, rowKeys);
     this.snapshot = snapshot;
     this.keyRows = keyRows;
+    this.scheduler = scheduler;
   }
 
   @Override
@@ -45,6 +51,17 @@ final class EnginePartitionSnapshot extends AbstractPartitionView implements Par
   @Override
   public byte @Nullable [] readHeader() {
     return snapshot.header;
+  }
+
+  @Override
+  public boolean exceedsHeapShare() {
+    return snapshot.getHeapBytes() > scheduler.getSnapshotBufferBytes();
+  }
+
+  @Override
+  public PartitionSnapshot openCheckpointSnapshot() {
+    return new EnginePartitionSnapshot(
+        snapshot.openCheckpointSnapshot(), rowKeys, keyRows, scheduler);
   }
 
   @Override

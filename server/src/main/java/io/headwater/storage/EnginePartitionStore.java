@@ -41,6 +41,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   private final KeyRows keyRows;
   private final KeyIndexes indexes;
   private final Checkpointer checkpointer;
+  private final CheckpointScheduler scheduler;
 
   /**
    * Present from the start of an import of differences until the contents are complete or replaced.
@@ -56,6 +57,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     super(buffer, rowKeys);
     this.buffer = buffer;
     this.engine = engine;
+    this.scheduler = scheduler;
     stateKey = rowKeys.getSectionStart(Section.STATE);
     treeLog = new HashTreeLog(tree, rowKeys);
     keyRows = new KeyRows(buffer, rowKeys, cache);
@@ -168,7 +170,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
   @Override
   public EnginePartitionSnapshot openSnapshot() {
-    return new EnginePartitionSnapshot(buffer.openSnapshot(), rowKeys, keyRows);
+    return new EnginePartitionSnapshot(buffer.openSnapshot(), rowKeys, keyRows, scheduler);
   }
 
   /** Thread-safe. */

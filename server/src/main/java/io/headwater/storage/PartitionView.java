@@ -1,5 +1,6 @@
 package io.headwater.storage;
 
+import io.headwater.record.HashRange;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -66,7 +67,12 @@ public interface PartitionView {
   }
 
   /** Visits the records and tombstones of {@code range} in key order, without reading records. */
-  void scanMetadata(LeafRange range, BiPredicate<Key, KeyMetadata> visitor);
+  default void scanMetadata(LeafRange range, BiPredicate<Key, KeyMetadata> visitor) {
+    scanMetadata(HashRange.convertLeaves(range), visitor);
+  }
+
+  /** Like the other overload, for the keys whose hash is in {@code range}. */
+  void scanMetadata(HashRange range, BiPredicate<Key, KeyMetadata> visitor);
 
   /** Visits the tombstones from {@code firstVersion} on, in ascending order of version. */
   void scanTombstones(Version firstVersion, BiPredicate<Key, KeyMetadata> visitor);

@@ -110,9 +110,12 @@ public final class RowKeys {
 
   /** Returns the lower bound of the keys in {@code leaf}, which may be {@link Key#LEAF_COUNT}. */
   byte[] getLeafStart(int leaf) {
-    return leaf == Key.LEAF_COUNT
-        ? getPartitionEnd()
-        : startKey(partition, Long.BYTES).writeLong(Key.getFirstHash(leaf)).getBuffer();
+    return leaf == Key.LEAF_COUNT ? getPartitionEnd() : getHashStart(Key.getFirstHash(leaf));
+  }
+
+  /** Returns the lower bound of the row keys of the keys with {@code hash}. */
+  byte[] getHashStart(long hash) {
+    return startKey(partition, Long.BYTES).writeLong(hash).getBuffer();
   }
 
   public byte[] getSectionStart(Section section) {

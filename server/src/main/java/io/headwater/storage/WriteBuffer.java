@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +26,43 @@ final class WriteBuffer implements EngineView {
     final byte @Nullable [] header;
     final QueueRange queueRange;
     private final SharedSnapshot stored;
+    private final LongSupplier heapBytes;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    private Snapshot(State state, BufferedView view, SharedSnapshot stored) {
-      header = state.header;
-      queueRange = state.queueRange;
+    private Snapshot(
+        byte @Nullable [] header,
+        QueueRange queueRange,
+        BufferedView view,
+        SharedSnapshot stored,
+        LongSupplier heapBytes) {
+      this.header = header;
+      this.queueRange = queueRange;
       this.view = view;
       this.stored = stored;
+      this.heapBytes = heapBytes;
+    }
+
+    /** Returns the size of the changes that it references. Only for the committing thread. */
+    long getHeapBytes() {
+      return heapBytes.getAsLong();
+    }
+
+    /** See {@link PartitionSnapshot#openCheckpointSnapshot}. */
+    Snapshot openCheckpointSnapshot() {
+      RowKeys rowKeys = view.rowKeys();
+      var keyLog = new KeyChangeLog();
+      var noChanges =
+          new BufferedChanges(
+              keyLog,
+              keyLog.getEndAddress(),
+              new RowChanges(Family.INDEXES),
+              new RowChanges(Family.QUEUE));
+      return new Snapshot(
+          null,
+          QueueRange.createEmptyRange(rowKeys),
+          new BufferedView(noChanges, stored.snapshot, rowKeys),
+          stored.addReference(),
+          () -> 0);
     }
 
     @Override
@@ -193,7 +224,14 @@ final class WriteBuffer implements EngineView {
     State current = state;
     SharedSnapshot stored =
         current.frozen == null ? new SharedSnapshot(engine) : current.frozen.stored.addReference();
-    return new Snapshot(current, createView(current, stored.snapshot), stored);
+    BufferedChanges active = current.active;
+    long frozenBytes = current.frozen == null ? 0 : current.frozen.heapBytes;
+    return new Snapshot(
+        current.header,
+        current.queueRange,
+        createView(current, stored.snapshot),
+        stored,
+        () -> frozenBytes + active.getHeapBytes());
   }
 
   private long getRowBytes() {

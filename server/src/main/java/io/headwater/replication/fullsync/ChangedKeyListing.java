@@ -2,6 +2,7 @@ package io.headwater.replication.fullsync;
 
 import io.headwater.hashtree.TreeSummary;
 import io.headwater.partition.RetainedSnapshot;
+import io.headwater.record.HashRange;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.LeafRange;
@@ -39,7 +40,6 @@ final class ChangedKeyListing {
   private static final int RANGE_KEYS = 2048;
 
   private static final int MAX_PAGE_KEYS = 8192;
-  private static final long MAX_PAGE_KEY_BYTES = 1 << 20;
 
   /**
    * A retained snapshot that lacks at most one in this many changes of the gap is assumed to hold
@@ -134,13 +134,17 @@ final class ChangedKeyListing {
     return range;
   }
 
-  void readPage(SessionScope scope, Consumer<Page> continuation) {
+  /** Reads a page whose keys exceed {@code maxBytes} of heap by at most one key. */
+  void readPage(SessionScope scope, long maxBytes, Consumer<Page> continuation) {
     RetainedSnapshot.Lease retained = context.getReplica().getRetainedSnapshot().acquireLease();
     scope.readInBackground(
         Math.min(estimatedKeyCount, MAX_PAGE_KEYS) * Fullsync.METADATA_BYTES_PER_KEY,
         view -> {
           try (retained) {
-            Page page = changedLeaves == null ? readIndex(view) : scanLeaves(view, changedLeaves);
+            Page page =
+                changedLeaves == null
+                    ? readIndex(view, maxBytes)
+                    : scanLeaves(view, changedLeaves, maxBytes);
             return retained == null || complete.equals(Version.ZERO)
                 ? page
                 : new Page(markRetainedKeys(page.candidates, retained), page.last);
@@ -149,7 +153,7 @@ final class ChangedKeyListing {
         continuation);
   }
 
-  private Page readIndex(PartitionView view) {
+  private Page readIndex(PartitionView view, long maxBytes) {
     var page =
         new BiConsumer<Key, Version>() {
           private final NavigableSet<Key> keys = new TreeSet<>();
@@ -162,10 +166,10 @@ final class ChangedKeyListing {
                 && isUnlisted(key)
                 && (firstOmittedKey == null || key.compareTo(firstOmittedKey) < 0)
                 && keys.add(key)) {
-              keyBytes += key.getBytes().length;
-              while (keys.size() > MAX_PAGE_KEYS || keyBytes > MAX_PAGE_KEY_BYTES) {
+              keyBytes += ListingMemory.estimateHeapBytes(key);
+              while (keys.size() > MAX_PAGE_KEYS || (keyBytes > maxBytes && keys.size() > 1)) {
                 firstOmittedKey = keys.removeLast();
-                keyBytes -= firstOmittedKey.getBytes().length;
+                keyBytes -= ListingMemory.estimateHeapBytes(firstOmittedKey);
               }
             }
           }
@@ -187,7 +191,7 @@ final class ChangedKeyListing {
     return new Page(candidates, page.firstOmittedKey == null);
   }
 
-  private Page scanLeaves(PartitionView view, BitSet leaves) {
+  private Page scanLeaves(PartitionView view, BitSet leaves, long maxBytes) {
     var scan =
         new BiPredicate<Key, KeyMetadata>() {
           private final List<Candidate> candidates = new ArrayList<>();
@@ -200,27 +204,25 @@ final class ChangedKeyListing {
             if (!isUnlisted(key)) {
               return true;
             }
-            // A page that ends inside a leaf makes the next one scan that leaf again.
-            boolean startsLeaf = lastListedKey != null && lastListedKey.getLeaf() != key.getLeaf();
-            stopped =
-                (startsLeaf ? scannedCount : candidates.size()) >= MAX_PAGE_KEYS
-                    || keyBytes > MAX_PAGE_KEY_BYTES;
+            stopped = scannedCount >= MAX_PAGE_KEYS || keyBytes > maxBytes;
             if (stopped) {
-              leaves.clear(0, key.getLeaf());
               return false;
             }
             scannedCount++;
             lastListedKey = key;
             if (metadata.version().isAfter(complete)) {
               candidates.add(createCandidate(key, metadata));
-              keyBytes += key.getBytes().length;
+              keyBytes += ListingMemory.estimateHeapBytes(key);
             }
             return true;
           }
         };
+    var unlisted =
+        new HashRange(lastListedKey == null ? 0 : lastListedKey.getHash(), HashRange.ALL.last());
     for (LeafRange run : LeafRange.findRanges(leaves)) {
-      if (!scan.stopped) {
-        view.scanMetadata(run, scan);
+      HashRange hashes = HashRange.convertLeaves(run).findIntersection(unlisted);
+      if (!scan.stopped && hashes != null) {
+        view.scanMetadata(hashes, scan);
       }
     }
     return new Page(scan.candidates, !scan.stopped);

@@ -38,6 +38,7 @@ public final class Fullsync {
   private final GapTracker gaps;
   private final FullsyncRequests requests;
   private final RepairSender repairs;
+  private final ListingMemory memory;
   private final RangeComparison comparison;
   private final SketchExchange sketches;
 
@@ -60,10 +61,12 @@ public final class Fullsync {
     this.stream = stream;
     this.gaps = stream.getGaps();
     this.requests = requests;
-    this.repairs = new RepairSender(context, window, stream, requests, this::advanceFullsync);
+    this.memory = new ListingMemory(context, window, this::advanceFullsync);
+    this.repairs =
+        new RepairSender(context, window, stream, requests, memory, this::advanceFullsync);
     this.comparison = new RangeComparison(context, window, stream, requests);
     this.sketches =
-        new SketchExchange(context, window, stream, requests, repairs, this::finishSketch);
+        new SketchExchange(context, window, stream, requests, repairs, memory, this::finishSketch);
     this.nextSlotGroup =
         new LeafRange(gaps.getCoverage().findOldestLeaf(), Key.LEAF_COUNT).getFirstSlotGroup();
   }
@@ -82,12 +85,23 @@ public final class Fullsync {
       double backlog = 1 - gaps.getCoverage().getCurrentFraction();
       window.getLink().reportRepairBacklog(context.getReplica().getPartition(), backlog);
       window.getScope().setReadPriority(backlog);
-      if (!reading && repairs.isReadyForKeys() && hasRangeToRead()) {
-        reading = true;
-        window.getScope().requestReadAdmission(this::readNextRange);
-      }
     } else if ((rootCheckNeeded || requests.isFullsyncDue()) && !isRootActive()) {
       checkRoot();
+    }
+    if (!reading) {
+      requestRead();
+    }
+  }
+
+  private void requestRead() {
+    if (!gaps.getCoverage().hasGap() || !repairs.isReadyForKeys() || !hasRangeToRead()) {
+      memory.cancelReservation();
+      return;
+    }
+    long maxBytes = memory.reserveRead();
+    if (maxBytes > 0) {
+      reading = true;
+      window.getScope().requestReadAdmission(() -> readNextRange(maxBytes));
     }
   }
 
@@ -215,27 +229,28 @@ public final class Fullsync {
     return -1;
   }
 
-  private void readNextRange() {
+  private void readNextRange(long maxBytes) {
     if (!hasRangeToRead()) {
       reading = false;
     } else if (sketches.hasParts()) {
-      sketches.sendSketch(this::finishRead);
+      sketches.sendSketch(maxBytes, this::finishRead);
     } else {
       if (listing == null) {
         listing = ChangedKeyListing.startListing(context, gaps, findWaitingSlotGroup());
       }
       reading = listing != null;
       if (listing != null) {
-        listNextPage(listing);
+        listNextPage(listing, maxBytes);
       }
     }
   }
 
-  private void listNextPage(ChangedKeyListing current) {
+  private void listNextPage(ChangedKeyListing current, long maxBytes) {
     ActiveRange range = current.getRange();
     nextSlotGroup = range.getLeaves().getEndSlotGroup();
     current.readPage(
         window.getScope(),
+        maxBytes,
         page ->
             // Whether a key awaits repair is known once the stream has passed its listed version.
             stream
@@ -258,6 +273,7 @@ public final class Fullsync {
   }
 
   private void finishRead() {
+    memory.cancelReservation();
     reading = false;
     advanceFullsync();
   }

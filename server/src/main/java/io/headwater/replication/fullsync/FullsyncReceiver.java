@@ -144,9 +144,18 @@ public final class FullsyncReceiver {
   }
 
   public void answerSketch(SourceMessage.Sketch sketch) {
-    TreeSummary summary = context.getStore().summarizeLeaves(sketch.range());
+    LeafRange leaves = sketch.range().keyHashes().getLeaves();
+    TreeSummary summary = context.getStore().summarizeLeaves(leaves);
+    if (leaves.getLeafCount() > 1 && summary.keyCount() > 2 * SketchExchange.MAX_SKETCH_KEYS) {
+      channel.sendReply(
+          SketchReader.declineSketch(
+              sketch,
+              0,
+              SketchReader.computePartCount(summary.keyCount(), SketchExchange.MAX_SKETCH_KEYS)));
+      return;
+    }
     scope.readInBackground(
-        summary.keyCount() * Fullsync.METADATA_BYTES_PER_KEY,
+        SketchReader.estimateScanBytes(sketch.range(), summary),
         view -> SketchReader.compareSketch(view, sketch, summary.hash()),
         channel::sendReply);
   }

@@ -43,6 +43,9 @@ final class RepairSender {
   private static final int MAX_CHUNK_KEYS = 128;
   private static final int MAX_LISTED_CHUNKS = 8;
 
+  /** The signatures of a record have at most this many bytes per square root of its size. */
+  private static final int SIGNATURE_SIZE_FACTOR = 5;
+
   /**
    * The range of the number of version requests in flight. Above the minimum, a session requests as
    * many chunks as it sent in the last {@link #READ_AHEAD_PERIOD}, which hides their round trip at
@@ -93,6 +96,10 @@ final class RepairSender {
     private final Chunk chunk;
     private final long id;
     private final PinnedBases bases;
+
+    /** What the reply's signatures take beyond their estimate. */
+    private long excessBytes;
+
     private @Nullable List<SinkMessage.SinkKeyVersion> keyVersions;
 
     Request(Chunk chunk, long id, PinnedBases bases) {
@@ -106,6 +113,11 @@ final class RepairSender {
   private final SendWindow window;
   private final HeapBudget.Account memory;
   private final HeapBudget.Account baseMemory;
+  private final ListingMemory listingMemory;
+
+  /** Both sites hold the keys of a request until its repair, so the smaller share limits them. */
+  private final long maxRequestedBytes;
+
   private final StreamSender stream;
   private final FullsyncRequests requests;
   private final Runnable onProgress;
@@ -121,6 +133,7 @@ final class RepairSender {
   private double uncreditedLinkBytes;
 
   private int listedKeyCount;
+  private long requestedBytes;
   private long lastRequestId;
   private boolean loading;
 
@@ -129,11 +142,15 @@ final class RepairSender {
       SendWindow window,
       StreamSender stream,
       FullsyncRequests requests,
+      ListingMemory listingMemory,
       Runnable onProgress) {
     this.context = context;
     this.window = window;
     this.memory = window.getMemory(SiteLink.Traffic.REPAIR);
     this.baseMemory = window.getScope().openAccount(context.site().budgets().getBaseBudget());
+    this.listingMemory = listingMemory;
+    this.maxRequestedBytes =
+        Math.min(stream.getSinkHeapShareBytes(), window.getScope().getHeapShareBytes());
     this.stream = stream;
     this.requests = requests;
     this.onProgress = onProgress;
@@ -155,7 +172,15 @@ final class RepairSender {
       // A delta that failed once, for example by a signature collision, would fail again.
       method = sketching.sketchCount() == 0 ? Method.DELTA_ALWAYS : Method.WHOLE;
     }
-    listings.add(new Chunk(range, candidates, method, onSent));
+    // Every chunk references the whole list, so the last one releases it.
+    long keyBytes = estimateKeyBytes(candidates);
+    listingMemory.chargeBytes(keyBytes);
+    Runnable onLastChunkSent =
+        () -> {
+          listingMemory.releaseBytes(keyBytes);
+          onSent.run();
+        };
+    listings.add(new Chunk(range, candidates, method, onLastChunkSent));
     listedKeyCount += candidates.size();
   }
 
@@ -171,10 +196,15 @@ final class RepairSender {
                 MIN_CHUNK_BYTES,
                 MAX_CHUNK_BYTES);
     int end = 0;
+    long requestBytes = 0;
     for (long byteCount = 0;
-        end < candidates.size() && byteCount < maxBytes && end < MAX_CHUNK_KEYS;
+        end < candidates.size()
+            && byteCount < maxBytes
+            && requestBytes <= maxRequestedBytes / 2
+            && end < MAX_CHUNK_KEYS;
         end++) {
       byteCount += getCandidateBytes(candidates.get(end));
+      requestBytes += estimateRequestBytes(candidates.get(end));
     }
     listedKeyCount -= end;
     if (end == candidates.size()) {
@@ -193,7 +223,7 @@ final class RepairSender {
     for (Request request : requestedChunks) {
       if (request.id == reply.requestId()
           && request.chunk.candidates.size() == reply.keyVersions().size()) {
-        request.keyVersions = reply.keyVersions();
+        request.keyVersions = admitSignatures(request, reply.keyVersions());
         records.forEach(record -> addSinkRecord(request, reply, record));
         return;
       }
@@ -201,6 +231,25 @@ final class RepairSender {
     throw new MalformedDataException(
         "no version request has requestId=%d and %d keys"
             .formatted(reply.requestId(), reply.keyVersions().size()));
+  }
+
+  /**
+   * The sink's records may be far larger than the listed ones. Their signatures are dropped if the
+   * node has no memory for them.
+   */
+  private List<SinkMessage.SinkKeyVersion> admitSignatures(
+      Request request, List<SinkMessage.SinkKeyVersion> keyVersions) {
+    long excessBytes =
+        keyVersions.stream().mapToLong(held -> held.signatures().length).sum()
+            - estimateRequestBytes(request.chunk);
+    if (excessBytes <= 0 || baseMemory.tryCharge(excessBytes)) {
+      request.excessBytes += Math.max(0, excessBytes);
+      return keyVersions;
+    }
+    byte[] noSignatures = SinkMessage.SinkKeyVersion.NOTHING.signatures();
+    return keyVersions.stream()
+        .map(held -> new SinkMessage.SinkKeyVersion(held.version(), noSignatures))
+        .toList();
   }
 
   private static void addSinkRecord(
@@ -223,7 +272,9 @@ final class RepairSender {
     }
     int maxRequestCount =
         Math.min(MAX_REQUESTED_CHUNKS, MIN_REQUESTED_CHUNKS + recentLoadNanos.size());
-    while (requestedChunks.size() < maxRequestCount && !listings.isEmpty()) {
+    while (requestedChunks.size() < maxRequestCount
+        && requestedBytes <= maxRequestedBytes
+        && !listings.isEmpty()) {
       requestVersions(cutChunk());
     }
     Request request = requestedChunks.peek();
@@ -253,6 +304,7 @@ final class RepairSender {
         new Request(
             chunk, ++lastRequestId, new PinnedBases(context.site().repairCache(), baseMemory));
     requestedChunks.add(request);
+    requestedBytes += estimateRequestBytes(chunk);
     if (chunk.candidates.isEmpty()) {
       request.keyVersions = List.of();
       return;
@@ -318,6 +370,8 @@ final class RepairSender {
                       sendRepairs(request, keys, repairs.statements());
                     }
                     memory.releaseBytes(repairs.recordBytes());
+                    baseMemory.releaseBytes(request.excessBytes);
+                    requestedBytes -= estimateRequestBytes(chunk);
                     chunk.onSent.run();
                     loading = false;
                     onProgress.run();
@@ -350,6 +404,23 @@ final class RepairSender {
     if (chunk.range.getPhase() instanceof RangePhase.Repairing) {
       chunk.range.setPhase(new RangePhase.Repairing(keys.getLast()));
     }
+  }
+
+  private static long estimateKeyBytes(List<Candidate> candidates) {
+    return candidates.stream()
+        .map(Candidate::key)
+        .mapToLong(ListingMemory::estimateHeapBytes)
+        .sum();
+  }
+
+  private static long estimateRequestBytes(Chunk chunk) {
+    return chunk.candidates.stream().mapToLong(RepairSender::estimateRequestBytes).sum();
+  }
+
+  /** Returns the heap of the key of {@code candidate} and of the signatures that answer it. */
+  private static long estimateRequestBytes(Candidate candidate) {
+    return ListingMemory.estimateHeapBytes(candidate.key)
+        + (long) (SIGNATURE_SIZE_FACTOR * Math.sqrt(candidate.recordBytes));
   }
 
   private static long getChunkBytes(Chunk chunk) {

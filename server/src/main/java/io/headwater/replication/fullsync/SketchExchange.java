@@ -3,14 +3,17 @@ package io.headwater.replication.fullsync;
 import io.headwater.hashtree.SetSketch;
 import io.headwater.hashtree.TreeSummary;
 import io.headwater.link.SiteLink;
+import io.headwater.record.HashRange;
 import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SketchRange;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.session.SendWindow;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.stream.GapTracker.ActiveRange;
+import io.headwater.replication.stream.RangePhase;
 import io.headwater.replication.stream.StreamSender;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
@@ -25,32 +28,39 @@ import java.util.function.Consumer;
 
 /**
  * The last resort of {@link Fullsync}: it finds the differing records of small parts of a range
- * with set sketches, and passes their keys to the {@link RepairSender}.
+ * with set sketches, and passes their keys to the {@link RepairSender}. A part that exceeds a bound
+ * at either site is split, down to single records.
  */
 final class SketchExchange {
   private static final int MIN_SKETCH_CELLS = 16;
-  private static final int MAX_SKETCH_CELLS = 1 << 20;
+  private static final int MAX_SKETCH_CELLS = 1 << 13;
   private static final int MAX_SKETCHES_IN_FLIGHT = 8;
+  private static final int MAX_REPLY_BYTES = 512 << 10;
 
-  /** The number of keys that one sketch covers, unless a single leaf has more. */
-  private static final int MAX_SKETCH_KEYS = 4096;
+  /** One split makes at most this many parts, which bounds {@link #waitingParts}. */
+  private static final int MAX_SPLIT_COUNT = 64;
+
+  /** A cell and, in the reply, the hash that it may reveal. */
+  private static final int BYTES_PER_CELL = 20;
+
+  /** The number of keys up to which leaves are joined in one part. */
+  static final int MAX_SKETCH_KEYS = 4096;
 
   /**
-   * Differing {@code leaves} of {@code range}. {@code cellCount} is 0 before their first sketch.
+   * Differing {@code records} of {@code range}. {@code cellCount} is 0 if the number of their
+   * differences is unknown.
    */
-  private record Part(ActiveRange range, LeafRange leaves, int cellCount) {
-    Part withCellCount(int newCellCount) {
-      return new Part(range, leaves, Math.min(MAX_SKETCH_CELLS, newCellCount));
-    }
-  }
+  private record Part(ActiveRange range, SketchRange records, long cellCount) {}
 
-  private record SentSketch(Part part, Long2ObjectMap<Key> keysByHash) {}
+  /** {@code heapBytes} is charged for the keys and the reply. */
+  private record SentSketch(Part part, Long2ObjectMap<Key> keysByHash, long heapBytes) {}
 
   private final LeaderContext context;
   private final SendWindow window;
   private final StreamSender stream;
   private final FullsyncRequests requests;
   private final RepairSender repairs;
+  private final ListingMemory memory;
   private final Consumer<ActiveRange> onPartRepaired;
   private final Map<Long, SentSketch> sentSketches = new HashMap<>();
   private final Deque<Part> waitingParts = new ArrayDeque<>();
@@ -63,12 +73,14 @@ final class SketchExchange {
       StreamSender stream,
       FullsyncRequests requests,
       RepairSender repairs,
+      ListingMemory memory,
       Consumer<ActiveRange> onPartRepaired) {
     this.context = context;
     this.window = window;
     this.stream = stream;
     this.requests = requests;
     this.repairs = repairs;
+    this.memory = memory;
     this.onPartRepaired = onPartRepaired;
   }
 
@@ -90,7 +102,7 @@ final class SketchExchange {
         parts.add(new LeafRange(fits ? parts.removeLast().start() : leaf, leaf + 1));
       }
     }
-    parts.forEach(leaves -> waitingParts.add(new Part(range, leaves, 0)));
+    parts.forEach(leaves -> waitingParts.add(new Part(range, new SketchRange(leaves), 0)));
     return parts.size();
   }
 
@@ -102,31 +114,37 @@ final class SketchExchange {
   }
 
   boolean hasCapacity() {
-    return sentSketches.size() < MAX_SKETCHES_IN_FLIGHT
+    return sentSketches.size()
+            < Math.clamp(
+                stream.getSinkHeapShareBytes() / MAX_REPLY_BYTES, 1, MAX_SKETCHES_IN_FLIGHT)
         && window.hasCapacity(SiteLink.Traffic.REPAIR);
   }
 
   void receiveSketchReply(SinkMessage.SketchReply reply, List<Key> sinkKeys) {
     SentSketch sketch = Fullsync.takeRequest(sentSketches, reply.requestId());
     Part part = sketch.part;
+    memory.releaseBytes(sketch.heapBytes);
     if (!stream.getGaps().isActive(part.range)) {
       return;
     }
     if (reply.missingHashes() == null) {
-      waitingParts.addFirst(part.withCellCount(3 * part.cellCount));
+      long cellCount =
+          Math.max(2 * reply.differenceCount(), (reply.partCount() > 1 ? 1 : 3) * part.cellCount);
+      splitPart(part, reply.partCount(), cellCount);
       return;
     }
-    differencesPerLeaf =
-        (differencesPerLeaf
-                + (double) (sinkKeys.size() + reply.missingHashes().size())
-                    / part.leaves.getLeafCount())
-            / 2;
+    HashRange keyHashes = part.records.keyHashes();
+    if (keyHashes.hasWholeLeaves()) {
+      differencesPerLeaf =
+          (differencesPerLeaf + (double) reply.differenceCount() / keyHashes.computeLeafCount())
+              / 2;
+    }
     TreeSet<Key> keys = new TreeSet<>(sinkKeys);
     reply.missingHashes().stream()
         .map(hash -> sketch.keysByHash.get((long) hash))
         .filter(Objects::nonNull)
         .forEach(keys::add);
-    TreeSummary summary = context.getStore().summarizeLeaves(part.leaves);
+    TreeSummary summary = context.getStore().summarizeLeaves(keyHashes.getLeaves());
     int recordBytes = (int) (summary.recordBytes() / Math.max(1, summary.keyCount()));
     repairs.addKeys(
         part.range,
@@ -136,34 +154,87 @@ final class SketchExchange {
         () -> onPartRepaired.accept(part.range));
   }
 
-  /** Reads and sends the sketch of the next part, and then runs {@code onSent}. */
-  void sendSketch(Runnable onSent) {
-    Part next = waitingParts.remove();
+  /**
+   * Reads the next part, sends its sketch or splits it, and then runs {@code onFinished}. Its keys
+   * and its reply take at most {@code maxBytes}.
+   */
+  void sendSketch(long maxBytes, Runnable onFinished) {
+    int maxReplyBytes =
+        (int) Math.min(Math.min(MAX_REPLY_BYTES, maxBytes / 4), stream.getSinkHeapShareBytes());
+    long maxIndexBytes = maxBytes - maxReplyBytes;
     Part part =
-        next.cellCount > 0
-            ? next
-            : next.withCellCount(
-                MIN_SKETCH_CELLS + (int) (2 * differencesPerLeaf * next.leaves.getLeafCount()));
-    TreeSummary summary = context.getStore().summarizeLeaves(part.leaves);
+        takePart(
+            Math.clamp(maxReplyBytes / BYTES_PER_CELL, 8 * MIN_SKETCH_CELLS, MAX_SKETCH_CELLS));
+    TreeSummary summary = context.getStore().summarizeLeaves(part.records.keyHashes().getLeaves());
     StreamSender.Insertion insertion = stream.reserveInsertion();
     window
         .getScope()
         .readInBackground(
-            summary.keyCount() * Fullsync.METADATA_BYTES_PER_KEY,
-            view -> SketchReader.indexRecords(view, part.leaves, summary.hash()),
-            keysByHash ->
+            SketchReader.estimateScanBytes(part.records, summary),
+            view -> SketchReader.indexRecords(view, part.records, summary.hash(), maxIndexBytes),
+            index ->
                 insertion.setAction(
                     () -> {
-                      sentSketches.put(++lastRequestId, new SentSketch(part, keysByHash));
-                      byte[] cells =
-                          SetSketch.encodeSketch(keysByHash.keySet().toLongArray(), part.cellCount);
-                      requests.countPacket(
-                          window.sendPacket(
-                              new SourceMessage.Sketch(lastRequestId, part.leaves, cells),
-                              List.of(),
-                              SiteLink.Traffic.REPAIR),
-                          0);
-                      onSent.run();
+                      Long2ObjectMap<Key> keysByHash = index.keysByHash();
+                      if (keysByHash == null) {
+                        splitPart(
+                            part,
+                            SketchReader.computePartCount(index.heapBytes(), maxIndexBytes),
+                            part.cellCount);
+                      } else {
+                        transmitSketch(
+                            new SentSketch(part, keysByHash, index.heapBytes() + maxReplyBytes),
+                            maxReplyBytes);
+                      }
+                      onFinished.run();
                     }));
+  }
+
+  private void transmitSketch(SentSketch sketch, int maxReplyBytes) {
+    memory.chargeBytes(sketch.heapBytes);
+    sentSketches.put(++lastRequestId, sketch);
+    long[] hashes = sketch.keysByHash.keySet().toLongArray();
+    byte[] cells = SetSketch.encodeSketch(hashes, Math.toIntExact(sketch.part.cellCount));
+    var message =
+        new SourceMessage.Sketch(
+            lastRequestId, sketch.part.records, cells, hashes.length, maxReplyBytes);
+    requests.countPacket(window.sendPacket(message, List.of(), SiteLink.Traffic.REPAIR), 0);
+  }
+
+  /**
+   * Removes the next part, after splitting it until it needs at most {@code maxCellCount} cells.
+   */
+  private Part takePart(int maxCellCount) {
+    Part part = waitingParts.remove();
+    while (part.cellCount > maxCellCount) {
+      splitPart(part, SketchReader.computePartCount(part.cellCount, maxCellCount), part.cellCount);
+      part = waitingParts.remove();
+    }
+    if (part.cellCount > 0) {
+      return part;
+    }
+    long cellCount =
+        MIN_SKETCH_CELLS
+            + (long) (2 * differencesPerLeaf * part.records.keyHashes().computeLeafCount());
+    return new Part(part.range, part.records, Math.min(maxCellCount, cellCount));
+  }
+
+  /**
+   * Replaces {@code part}, which is not waiting, with about {@code partCount} parts that share
+   * {@code cellCount}. They are sent next.
+   */
+  private void splitPart(Part part, long partCount, long cellCount) {
+    List<SketchRange> ranges = part.records.splitRange(Math.clamp(partCount, 1, MAX_SPLIT_COUNT));
+    // The sketch of a part that must be split again is not decoded.
+    long partCellCount =
+        MIN_SKETCH_CELLS + (partCount > ranges.size() ? 0 : cellCount / ranges.size());
+    ranges
+        .reversed()
+        .forEach(records -> waitingParts.addFirst(new Part(part.range, records, partCellCount)));
+    if (part.range.getPhase() instanceof RangePhase.Sketching sketching) {
+      part.range.setPhase(
+          new RangePhase.Sketching(
+              sketching.sketchCount(), sketching.partCount() + ranges.size() - 1));
+    }
   }
 }

@@ -2,7 +2,6 @@ package io.headwater.replication.protocol;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
-import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
 
 /**
@@ -59,9 +58,7 @@ public sealed interface Message permits SourceMessage, SinkMessage {
       case STREAM -> SourceMessage.Stream.readFrom(reader);
       case SKIP -> new SourceMessage.Skip(Version.readFrom(reader));
       case CHECK -> SourceMessage.Check.readFrom(reader);
-      case SKETCH ->
-          new SourceMessage.Sketch(
-              reader.readVarint(), LeafRange.readFrom(reader), reader.readSizedBytes());
+      case SKETCH -> SourceMessage.Sketch.readFrom(reader);
       case VERSION_REQUEST ->
           new SourceMessage.VersionRequest(
               reader.readVarint(), reader.readBitSet(), reader.readVarintAsInt());
@@ -81,10 +78,7 @@ public sealed interface Message permits SourceMessage, SinkMessage {
           new SinkMessage.CheckReply(
               reader.readVarint(),
               reader.readNullable(input -> input.readList(ByteReader::readLong)));
-      case SKETCH_REPLY ->
-          new SinkMessage.SketchReply(
-              reader.readVarint(),
-              reader.readNullable(input -> input.readList(ByteReader::readLong)));
+      case SKETCH_REPLY -> SinkMessage.SketchReply.readFrom(reader);
       case VERSION_REPLY -> SinkMessage.VersionReply.readFrom(reader);
 
       case RESTORE ->

@@ -54,6 +54,8 @@ public sealed interface SinkMessage extends Message {
    * @param hasOffer whether it may have shown changes that the source lacks
    * @param tombstoneHorizon it may lack the tombstones through this position
    * @param deflaterFingerprint the source sends inflated deltas only if it has the same one
+   * @param heapShareBytes what the sink can hold of this session's {@link KeyReferences}, and of
+   *     its fullsync requests
    */
   record Hello(
       long nonce,
@@ -63,7 +65,8 @@ public sealed interface SinkMessage extends Message {
       long runId,
       boolean hasOffer,
       Version tombstoneHorizon,
-      int deflaterFingerprint)
+      int deflaterFingerprint,
+      long heapShareBytes)
       implements SinkMessage {
     static Hello readFrom(ByteReader reader) {
       return new Hello(
@@ -74,7 +77,8 @@ public sealed interface SinkMessage extends Message {
           reader.readLong(),
           reader.readBoolean(),
           Version.readFrom(reader),
-          reader.readInt());
+          reader.readInt(),
+          reader.readVarint());
     }
 
     /**
@@ -94,7 +98,7 @@ public sealed interface SinkMessage extends Message {
       position.writeTo(writer);
       coverage.writeTo(writer);
       tombstoneHorizon.writeTo(writer.writeLong(runId).writeBoolean(hasOffer));
-      writer.writeInt(deflaterFingerprint);
+      writer.writeInt(deflaterFingerprint).writeVarint(heapShareBytes);
     }
   }
 
@@ -200,12 +204,25 @@ public sealed interface SinkMessage extends Message {
    * Answers a {@code Sketch}. The statements name the keys of the records that only the sink has.
    *
    * @param missingHashes those of the records that only the source has; null if the sketch was too
-   *     small
+   *     small, or its range too large
+   * @param differenceCount a lower bound of the number of records that only one site has
+   * @param partCount into how many parts the range must be split for the sink's bounds
    */
-  record SketchReply(long requestId, @Nullable List<Long> missingHashes) implements SinkMessage {
+  record SketchReply(
+      long requestId, @Nullable List<Long> missingHashes, long differenceCount, long partCount)
+      implements SinkMessage {
+    static SketchReply readFrom(ByteReader reader) {
+      return new SketchReply(
+          reader.readVarint(),
+          reader.readNullable(input -> input.readList(ByteReader::readLong)),
+          reader.readVarint(),
+          reader.readVarint());
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
       writeHashes(missingHashes, writer.writeEnum(Type.SKETCH_REPLY).writeVarint(requestId));
+      writer.writeVarint(differenceCount).writeVarint(partCount);
     }
   }
 

@@ -148,12 +148,27 @@ public sealed interface SourceMessage extends Message {
     }
   }
 
-  /** Gives a {@code SetSketch} of the record hashes of {@code range} at the stream position. */
-  record Sketch(long requestId, LeafRange range, byte[] cells) implements SourceMessage {
+  /**
+   * Gives a {@code SetSketch} of the record hashes of {@code range} at the stream position.
+   *
+   * @param keyCount the number of those records
+   * @param maxReplyBytes the heap that the source has reserved for the keys of the reply
+   */
+  record Sketch(long requestId, SketchRange range, byte[] cells, int keyCount, int maxReplyBytes)
+      implements SourceMessage {
+    static Sketch readFrom(ByteReader reader) {
+      return new Sketch(
+          reader.readVarint(),
+          SketchRange.readFrom(reader),
+          reader.readSizedBytes(),
+          reader.readVarintAsInt(),
+          reader.readVarintAsInt());
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
       range.writeTo(writer.writeEnum(Type.SKETCH).writeVarint(requestId));
-      writer.writeSizedBytes(cells);
+      writer.writeSizedBytes(cells).writeVarint(keyCount).writeVarint(maxReplyBytes);
     }
   }
 

@@ -35,6 +35,7 @@ public final class SendWindow {
   private final SessionScope scope;
   private final HeapBudget.Account streamMemory;
   private final HeapBudget.Account repairMemory;
+  private final HeapBudget.Account listingMemory;
   private final Deque<SentPacket> unconfirmedPackets = new ArrayDeque<>();
   private long unconfirmedBytes;
   private long lastSendNanos;
@@ -54,11 +55,17 @@ public final class SendWindow {
     SessionBudgets budgets = context.site().budgets();
     streamMemory = scope.openAccount(budgets.getSendBudget(sink, SiteLink.Traffic.STREAM));
     repairMemory = scope.openAccount(budgets.getSendBudget(sink, SiteLink.Traffic.REPAIR));
+    listingMemory = scope.openAccount(budgets.getListingBudget(sink));
   }
 
   /** Returns the account to which unconfirmed packets of {@code traffic} are charged. */
   public HeapBudget.Account getMemory(SiteLink.Traffic traffic) {
     return traffic == SiteLink.Traffic.STREAM ? streamMemory : repairMemory;
+  }
+
+  /** See {@link SessionBudgets#getListingBudget}. */
+  public HeapBudget.Account getListingMemory() {
+    return listingMemory;
   }
 
   /** Call this before sending statements whose results have {@code recordBytes}. */

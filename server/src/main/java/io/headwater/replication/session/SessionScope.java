@@ -12,12 +12,19 @@ import java.util.function.Function;
 /** The lifetime of one end of a session. Continuations do not run once it is closed. */
 public final class SessionScope {
   private final LeaderContext context;
+  private final long heapShareBytes;
   private final List<HeapBudget.Account> accounts = new ArrayList<>();
   private boolean closed;
   private double readPriority;
 
   public SessionScope(LeaderContext context) {
     this.context = context;
+    this.heapShareBytes = context.getConfig().heapShareBytes();
+  }
+
+  /** Returns the partition's share of the heap when the session began. Both ends rely on it. */
+  public long getHeapShareBytes() {
+    return heapShareBytes;
   }
 
   public boolean isClosed() {

@@ -9,10 +9,13 @@ import java.time.Duration;
  * @param queueMaxBytes the partition's share of {@code replication.queue_max_bytes}
  * @param tombstoneMaxBytes the partition's share of {@code replication.tombstone_max_bytes}
  * @param catchUp how a backlog that the queue still holds is sent
+ * @param heapShareBytes the partition's share of a pool of the node's heap. It bounds each table
+ *     that a session keeps for its lifetime.
  */
 public record ReplicationConfig(
     String siteName,
     long queueMaxBytes,
     long tombstoneMaxBytes,
     Duration fullsyncInterval,
-    CatchUp catchUp) {}
+    CatchUp catchUp,
+    long heapShareBytes) {}

@@ -19,6 +19,7 @@ public final class SessionBudgets {
   private final HeapBudget receiveBudget;
   private final HeapBudget baseBudget;
   private final Map<Route, HeapBudget> sendBudgets = new ConcurrentHashMap<>();
+  private final Map<String, HeapBudget> listingBudgets = new ConcurrentHashMap<>();
 
   public SessionBudgets(long poolBytes, long shareBytes) {
     this.poolBytes = poolBytes;
@@ -30,6 +31,11 @@ public final class SessionBudgets {
   /** Returns the budget of the sinks' records that requested repairs will use as delta bases. */
   public HeapBudget getBaseBudget() {
     return baseBudget;
+  }
+
+  /** Returns the budget of the keys that fullsync has found for {@code site} and not repaired. */
+  public HeapBudget getListingBudget(String site) {
+    return listingBudgets.computeIfAbsent(site, _ -> new HeapBudget(poolBytes, 0));
   }
 
   /** Returns the budget of the packets that have arrived and are not evaluated. */

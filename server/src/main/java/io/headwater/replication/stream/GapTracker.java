@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
  * a wrong answer: only a hash comparison closes a gap.
  */
 public final class GapTracker {
-  /** Bounds {@link #withheldChanges} to 8 MiB. */
   private static final int MAX_TRACKED_CHANGES = 1 << 26;
+
+  /** {@link #withheldChanges} takes a quarter of the partition's share of the heap. */
+  private static final int TRACKED_CHANGES_PER_SHARE_BYTE = 2;
 
   /** Consecutive slot groups that fullsync repairs together. A skip abandons the range. */
   public static final class ActiveRange {
@@ -50,6 +52,7 @@ public final class GapTracker {
   }
 
   private final Coverage coverage;
+  private final long maxTrackedChanges;
 
   /** By slot group. */
   private final @Nullable ActiveRange[] activeRanges = new ActiveRange[Key.SLOT_GROUP_COUNT];
@@ -59,7 +62,9 @@ public final class GapTracker {
 
   private Version skippedThrough;
 
-  public GapTracker(Coverage coverage, Version start) {
+  public GapTracker(Coverage coverage, Version start, long heapShareBytes) {
+    this.maxTrackedChanges =
+        Math.min(MAX_TRACKED_CHANGES, TRACKED_CHANGES_PER_SHARE_BYTE * heapShareBytes);
     this.coverage = coverage;
     this.skippedThrough = start;
   }
@@ -122,13 +127,13 @@ public final class GapTracker {
       return version.isAfter(coverage.getCompletePosition(key.getLeaf(), skippedThrough));
     }
     long distance = version.sequence() - skippedThrough.sequence();
-    return distance >= MAX_TRACKED_CHANGES || withheldChanges.get((int) distance);
+    return distance >= maxTrackedChanges || withheldChanges.get((int) distance);
   }
 
   /** Returns whether {@code change} must be left out of the stream, and remembers that. */
   boolean withholdChange(Change change) {
     long distance = change.version().sequence() - skippedThrough.sequence();
-    if (distance >= MAX_TRACKED_CHANGES || !isAwaitingRepair(change.key(), change.baseVersion())) {
+    if (distance >= maxTrackedChanges || !isAwaitingRepair(change.key(), change.baseVersion())) {
       return false;
     }
     withheldChanges.set((int) distance);

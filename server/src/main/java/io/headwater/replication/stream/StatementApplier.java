@@ -42,18 +42,20 @@ public final class StatementApplier {
   private final LeaderContext context;
   private final StagingArea staging;
   private final Leader leader;
+  private final KeyReferences references;
 
   /**
    * The keys of recent versions, by {@link KeyReferences#getIndex}, in pages that are allocated on
    * first use.
    */
-  private final @Nullable Key[] @Nullable [] recentKeys =
-      new Key[KeyReferences.WINDOW_SIZE / PAGE_SIZE][];
+  private final @Nullable Key[] @Nullable [] recentKeys;
 
-  public StatementApplier(LeaderContext context, StagingArea staging) {
+  public StatementApplier(LeaderContext context, StagingArea staging, KeyReferences references) {
     this.staging = staging;
     this.context = context;
     this.leader = context.leader();
+    this.references = references;
+    this.recentKeys = new Key[Math.ceilDiv(references.getWindowSize(), PAGE_SIZE)][];
   }
 
   /** Returns what applying {@code statements} to the corresponding {@code keys} reads. */
@@ -261,7 +263,7 @@ public final class StatementApplier {
     if (statement.key() != null || base == null) {
       return Statements.getKey(statement);
     }
-    int index = KeyReferences.getIndex(base);
+    int index = references.getIndex(base);
     @Nullable Key[] page = recentKeys[index / PAGE_SIZE];
     Key key = page == null ? null : page[index % PAGE_SIZE];
     if (page == null || key == null) {
@@ -274,8 +276,8 @@ public final class StatementApplier {
 
   private void rememberKey(Key key, Statement statement, Version position) {
     if (statement.kind() != Statement.Kind.DELETE
-        && KeyReferences.isReferable(key, statement.version(), position)) {
-      int index = KeyReferences.getIndex(statement.version());
+        && references.isReferable(key, statement.version(), position)) {
+      int index = references.getIndex(statement.version());
       @Nullable Key[] page = recentKeys[index / PAGE_SIZE];
       if (page == null) {
         page = new Key[PAGE_SIZE];

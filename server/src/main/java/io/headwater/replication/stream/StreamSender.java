@@ -1,5 +1,6 @@
 package io.headwater.replication.stream;
 
+import io.headwater.delta.InflatedDeltas;
 import io.headwater.link.SiteLink;
 import io.headwater.link.Statement;
 import io.headwater.partition.Change;
@@ -7,6 +8,7 @@ import io.headwater.partition.ChangeQueue;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.KeyReferences;
+import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
 import io.headwater.replication.session.SendWindow;
@@ -65,6 +67,8 @@ public final class StreamSender {
   private final GapTracker gaps;
   private final SinkRecord record;
   private final QueueBuffer buffer;
+  private final long sinkHeapShareBytes;
+  private final KeyReferences references;
   private final boolean inflatedDeltasAllowed;
   private final Deque<Insertion> insertions = new ArrayDeque<>();
   private final Deque<PendingMark> marks = new ArrayDeque<>();
@@ -78,18 +82,20 @@ public final class StreamSender {
   private boolean blocked;
   private boolean sending;
 
+  /** The coverage of {@code hello} must include the gap that a move to {@code start} leaves. */
   public StreamSender(
       LeaderContext context,
       SendWindow window,
-      GapTracker gaps,
       SinkRecord record,
       Version start,
-      boolean inflatedDeltasAllowed) {
+      SinkMessage.Hello hello) {
     this.context = context;
     this.window = window;
-    this.gaps = gaps;
+    this.gaps = new GapTracker(hello.coverage(), start, context.getConfig().heapShareBytes());
+    this.sinkHeapShareBytes = hello.heapShareBytes();
+    this.references = new KeyReferences(sinkHeapShareBytes);
     this.record = record;
-    this.inflatedDeltasAllowed = inflatedDeltasAllowed;
+    this.inflatedDeltasAllowed = hello.deflaterFingerprint() == InflatedDeltas.DEFLATER_FINGERPRINT;
     this.sentPosition = start;
     this.buffer = new QueueBuffer(context, window, record, start, this::resumeStream);
     record.streamPosition = start;
@@ -100,6 +106,11 @@ public final class StreamSender {
   /** Returns whether the sink compresses a value to the same bytes as this node. */
   public boolean allowsInflatedDeltas() {
     return inflatedDeltasAllowed;
+  }
+
+  /** See {@link SinkMessage.Hello#heapShareBytes}. */
+  public long getSinkHeapShareBytes() {
+    return sinkHeapShareBytes;
   }
 
   public GapTracker getGaps() {
@@ -130,8 +141,8 @@ public final class StreamSender {
    * to it.
    */
   public void recordRepair(Key key, Version version) {
-    if (KeyReferences.isReferable(key, version, sentPosition)) {
-      sentVersions.set(KeyReferences.getIndex(version));
+    if (references.isReferable(key, version, sentPosition)) {
+      sentVersions.set(references.getIndex(version));
     }
   }
 
@@ -220,9 +231,8 @@ public final class StreamSender {
           checksum = SourceMessage.Stream.extendChecksum(checksum, change.key(), change.checksum());
         }
         sentVersions.set(
-            KeyReferences.getIndex(change.version()),
-            !withheld
-                && KeyReferences.isReferable(change.key(), change.version(), change.version()));
+            references.getIndex(change.version()),
+            !withheld && references.isReferable(change.key(), change.version(), change.version()));
       }
     }
     SourceMessage message =
@@ -251,8 +261,8 @@ public final class StreamSender {
     Version base = change.baseVersion();
     boolean referable =
         base != null
-            && KeyReferences.isReferable(change.key(), base, change.version())
-            && sentVersions.get(KeyReferences.getIndex(base));
+            && references.isReferable(change.key(), base, change.version())
+            && sentVersions.get(references.getIndex(base));
     Key key = referable ? null : change.key();
     OptionalInt checksum = hasGap ? OptionalInt.of(change.checksum()) : OptionalInt.empty();
     byte[] inflatedDelta = inflatedDeltasAllowed ? change.inflatedDelta() : null;

@@ -19,7 +19,8 @@ class MessageFuzzTest {
               return new ByteReader(encoded).readEnum(Message.Type.values());
             },
             new byte[64],
-            new SourceMessage.Sketch(1, LeafRange.ALL, new byte[40]).encodeMessage());
+            new SourceMessage.Sketch(1, new SketchRange(LeafRange.ALL), new byte[40], 3, 4096)
+                .encodeMessage());
 
     assertThat(types).containsExactlyInAnyOrder(Message.Type.values());
   }

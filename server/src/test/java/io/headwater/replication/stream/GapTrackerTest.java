@@ -15,7 +15,7 @@ final class GapTrackerTest {
   /** The sink may find the hash equal, and would then report a leaf as current that is not. */
   @Test
   void withholdsNoChangeOfALeafWhoseHashWasSentAfterTheLastSkip() {
-    var gaps = new GapTracker(new Coverage(), createVersion(10));
+    var gaps = new GapTracker(new Coverage(), createVersion(10), 1 << 20);
     assertThat(gaps.withholdChange(createChange(5, 11))).isTrue();
 
     assertThat(gaps.isAwaitingRepair(KEY, createVersion(11))).isTrue();

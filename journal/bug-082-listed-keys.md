@@ -1,0 +1,8 @@
+# Bug 82: the start of a fullsync exhausted the source's heap
+
+- **Found by** an independent model that tested replication.
+- **Symptom.** With two sinks and 1.4 million changed keys in 256 partitions, the source ended within 25 s.
+- **Cause.** Listed keys, sketch indexes and version requests were bounded only per session.
+- **Fix.** Each read of a page or sketch first reserves its result in a budget of the node, which is released after the last repair. Version requests and the bits of withheld changes stay within the partition's share. A session that has waited 1 s for the pool reads a small page within its share, so stalled sessions cannot stop it.
+- **Test.** `ReplicationMemoryTest.sourceBoundsTheListedKeysOfAllPartitions`
+- **Cost.** Fewer partitions list keys at once, and a small heap has fewer requests in flight.

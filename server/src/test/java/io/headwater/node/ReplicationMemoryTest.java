@@ -1,0 +1,72 @@
+package io.headwater.node;
+
+import static io.headwater.node.SitePair.SMALL_RECORD;
+import static io.headwater.node.SitePair.createKeys;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.record.Key;
+import io.headwater.runtime.LargeAllocations;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What replication keeps on the heap is bounded per node, whatever the number of partitions. */
+class ReplicationMemoryTest {
+  /** A twentieth of the smallest heap. */
+  private static final long POOL_BYTES = LargeAllocations.MIN_HEAP_BYTES / 20;
+
+  private static final ReachableBytes SESSIONS =
+      new ReachableBytes("io.headwater.(record.Key$|replication.(?!state|forward))");
+
+  @Test
+  void sinkBoundsTheKeysOfRecentVersions() {
+    var sites = new SitePair(64, "");
+
+    sites.writeKeys(createKeys("{slot}", 10_000, 128), SMALL_RECORD);
+    sites.assertConvergence();
+
+    assertThat(measureSessions(sites, "b-1")).isBetween(POOL_BYTES / 256, POOL_BYTES / 64);
+  }
+
+  @Test
+  void sourceBoundsTheListedKeysOfAllPartitions() {
+    var sites = new SitePair(64, "queue_max_bytes = \"1MiB\"");
+    sites.runCut(() -> sites.writeKeys(createKeys("", 8_000, 8_000), SMALL_RECORD));
+
+    long peakBytes = 0;
+    for (int sample = 0; sample < 60; sample++) {
+      sites.deployment.simulator.runFor(Duration.ofMillis(100));
+      peakBytes = Math.max(peakBytes, measureSessions(sites, "a-1"));
+    }
+
+    assertThat(peakBytes).isBetween(POOL_BYTES / 4, POOL_BYTES * 3 / 2);
+    sites.assertConvergence();
+  }
+
+  @Test
+  void retainedSnapshotReleasesALargeRecordAndKeepsItsBases() {
+    var sites = new SitePair(1, "");
+    sites.writeKeys(List.of("key"), SMALL_RECORD);
+
+    sites.runCut(() -> sites.writeKeys(List.of("key"), SitePair.createRecord(4 << 20)));
+
+    var replica = sites.deployment.getCore("a-1").findPartition(0).getReplica();
+    try (var lease = replica.getRetainedSnapshot().acquireLease()) {
+      var snapshots =
+          new ReachableBytes(
+              "io.headwater.storage.(.*Snapshot$|Buffered|KeyChangeLog|ByteArena|RowChanges|PersistentMap)");
+      assertThat(snapshots.countArrayBytes(lease.getView())).isLessThan(1 << 20);
+      assertThat(lease.getView().getRecord(new Key("key".getBytes(UTF_8)))).isEqualTo(SMALL_RECORD);
+    }
+    sites.assertConvergence();
+  }
+
+  private static long measureSessions(SitePair sites, String node) {
+    return SESSIONS.countArrayBytes(
+        IntStream.range(0, sites.deployment.configs.partitionCount())
+            .mapToObj(sites.deployment.getCore(node)::findPartition)
+            .toList());
+  }
+}
