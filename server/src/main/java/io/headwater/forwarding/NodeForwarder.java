@@ -4,7 +4,6 @@ import io.headwater.binary.MalformedDataException;
 import io.headwater.command.Arguments;
 import io.headwater.command.Task;
 import io.headwater.keyspace.Failure;
-import io.headwater.keyspace.KeyValueService;
 import io.headwater.link.Packet;
 import io.headwater.link.SiteLink;
 import io.headwater.record.Epochs;
@@ -63,8 +62,7 @@ public final class NodeForwarder implements CrossSiteService {
   public void forwardBatch(int partition, ForwardedBatch batch) {
     // The limit applies without deltas, because their bases may change. This copies no value.
     ForwardMessage.Request request = RequestEncoder.encodeRequest(batch, null);
-    if (request.keys().size() > KeyValueService.MAX_OPERATION_KEYS
-        || request.createPacket(partition, 0, 0).estimateBytes() > MAX_FORWARDED_BYTES) {
+    if (request.createPacket(partition, 0, 0).estimateBytes() > MAX_FORWARDED_BYTES) {
       batch.onFailure(Failure.TOO_LARGE);
     } else if (RequestEncoder.hasDeltaCandidate(request)) {
       context

@@ -24,6 +24,7 @@ final class Subscriptions {
 
   private final Session session;
   private final Map<SubscriptionKind, Set<Key>> namesByKind = new EnumMap<>(SubscriptionKind.class);
+  private final ShardOwnership shardOwnership;
   private volatile int subscriptionCount;
 
   /** The encoded messages. Their {@code backlogBytes} are charged to the connection. */
@@ -34,6 +35,7 @@ final class Subscriptions {
 
   Subscriptions(Session session) {
     this.session = session;
+    shardOwnership = new ShardOwnership(session, getNames(SubscriptionKind.SHARD_CHANNEL));
   }
 
   boolean isSubscribed() {
@@ -46,6 +48,9 @@ final class Subscriptions {
 
   /** Subscribes to {@code names}, and writes a confirmation for each. */
   synchronized void addNames(SubscriptionKind kind, List<Key> names, ReplyWriter reply) {
+    if (kind == SubscriptionKind.SHARD_CHANNEL) {
+      names.forEach(shardOwnership::admitChannel);
+    }
     Set<Key> subscribed = getNames(kind);
     long addedBytes =
         names.stream()
@@ -87,7 +92,10 @@ final class Subscriptions {
 
   /** Queues {@code publication} if the subscription to {@code name} still exists. */
   synchronized void addMessage(SubscriptionKind kind, Key name, Publication publication) {
-    if (overflowed || !getNames(kind).contains(name)) {
+    if (overflowed
+        || !getNames(kind).contains(name)
+        || (publication.sharded()
+            && shardOwnership.hasMoved(session.server.topology.get(), name))) {
       return;
     }
     Connection connection = session.connection;

@@ -9,6 +9,7 @@ import io.headwater.forwarding.ConfirmationQuery;
 import io.headwater.forwarding.CrossSiteService;
 import io.headwater.forwarding.SourceInfo;
 import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.KeyValueService;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.replication.state.ReplicationStatus;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,18 @@ class ForwardedWritesTest {
     sites.writeKey("a-1", "k");
     assertThat(forwardCommands("b", "APPEND k " + value)).isEqualTo(":" + (1 + value.length()));
     assertThat(readStoredValue("b", "k")).isEqualTo("k" + value);
+  }
+
+  @Test
+  void keyLimitCountsOnlyWrittenKeys() {
+    startSites(2, 1);
+    String keys =
+        IntStream.rangeClosed(0, KeyValueService.MAX_OPERATION_KEYS)
+            .mapToObj(index -> " {t}" + index)
+            .collect(Collectors.joining());
+    forwardCommands("b", "SADD {t}0 member");
+    assertThat(forwardCommands("b", "SUNIONSTORE {t}all" + keys)).isEqualTo(":1");
+    assertThat(forwardCommands("b", "DEL" + keys)).startsWith("-ERR write exceeds the limit");
   }
 
   @Test

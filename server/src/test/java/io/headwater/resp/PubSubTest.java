@@ -1,9 +1,11 @@
 package io.headwater.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.headwater.keyspace.Failure;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.Collections;
 import org.junit.jupiter.api.AfterEach;
@@ -90,6 +92,24 @@ class PubSubTest {
     server.connectClient().callCommand("SUBSCRIBE news");
 
     assertThat(publisher.callCommand("EXEC")).hasToString("*[*[$news, :2], :2]");
+  }
+
+  @Test
+  void leaderChangeEndsOnlyTheShardSubscriptionsOfIoredis() throws IOException {
+    String setName = "CLIENT SETNAME ioredis-cluster(ssubscriber)";
+    WireClient ioredis = server.connectClient();
+    ioredis.callCommands(setName, "SSUBSCRIBE a");
+    subscriber.callCommand("SSUBSCRIBE a");
+    publisher.callCommand("SPUBLISH a 1");
+    assertThat(ioredis.readReply()).hasToString("*[$smessage, $a, $1]");
+
+    server.setLeaders(false, _ -> 1);
+    publisher.callCommand("SPUBLISH a 2");
+
+    assertThatThrownBy(ioredis::readReply).isInstanceOf(EOFException.class);
+    assertThat(subscriber.readReplies(2)).endsWith("*[$smessage, $a, $2]");
+    assertThat(server.connectClient().callCommands(setName, "SSUBSCRIBE a"))
+        .endsWith("-MOVED 15495 127.0.0.1:1");
   }
 
   @Test

@@ -1,0 +1,8 @@
+# Bug 62: redis-py's pipelines repeated writes with the manual's setting
+
+- **Found by** an independent model that tested clients.
+- **Symptom.** With `retry=Retry(NoBackoff(), 0)`, the first node kill left elements twice in lists.
+- **Cause.** The manual was measured with single commands. `PipelineStrategy` of redis-py 7.4 sends a command again after a connection error or a timeout, whatever `retry` says.
+- **Fix.** The manual says that no setting covers a plain pipeline, and recommends `pipeline(transaction=True)`. With that and the same `retry`, six kills under 24 writers repeated none of 218,584 elements. Timeouts were not measured.
+- **Test.** No unit test: the node cannot tell a repeated command from a new one.
+- **Cost.** A transaction needs keys of one slot.
