@@ -42,6 +42,7 @@ public final class Leader implements KeyStates {
   private final long term;
   private final Deque<Proposal> proposals = new ArrayDeque<>();
   private final UnappliedChanges unappliedChanges = new UnappliedChanges();
+  private final UnappliedRows unappliedRows = new UnappliedRows();
   private final LoadedStates loadedStates;
   private final InflatedDeltas inflatedDeltas = new InflatedDeltas();
   private volatile PartitionState state;
@@ -183,6 +184,7 @@ public final class Leader implements KeyStates {
         value == null
             ? new LogEntry.RowChange(table, key, LogEntry.RowChange.Kind.DELETE, new byte[0])
             : new LogEntry.RowChange(table, key, LogEntry.RowChange.Kind.PUT, value));
+    unappliedRows.addChange(rows.getLast());
     entryBytes += key.length + (value == null ? 0 : value.length);
   }
 
@@ -200,11 +202,27 @@ public final class Leader implements KeyStates {
     restoredCopyId = copyId;
   }
 
-  /** Returns whether a proposed entry that is not applied yet changes the row {@code key}. */
-  public boolean hasUnappliedRow(Table table, byte[] key) {
-    return proposals.stream()
-        .flatMap(proposal -> proposal.entry().rows().stream())
-        .anyMatch(row -> row.table() == table && Arrays.equals(row.key(), key));
+  /**
+   * Returns the evaluated value of a row, or null. A range delete counts only once it is applied.
+   */
+  public byte @Nullable [] findRow(Table table, byte[] key) {
+    LogEntry.RowChange change = unappliedRows.findChange(table, key);
+    if (change != null) {
+      return change.kind() == LogEntry.RowChange.Kind.PUT ? change.argument() : null;
+    }
+    List<byte[]> values = new ArrayList<>(1);
+    replica
+        .getStore()
+        .scanTable(
+            table,
+            key,
+            (rowKey, value) -> {
+              if (Arrays.equals(rowKey, key)) {
+                values.add(value);
+              }
+              return false;
+            });
+    return values.isEmpty() ? null : values.getFirst();
   }
 
   /** Returns the size of the keys, records and rows that the uncommitted entry writes. */
@@ -362,6 +380,7 @@ public final class Leader implements KeyStates {
   /** Forgets the mutations of {@code proposal}, which the store now holds. */
   void releaseProposal(Proposal proposal) {
     memory.releaseBytes(proposal.heapBytes());
+    proposal.entry().rows().forEach(unappliedRows::removeChange);
     unappliedChanges.removeMutations(proposal.mutations(), proposal.pendingEntry());
     loadedStates.clear();
   }

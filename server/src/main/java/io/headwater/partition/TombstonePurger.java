@@ -8,6 +8,7 @@ import io.headwater.storage.PartitionStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 
 /** Removes a partition's oldest tombstones, through the log. */
@@ -17,13 +18,16 @@ public final class TombstonePurger {
 
   private final Leader leader;
   private final LongSupplier maxBytes;
+  private final BiConsumer<Key, KeyMetadata> beforePurge;
   private final LeaderPermit permit;
   private boolean committing;
   private long nextPurgeNanos;
 
-  public TombstonePurger(Leader leader, LongSupplier maxBytes) {
+  public TombstonePurger(
+      Leader leader, LongSupplier maxBytes, BiConsumer<Key, KeyMetadata> beforePurge) {
     this.leader = leader;
     this.maxBytes = maxBytes;
+    this.beforePurge = beforePurge;
     this.nextPurgeNanos = getNanoTime();
     this.permit = leader.getReplica().getContext().permits().purgeBacklog;
   }
@@ -60,6 +64,7 @@ public final class TombstonePurger {
     for (Key key : keys) {
       KeyMetadata current = leader.getKeyMetadata(key);
       if (current != null && current.isTombstone() && !current.version().isAfter(through)) {
+        beforePurge.accept(key, current);
         leader.changeKey(key, null, null);
         leader.setState(leader.getState().withPurgedThrough(current.version()));
       }

@@ -15,6 +15,7 @@ import io.headwater.replication.state.SiteDirective;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.Watermark;
 import io.headwater.replication.stream.StreamReceiver;
+import io.headwater.replication.takeover.PurgedKeys;
 import io.headwater.runtime.Clock;
 import java.time.Duration;
 import java.util.List;
@@ -42,8 +43,7 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
 
   SinkRole(LeaderContext context) {
     this.context = context;
-    this.purger =
-        new TombstonePurger(context.leader(), () -> context.getConfig().tombstoneMaxBytes());
+    this.purger = PurgedKeys.createPurger(context);
     this.completeThrough =
         Watermark.convertWallTime(context.state().sink.completeThroughMillis, context.getClock());
     this.lastAnnounceNanos = context.getNanoTime() - ANNOUNCE_INTERVAL.toNanos();

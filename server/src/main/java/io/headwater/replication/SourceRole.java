@@ -16,6 +16,7 @@ import io.headwater.replication.state.SiteDirective;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.Watermark;
 import io.headwater.replication.stream.CatchUpPolicy;
+import io.headwater.replication.takeover.PurgedKeys;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -51,8 +52,7 @@ final class SourceRole implements SiteRole {
 
   SourceRole(LeaderContext context, boolean newlyPromoted) {
     this.context = context;
-    this.purger =
-        new TombstonePurger(context.leader(), () -> context.getConfig().tombstoneMaxBytes());
+    this.purger = PurgedKeys.createPurger(context);
     this.changeIndex = new ChangeIndex(context, this::findNeededIndexStart);
     this.startNanos = context.getNanoTime();
     this.lastMarkNanos = startNanos;

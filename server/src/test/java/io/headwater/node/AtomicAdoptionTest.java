@@ -38,13 +38,14 @@ class AtomicAdoptionTest {
     sites.healLinksExcept("a");
 
     assertThat(sites.readKeys("c", "{t}1", "{t}2", "{t}3")).containsExactly("0", "100", "100");
-    assertThat(sites.listGroups("b", CONFLICT)).containsExactly("{t}1 {t}2");
+    assertThat(sites.listGroups("b", CONFLICT))
+        .containsExactly("{superseded}1", "{superseded}2", "{t}1 {t}2");
     assertThat(sites.listWrites("b", CONFLICT))
         .filteredOn(UnresolvedWrite::superseded)
         .extracting(write -> new String(write.key(), UTF_8))
-        .containsExactly("{t}1");
-    sites.waitForStatus("b", status -> status.unresolvedWrites().conflictCount() == 2);
-    assertThat(sites.discardWrites("b", WriteSelection.DEFAULT).conflictCount()).isEqualTo(2);
+        .containsExactlyInAnyOrder("{t}1", "{superseded}1", "{superseded}2");
+    sites.waitForStatus("b", status -> status.unresolvedWrites().conflictCount() == 4);
+    assertThat(sites.discardWrites("b", WriteSelection.DEFAULT).conflictCount()).isEqualTo(4);
     assertThat(sites.listGroups("b", CONFLICT)).isEmpty();
   }
 

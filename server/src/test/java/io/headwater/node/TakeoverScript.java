@@ -4,13 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.SiteStatus;
+import io.headwater.cluster.operations.DataOperations;
 import io.headwater.cluster.operations.LostWriteOperations;
 import io.headwater.keyspace.Keyspace;
+import io.headwater.partition.Replica;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
+import io.headwater.replication.backup.BackupDescriptor;
+import io.headwater.replication.backup.BackupSnapshot;
+import io.headwater.replication.backup.RestoreStep;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
+import io.headwater.storage.Exporter;
+import io.headwater.storage.Importer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +32,8 @@ import java.util.function.Predicate;
 /** Three simulated sites a, b and c with one node and one partition, whose values are strings. */
 final class TakeoverScript {
   static final String ABSENT = "(absent)";
+
+  record Backup(BackupDescriptor descriptor, List<byte[]> chunks) {}
 
   final CoreDeployment deployment;
 
@@ -64,7 +73,7 @@ final class TakeoverScript {
           values.clear();
           for (String key : keys) {
             byte[] record = keyspace.getRecord(new Key(key.getBytes(UTF_8)));
-            values.add(record == null ? ABSENT : new String(record, 1, record.length - 1, UTF_8));
+            values.add(decodeValue(record));
           }
         };
     return deployment.awaitResult(
@@ -102,6 +111,48 @@ final class TakeoverScript {
 
   void waitUntilStreaming(String source) {
     deployment.waitUntilStreaming(getNode(source));
+  }
+
+  /** Returns a backup of {@code site}. */
+  Backup createBackup(String site) {
+    BackupSnapshot snapshot = deployment.awaitResult(BackupSnapshot.openSnapshot(getReplica(site)));
+    List<byte[]> chunks = new ArrayList<>();
+    try (Exporter exporter = snapshot.exporter()) {
+      exporter.resumeFrom(new byte[0]);
+      for (byte[] chunk = exporter.readChunk(); chunk != null; chunk = exporter.readChunk()) {
+        chunks.add(chunk);
+      }
+    }
+    return new Backup(snapshot.descriptor(), chunks);
+  }
+
+  /** Replaces the disk of {@code site}, and restores {@code backup} there as the source. */
+  void restoreSource(String site, Backup backup, int aboveEpoch) {
+    deployment.cutSite(site);
+    deployment.wipeNode(getNode(site));
+    runForSeconds(5);
+    DataOperations operations = deployment.getOperations(getNode(site)).getDataOperations();
+    long backupEpoch = backup.descriptor.position().epoch();
+    DataOperations.RestorePlan plan =
+        deployment.awaitResult(
+            operations.beginRestore(
+                new DataOperations.BeginRequest(1, 1, true, backupEpoch, aboveEpoch)));
+    Importer importer = getReplica(site).getStore().openRestoreImporter(1);
+    backup.chunks.forEach(importer::writeChunk);
+    importer.finishImport();
+    deployment.awaitResult(
+        operations.installRestore(
+            new DataOperations.InstallRequest(0, new RestoreStep.Install(1, 1))));
+    deployment.network.healAll();
+    runForSeconds(10);
+    deployment.awaitResult(
+        operations.finishRestore(
+            new DataOperations.FinishRequest(
+                0, new RestoreStep.Finish(1, backup.descriptor, true, plan.ownEpoch()))));
+  }
+
+  Replica getReplica(String site) {
+    return deployment.getCore(getNode(site)).findPartition(0).getReplica();
   }
 
   void restartSite(String site) {
@@ -150,6 +201,10 @@ final class TakeoverScript {
           .add(new String(write.key(), UTF_8));
     }
     return groups.values().stream().map(keys -> String.join(" ", keys)).sorted().toList();
+  }
+
+  static String decodeValue(byte[] record) {
+    return record == null ? ABSENT : new String(record, 1, record.length - 1, UTF_8);
   }
 
   private static String getNode(String site) {

@@ -41,7 +41,7 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
             state.sourceSite,
             state.history,
             partition.position(),
-            Version.max(state.getForeignHorizon(null), partition.purgedThrough()),
+            Version.max(state.getForeignHorizon(), partition.purgedThrough()),
             export.tree().hash(),
             export.tree().keyCount(),
             partition.role() == Role.SOURCE ? startMillis : state.sink.completeThroughMillis),

@@ -164,16 +164,17 @@ public final class LostWriteExporter {
             lost.record(),
             marked,
             groupId,
-            isConcurrentChange(progress, replacement.origin()),
+            isConcurrentChange(progress, replacement),
             replacement.isTombstone() ? null : replacement.version()));
   }
 
-  /** Returns whether this site made its lost writes without the change from {@code origin}. */
-  private static boolean isConcurrentChange(ExportProgress progress, Version origin) {
+  /** Returns whether this site made its lost writes without {@code change}. */
+  private static boolean isConcurrentChange(ExportProgress progress, KeyMetadata change) {
+    Version origin = change.origin();
     return origin.epoch() > progress.ownEpochs.getLast()
         || (!origin.equals(Version.ZERO)
             && !progress.ownEpochs.contains(origin.epoch())
-            && !progress.ownHistory.containsVersion(origin));
+            && !progress.ownHistory.containsChange(change));
   }
 
   /**

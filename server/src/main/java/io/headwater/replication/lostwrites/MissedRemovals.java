@@ -34,11 +34,8 @@ public final class MissedRemovals {
   }
 
   /** Reads the evaluated state. */
-  static boolean mayContainKey(LeaderContext context, Key key) {
-    byte[] rowKey = encodeKey(key);
-    return context.leader().hasUnappliedRow(Table.MISSED_REMOVALS, rowKey)
-        || RowRange.matchPrefix(rowKey).findFirstValue(context.getStore(), Table.MISSED_REMOVALS)
-            != null;
+  public static boolean mayContainKey(LeaderContext context, Key key) {
+    return context.leader().findRow(Table.MISSED_REMOVALS, encodeKey(key)) != null;
   }
 
   /** Deletes all rows, unless a lost write may have to be checked against them. */

@@ -108,9 +108,8 @@ public final class UnresolvedWriteTable {
             .writeBytes(content.version.encodeSortable())
             .writeBytes(content.key.getBytes())
             .toByteArray();
-    // Successive sources can return a lost write to this site and overwrite it again.
-    var exactRow = new RowRange(rowKey, Arrays.copyOf(rowKey, rowKey.length + 1));
-    if (exactRow.findFirstValue(context.getStore(), Table.UNRESOLVED_WRITES) == null) {
+    // Successive sources can overwrite one lost write again, and two sinks can offer one change.
+    if (context.leader().findRow(Table.UNRESOLVED_WRITES, rowKey) == null) {
       incident.writeCount++;
     }
     ByteWriter value =

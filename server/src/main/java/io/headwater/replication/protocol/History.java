@@ -3,6 +3,7 @@ package io.headwater.replication.protocol;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.Epochs;
+import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +65,11 @@ public record History(long createdMillis, List<Branch> branches) {
       }
     }
     return false;
+  }
+
+  /** Returns whether {@code change} was made in this history, or adopted into it. */
+  public boolean containsChange(KeyMetadata change) {
+    return containsVersion(change.version()) || containsVersion(change.origin());
   }
 
   /**

@@ -16,8 +16,13 @@ import org.jspecify.annotations.Nullable;
 public record LeaderContext(Leader leader, ReplicationState state, ReplicationContext site) {
   /** Commits the leader's entry together with {@link #state}. */
   public void commitState(Runnable onApplied) {
-    leader.setReplicationState(state.encodeState());
+    addStateToEntry();
     leader.commitEntry(onApplied);
+  }
+
+  /** Makes the current {@link #state} part of the leader's entry, which the caller commits. */
+  public void addStateToEntry() {
+    leader.setReplicationState(state.encodeState());
   }
 
   public Replica getReplica() {
@@ -82,6 +87,6 @@ public record LeaderContext(Leader leader, ReplicationState state, ReplicationCo
 
   /** Returns the position through which this site may lack the tombstone of a deleted key. */
   public Version getTombstoneHorizon() {
-    return Version.max(state.getForeignHorizon(null), leader.getState().purgedThrough());
+    return Version.max(state.getForeignHorizon(), leader.getState().purgedThrough());
   }
 }

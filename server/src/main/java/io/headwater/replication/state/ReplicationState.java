@@ -9,7 +9,6 @@ import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.History;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The durable replication state of one partition. Its leader changes the fields and then commits
@@ -123,6 +122,9 @@ public final class ReplicationState {
           .readList(input -> Map.entry(input.readString(), Version.readFrom(input)))
           .forEach(offer -> state.takeover.offerHorizons.put(offer.getKey(), offer.getValue()));
     }
+    if (formatVersion > 2) {
+      state.takeover.readAdoptionFields(reader);
+    }
     return state;
   }
 
@@ -160,6 +162,7 @@ public final class ReplicationState {
     writer.writeList(
         takeover.offerHorizons.entrySet(),
         (offer, output) -> offer.getValue().writeTo(output.writeString(offer.getKey())));
+    takeover.writeAdoptionFields(writer);
     return writer.toByteArray();
   }
 
@@ -172,25 +175,26 @@ public final class ReplicationState {
   }
 
   /**
-   * Returns the maximum of {@link #inheritedHorizon} and the {@link TakeoverState#offerHorizons},
-   * except that of {@code excludedSink}.
+   * Returns the maximum of {@link #inheritedHorizon} and the {@link TakeoverState#offerHorizons}.
    */
-  public Version getForeignHorizon(@Nullable String excludedSink) {
-    Version horizon = inheritedHorizon;
-    for (Map.Entry<String, Version> offer : takeover.offerHorizons.entrySet()) {
-      horizon =
-          offer.getKey().equals(excludedSink) ? horizon : Version.max(horizon, offer.getValue());
-    }
-    return horizon;
+  public Version getForeignHorizon() {
+    return takeover.offerHorizons.values().stream().reduce(inheritedHorizon, Version::max);
   }
 
-  /** Records that the whole offer of {@code sinkName}, which has {@code horizon}, is adopted. */
-  public void completeOffer(String sinkName, Version horizon) {
-    Version earlierHorizon = takeover.offerHorizons.remove(sinkName);
-    inheritedHorizon =
-        Version.max(
-            inheritedHorizon,
-            earlierHorizon == null ? horizon : Version.max(earlierHorizon, horizon));
+  /** Records the part of the offer of {@code sinkName} that the source has compared. */
+  public void recordOffer(String sinkName, ReceivedOffer offer) {
+    takeover.offerHorizons.merge(sinkName, offer.basis().tombstoneHorizon(), Version::max);
+    takeover.receivedOffers.put(sinkName, offer);
+  }
+
+  /** Returns whether some sink may yet offer changes of another epoch to this source. */
+  public boolean isAwaitingOffer() {
+    for (SinkRecord record : source.sinks.values()) {
+      if (record.awaitingAdoption) {
+        return history.branches().size() > 1;
+      }
+    }
+    return false;
   }
 
   /** Returns whether nothing shows that the partition lacks data that clients have seen. */

@@ -1,5 +1,7 @@
 package io.headwater.replication.state;
 
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.History;
@@ -44,10 +46,16 @@ public final class TakeoverState {
   public @Nullable AdoptionProgress exclusiveAdoption;
 
   /**
-   * At the source, by sink, the tombstone horizon of an offer of which only a part is adopted. It
-   * applies to everything but the rest of that offer.
+   * At the source, by sink, the tombstone horizon of its offers in this epoch. Adoption compares
+   * each on its own, because their maximum would apply to keys that no sink has deleted.
    */
   public final Map<String, Version> offerHorizons = new TreeMap<>();
+
+  /** At the source, by sink, its last offer in this epoch. */
+  public final Map<String, ReceivedOffer> receivedOffers = new TreeMap<>();
+
+  /** If not null, {@code PurgedKeys} has every tombstone that was purged after this version. */
+  public @Nullable Version purgedKeysStart;
 
   /** At the source, the sites that may have had an epoch that it has not heard of. */
   public final Set<String> unreachedSites = new TreeSet<>();
@@ -56,6 +64,20 @@ public final class TakeoverState {
    * Whether this source's epoch began by a switchover, and no site has shown a lost write since.
    */
   public boolean handedOver;
+
+  void readAdoptionFields(ByteReader reader) {
+    reader
+        .readList(input -> Map.entry(input.readString(), ReceivedOffer.readFrom(input)))
+        .forEach(offer -> receivedOffers.put(offer.getKey(), offer.getValue()));
+    purgedKeysStart = reader.readNullable(Version::readFrom);
+  }
+
+  void writeAdoptionFields(ByteWriter writer) {
+    writer.writeList(
+        receivedOffers.entrySet(),
+        (offer, output) -> offer.getValue().writeTo(output.writeString(offer.getKey())));
+    writer.writeNullable(purgedKeysStart, Version::writeTo);
+  }
 
   public boolean isOwnEpoch(long candidate) {
     return ownEpochs.contains(candidate);

@@ -2,6 +2,7 @@ package io.headwater.replication.takeover;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
@@ -25,16 +26,28 @@ public final class AdoptedKeys {
       Version origin,
       boolean transactional) {
     ReplicationState state = context.state();
-    // The transaction of the change may have deleted a key for which neither site has a tombstone.
-    state.takeover.offerHorizons.merge(
-        rule.sinkName(), rule.basis().tombstoneHorizon(), Version::max);
+    new AdoptionConflicts(context, rule).addIfOverwritten(change, origin);
     context.leader().writeRecord(change.key(), change.record(), origin, transactional);
-    ByteWriter rowKey = new ByteWriter().writeLong(state.epoch).writeBytes(change.key().getBytes());
+
     ByteWriter value = new ByteWriter();
     origin.writeTo(value);
-    context.leader().changeRow(Table.ADOPTED_KEYS, rowKey.toByteArray(), value.toByteArray());
+    context
+        .leader()
+        .changeRow(Table.ADOPTED_KEYS, encodeKey(state.epoch, change.key()), value.toByteArray());
     state.takeover.adoptedKeyCount++;
     state.takeover.lastForeignPosition = context.leader().getState().position();
+  }
+
+  /** Returns whether this source has adopted {@code change}, or a later one of the same epoch. */
+  static boolean containsChange(LeaderContext context, OfferedChange change) {
+    for (long epoch : context.state().takeover.ownEpochs) {
+      byte[] value = context.leader().findRow(Table.ADOPTED_KEYS, encodeKey(epoch, change.key()));
+      Version origin = value == null ? Version.ZERO : Version.readFrom(new ByteReader(value));
+      if (origin.epoch() == change.origin().epoch() && !change.origin().isAfter(origin)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public static List<AdoptedKey> listAdoptedKeys(LeaderContext context, int limit) {
@@ -55,5 +68,9 @@ public final class AdoptedKeys {
                               Version.readFrom(new ByteReader(value)))));
     }
     return keys;
+  }
+
+  private static byte[] encodeKey(long epoch, Key key) {
+    return new ByteWriter().writeLong(epoch).writeBytes(key.getBytes()).toByteArray();
   }
 }

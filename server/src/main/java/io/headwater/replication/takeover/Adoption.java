@@ -13,6 +13,7 @@ import io.headwater.replication.session.SessionOwner;
 import io.headwater.replication.state.AdoptionProgress;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.OfferBasis;
+import io.headwater.replication.state.ReceivedOffer;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.takeover.AdoptionRule.Decision;
 import io.headwater.replication.takeover.AdoptionRule.Outcome;
@@ -32,6 +33,11 @@ public final class Adoption {
    * Bounds the deletes of one entry, since a part of an offer can span any number of local keys.
    */
   private static final int MAX_UNLISTED_BYTES = 512 << 10;
+
+  /**
+   * A small change can list a large record as a conflict. Above this size, changes are deferred.
+   */
+  private static final long MAX_ENTRY_BYTES = 4 << 20;
 
   private final LeaderContext context;
   private final SessionOwner sink;
@@ -86,11 +92,26 @@ public final class Adoption {
               offer.lostWrites().get(index));
       receiveChange(rule, change, statement.transactional());
     }
-    firstHash =
-        offer.keyHashes() == null
-            ? offer.nextHash()
-            : receiveUnlistedKeys(rule, new LongOpenHashSet(offer.keyHashes()), offer.nextHash());
     OfferPublisher current = publisher;
+    List<Long> keyHashes = offer.keyHashes();
+    if (keyHashes == null) {
+      publishPart(current, offer.nextHash());
+      return;
+    }
+    // The scan reads applied keys, so it waits for those that another sink's adoption has written.
+    context.state().recordOffer(sink.getName(), new ReceivedOffer(rule.basis(), offer.nextHash()));
+    commitEntry(
+        () ->
+            publishPart(
+                current,
+                receiveUnlistedKeys(rule, new LongOpenHashSet(keyHashes), offer.nextHash())));
+  }
+
+  private void publishPart(OfferPublisher current, long nextHash) {
+    firstHash = nextHash;
+    context
+        .state()
+        .recordOffer(sink.getName(), new ReceivedOffer(current.getProgress().basis, nextHash));
     commitEntry(
         () -> current.publishSlots(countCompleteSlotGroups(), () -> continueAdoption(current)));
   }
@@ -108,10 +129,13 @@ public final class Adoption {
     }
     if (marked
         ? decision.outcome() != Outcome.KNOWN
-        : decision.isAdopted() && decision.concurrent()) {
+        : decision.isAdopted()
+            && (decision.concurrent() || context.leader().getEntryBytes() > MAX_ENTRY_BYTES)) {
       table.addChange(change);
     } else if (decision.isAdopted() && !change.lost()) {
       AdoptedKeys.writeChange(context, rule, change, decision.origin(), false);
+    } else {
+      new AdoptionConflicts(context, rule).addIfDropped(change, decision);
     }
   }
 
@@ -154,15 +178,12 @@ public final class Adoption {
   private void continueAdoption(OfferPublisher current) {
     Key refusedKey = undecidableKey != null ? undecidableKey : current.getUndecidableKey();
     ReplicationState state = context.state();
-    if (refusedKey == null && firstHash != 0) {
+    if (firstHash != 0) {
       window.sendMessage(new SourceMessage.Pull(firstHash));
-    } else if (refusedKey == null && current.hasSkippedLargeSlot()) {
+    } else if (current.hasSkippedLargeSlot()) {
       // That ends this session. The next one finds nothing to adopt.
       state.takeover.exclusiveAdoption = current.getProgress();
     } else {
-      if (refusedKey == null) {
-        state.completeOffer(sink.getName(), hello.tombstoneHorizon());
-      }
       commitEntry(refusedKey == null ? onFinished : () -> refuseSink(refusedKey));
     }
   }
@@ -171,7 +192,7 @@ public final class Adoption {
     sink.refuseSession(
         "tombstones were purged beyond replication.tombstone_max_bytes or by a reset, so it may have shown a newer state of key "
             + key
-            + "; discard its data with `sink reset`");
+            + "; its changes that the source has not adopted are saved as conflicts in `lost-writes list`; write or delete that key at the source, or run `sink reset`");
   }
 
   private void commitEntry(Runnable continuation) {

@@ -6,6 +6,9 @@ import io.headwater.record.KeyState;
 import io.headwater.record.Version;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.OfferBasis;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +26,7 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
     /** The source takes the tombstone of a key that it lacks already, which no reader notices. */
     ADOPTED_TOMBSTONE,
     ADOPTED,
-    /** Purged tombstones make it impossible to tell which site has the newer state. */
+    /** Another site has purged the tombstones that would tell which state is newer. */
     UNDECIDABLE
   }
 
@@ -67,45 +70,66 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
           ? decideAbsence(context, change.key(), local, basis.getCompletePosition(change.key()))
           : keepLocalChange(local, origin);
     }
-    if (!delete
-        && !localLive
-        && (mayHavePurgedLaterDelete(context, change)
-            || (change.lost() && hasPurgedUnknownDelete(context)))) {
-      return Decision.UNDECIDABLE;
+    Decision deleted = delete || localLive ? null : compareWithPurgedDeletes(context, change);
+    if (deleted != null) {
+      return deleted;
     }
     return new Decision(
         delete && !localLive ? Outcome.ADOPTED_TOMBSTONE : Outcome.ADOPTED,
         origin,
         local == null
-            ? hasPurgedUnknownDelete(context)
+            ? hasPurgedUnknownDelete(context, change.key())
             : replacesTransaction(context, change.key(), local, origin));
+  }
+
+  /**
+   * Returns whether the sink made or received the change from {@code origin} without {@code local},
+   * which is therefore lost if that change replaces it.
+   */
+  boolean isConcurrentChange(KeyMetadata local, Version origin) {
+    return !local.origin().equals(Version.ZERO)
+        && (local.origin().epoch() != origin.epoch() || local.origin().equals(origin))
+        && !basis.history().containsChange(local);
   }
 
   /** Returns whether both sites may have deleted a key that neither remembers. */
   boolean mayHideConflict(LeaderContext context) {
-    return basis.deletesUnknown() && hasPurgedUnknownDelete(context);
+    return basis.deletesUnknown()
+        && (isOutsideSinkHistory(
+                context,
+                Version.max(
+                    context.state().inheritedHorizon, context.leader().getState().purgedThrough()))
+            || context.state().takeover.receivedOffers.entrySet().stream()
+                .anyMatch(
+                    offer ->
+                        !offer.getKey().equals(sinkName)
+                            && hasUnknownHorizon(offer.getValue().basis())));
   }
 
   /** The sink knows that {@code key} was absent at {@code version}, but not when it was deleted. */
   private Decision decideAbsence(
       LeaderContext context, Key key, @Nullable KeyMetadata local, Version version) {
     if (local == null) {
-      return hasPurgedUnknownDelete(context) ? Decision.SUPERSEDED : Decision.KNOWN;
+      return hasPurgedUnknownDelete(context, key) ? Decision.SUPERSEDED : Decision.KNOWN;
     }
     if (!local.isTombstone()
         && (basis.history().isSupersededByAbsence(local.origin(), version)
-            || basis.includesChange(key, local.origin()))) {
+            || includesLocalChange(key, local))) {
       return new Decision(Outcome.ADOPTED, local.origin(), false);
     }
     if (!local.isTombstone() && basis.tombstoneHorizon().isAfter(local.origin())) {
-      return Decision.UNDECIDABLE;
+      // No client has read a record of the backup at this site, but the sink has shown its absence.
+      boolean onlyInBackup =
+          context.state().restorePending
+              && !context.state().takeover.isOwnEpoch(local.version().epoch());
+      return onlyInBackup
+          ? new Decision(Outcome.ADOPTED, local.origin(), false)
+          : Decision.UNDECIDABLE;
     }
     boolean sameEpoch =
         getFirstVersion(local).epoch() == version.epoch()
             && basis.tombstoneHorizon().epoch() <= version.epoch();
-    return (sameEpoch || basis.includesChange(key, getFirstVersion(local)))
-        ? Decision.KNOWN
-        : Decision.SUPERSEDED;
+    return (sameEpoch || includesLocalChange(key, local)) ? Decision.KNOWN : Decision.SUPERSEDED;
   }
 
   private static Decision keepLocalChange(KeyMetadata local, Version offeredVersion) {
@@ -125,29 +149,89 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
             basis.history().findCommonPrefix(context.state().history),
             basis.getCompletePosition(key));
     return getFirstVersion(local).epoch() != origin.epoch()
-        && !basis.includesChange(key, getFirstVersion(local))
-        && (local.lastTransaction().isAfter(commonPosition) || hasPurgedUnknownDelete(context));
+        && !includesLocalChange(key, local)
+        && (local.lastTransaction().isAfter(commonPosition)
+            || hasPurgedUnknownDelete(context, key));
   }
 
-  /** Returns the source's tombstone horizon without what it has inherited from this offer. */
-  private Version getSourceHorizon(LeaderContext context) {
-    return Version.max(
-        context.state().getForeignHorizon(sinkName), context.leader().getState().purgedThrough());
+  /** An adopted change is part of a history by its version, although its origin is not. */
+  private boolean includesLocalChange(Key key, KeyMetadata local) {
+    return basis.includesChange(key, local.version()) || basis.includesChange(key, local.origin());
   }
 
-  private boolean mayHavePurgedLaterDelete(LeaderContext context, OfferedChange change) {
-    Version horizon = getSourceHorizon(context);
-    // A source that adopted the record after the horizon has compared it with those deletes.
-    boolean adoptedLater =
-        change.version().isAfter(horizon)
-            && basis.includesChange(change.key(), horizon)
-            && !hasPurgedUnknownDelete(context);
-    return horizon.isAfter(change.origin()) && !adoptedLater;
+  /**
+   * Returns the decision for a record that a delete without a tombstone may have followed, or null
+   * if none can have.
+   */
+  private @Nullable Decision compareWithPurgedDeletes(LeaderContext context, OfferedChange change) {
+    Key key = change.key();
+    PurgedKeys.Purge purge = PurgedKeys.findLastPurge(context, key);
+    if (purge.ownDelete() && purge.version().isAfter(change.origin())) {
+      return Decision.SUPERSEDED;
+    }
+    Version horizon = Version.max(context.state().inheritedHorizon, purge.version());
+    // A sink that is complete through a horizon has applied every delete below it.
+    if ((horizon.isAfter(change.origin())
+            && (!basis.includesChange(key, horizon) || isOutsideSinkHistory(context, horizon)))
+        || (change.lost() && hasPurgedUnknownDelete(context, key))) {
+      return Decision.UNDECIDABLE;
+    }
+    List<OfferBasis> others =
+        findOtherOffers(
+            context,
+            key,
+            other ->
+                other.tombstoneHorizon().isAfter(change.origin())
+                    && (!basis.includesChange(key, other.tombstoneHorizon())
+                        || hasUnknownHorizon(other)));
+    for (OfferBasis other : others) {
+      // A sink without lost writes that had the record, and has not offered it, has deleted it.
+      if (other.deletesUnknown()
+          && other.ownEpochs().isEmpty()
+          && other.includesChange(key, change.version())) {
+        return Decision.KNOWN;
+      }
+    }
+    return others.isEmpty() ? null : Decision.UNDECIDABLE;
   }
 
-  /** Returns whether the source may lack the tombstone of a delete outside the sink's history. */
-  private boolean hasPurgedUnknownDelete(LeaderContext context) {
-    Version horizon = getSourceHorizon(context);
+  /** Returns the other sinks' offers that match {@code filter} and are adopted for {@code key}. */
+  private List<OfferBasis> findOtherOffers(
+      LeaderContext context, Key key, Predicate<OfferBasis> filter) {
+    List<OfferBasis> offers = new ArrayList<>();
+    context
+        .state()
+        .takeover
+        .receivedOffers
+        .forEach(
+            (name, offer) -> {
+              if (!name.equals(sinkName)
+                  && offer.coversKey(key)
+                  && filter.test(offer.basis())
+                  && !new OfferTable(context, name).containsKey(key)) {
+                offers.add(offer.basis());
+              }
+            });
+    return offers;
+  }
+
+  /** Returns whether the source may lack a tombstone of {@code key} outside the sink's history. */
+  private boolean hasPurgedUnknownDelete(LeaderContext context, Key key) {
+    Version horizon =
+        Version.max(
+            context.state().inheritedHorizon, PurgedKeys.findLastPurge(context, key).version());
+    return isOutsideSinkHistory(context, horizon)
+        || !findOtherOffers(context, key, this::hasUnknownHorizon).isEmpty();
+  }
+
+  private boolean hasUnknownHorizon(OfferBasis other) {
+    return other.tombstoneHorizon().isAfter(basis.history().findCommonPrefix(other.history()));
+  }
+
+  /**
+   * Returns whether the source's {@code horizon} may cover a delete that the sink's history lacks.
+   */
+  private boolean isOutsideSinkHistory(LeaderContext context, Version horizon) {
     Version commonPrefix = basis.history().findCommonPrefix(context.state().history);
     // The horizon is a maximum, so one in a later epoch also covers the end of an abandoned epoch.
     return horizon.isAfter(commonPrefix)

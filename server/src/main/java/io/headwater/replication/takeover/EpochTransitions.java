@@ -30,8 +30,9 @@ public final class EpochTransitions {
     StagingArea.discardChanges(context);
     ChangeIndex.restartIndex(context, IndexExtent.EMPTY.end());
     ReplicationState state = context.state();
-    state.inheritedHorizon = state.getForeignHorizon(null);
+    state.inheritedHorizon = state.getForeignHorizon();
     state.takeover.offerHorizons.clear();
+    state.takeover.receivedOffers.clear();
     state.sink.completeThroughMillis =
         LossWindows.subtractClockStep(state.sink.completeThroughMillis, clockStepMillis);
     state.agreementMillis = LossWindows.subtractClockStep(state.agreementMillis, clockStepMillis);

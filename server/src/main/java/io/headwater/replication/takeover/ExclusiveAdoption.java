@@ -37,9 +37,7 @@ public final class ExclusiveAdoption {
     var publisher = new OfferPublisher(context, progress, true, this::commitEntry);
     setRole(Role.REJOINING);
     commitEntry(
-        () ->
-            publisher.publishSlots(
-                Key.SLOT_GROUP_COUNT, () -> finishAdoption(progress, onFinished)));
+        () -> publisher.publishSlots(Key.SLOT_GROUP_COUNT, () -> finishAdoption(onFinished)));
   }
 
   private void commitEntry(Runnable continuation) {
@@ -50,10 +48,9 @@ public final class ExclusiveAdoption {
         });
   }
 
-  private void finishAdoption(AdoptionProgress progress, Runnable onFinished) {
+  private void finishAdoption(Runnable onFinished) {
     ReplicationState state = context.state();
     state.takeover.exclusiveAdoption = null;
-    state.completeOffer(progress.sinkName, progress.basis.tombstoneHorizon());
     setRole(Role.SOURCE);
     context.commitState(
         () -> {

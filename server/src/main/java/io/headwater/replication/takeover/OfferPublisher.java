@@ -1,10 +1,8 @@
 package io.headwater.replication.takeover;
 
 import io.headwater.record.Key;
-import io.headwater.replication.lostwrites.UnresolvedWriteTable;
 import io.headwater.replication.state.AdoptionProgress;
 import io.headwater.replication.state.LeaderContext;
-import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.takeover.AdoptionRule.Decision;
 import io.headwater.replication.takeover.AdoptionRule.Outcome;
 import java.util.function.BiConsumer;
@@ -41,11 +39,13 @@ final class OfferPublisher {
   private final AdoptionProgress progress;
   private final AdoptionRule rule;
   private final OfferTable table;
+  private final AdoptionConflicts conflicts;
   private final boolean exclusive;
   private final Consumer<Runnable> committer;
   private @Nullable Key cursor;
   private @Nullable Assessment assessment;
   private @Nullable Key undecidableKey;
+  private int undecidableSlot = AdoptionProgress.NO_SLOT;
   private boolean largeSlotSkipped;
 
   /**
@@ -61,6 +61,7 @@ final class OfferPublisher {
     this.progress = progress;
     this.rule = new AdoptionRule(progress.sinkName, progress.basis);
     this.table = new OfferTable(context, progress.sinkName);
+    this.conflicts = new AdoptionConflicts(context, rule);
     this.exclusive = exclusive;
     this.committer = committer;
   }
@@ -69,7 +70,10 @@ final class OfferPublisher {
     return progress;
   }
 
-  /** Returns a key whose slot was skipped because it is {@link Outcome#UNDECIDABLE}, or null. */
+  /**
+   * Returns a key whose slot was listed instead of adopted because it is {@link
+   * Outcome#UNDECIDABLE}, or null.
+   */
   @Nullable Key getUndecidableKey() {
     return undecidableKey;
   }
@@ -82,12 +86,15 @@ final class OfferPublisher {
   void publishSlots(int endSlotGroup, Runnable onPublished) {
     long byteCount = 0;
     while (byteCount < MAX_BYTES_PER_TASK) {
-      OfferTable.Page page = table.readPage(cursor, endSlotGroup);
+      OfferTable.Page page =
+          table.readPage(cursor, endSlotGroup, conflicts::estimateOverwrittenBytes);
       if (page == null) {
         break;
       }
       byteCount += page.byteCount();
-      if (page.slot() == progress.slot) {
+      if (page.slot() == undecidableSlot) {
+        listPage(page);
+      } else if (page.slot() == progress.slot) {
         writePage(page);
       } else {
         assessPage(page);
@@ -123,6 +130,8 @@ final class OfferPublisher {
     }
     if (slot.visible && slot.undecidableKey != null) {
       undecidableKey = slot.undecidableKey;
+      undecidableSlot = page.slot();
+      cursor = slot.startCursor;
       return;
     }
     if (slot.pageCount > 1 && slot.visible && !exclusive) {
@@ -149,6 +158,20 @@ final class OfferPublisher {
     return slot.visible && (slot.concurrent || rule.mayHideConflict(context));
   }
 
+  /** Lists a page of a slot that is not adopted, so that a reset of the sink destroys no change. */
+  private void listPage(OfferTable.Page page) {
+    cursor = page.changes().getLast().key();
+    decideChanges(
+        page,
+        (change, decision) -> {
+          if (decision.mayChangeRecord()) {
+            conflicts.addToGroup(change, 0, true);
+          } else {
+            conflicts.addIfDropped(change, decision);
+          }
+        });
+  }
+
   /** Writes a page of a slot that has several. */
   private void writePage(OfferTable.Page page) {
     boolean[] visible = {false};
@@ -172,28 +195,15 @@ final class OfferPublisher {
             AdoptedKeys.writeChange(context, rule, change, decision.origin(), true);
           }
           if (progress.conflictId != 0) {
-            addConflict(change, !decision.isAdopted() && decision.outcome() != Outcome.KNOWN);
+            conflicts.addToGroup(
+                change,
+                progress.conflictId,
+                !decision.isAdopted() && decision.outcome() != Outcome.KNOWN);
+          } else {
+            conflicts.addIfDropped(change, decision);
           }
           table.deleteChange(change.key());
         });
-  }
-
-  private void addConflict(OfferedChange change, boolean superseded) {
-    UnresolvedWriteTable.addRow(
-        context,
-        context
-            .state()
-            .incidents
-            .getOrCreateIncident(
-                UnresolvedWrite.Kind.CONFLICT, progress.basis.history().getLastEpoch()),
-        new UnresolvedWriteTable.Content(
-            change.key(),
-            change.getFirstVersion(),
-            change.record(),
-            true,
-            progress.conflictId,
-            superseded,
-            null));
   }
 
   private void decideChanges(OfferTable.Page page, BiConsumer<OfferedChange, Decision> consumer) {

@@ -11,6 +11,7 @@ import io.headwater.storage.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,10 @@ final class OfferTable {
     context.leader().changeRow(Table.OFFERED_CHANGES, encodeKey(change.key()), value.toByteArray());
   }
 
+  boolean containsKey(Key key) {
+    return context.leader().findRow(Table.OFFERED_CHANGES, encodeKey(key)) != null;
+  }
+
   void deleteChange(Key key) {
     context.leader().changeRow(Table.OFFERED_CHANGES, encodeKey(key), null);
   }
@@ -67,12 +72,14 @@ final class OfferTable {
    * Returns the next applied rows below {@code endSlotGroup}, or null if there are none.
    *
    * @param after the key of the last row to skip, or null
+   * @param extraBytes what a change adds to a log entry besides its own key and record
    */
-  @Nullable Page readPage(@Nullable Key after, int endSlotGroup) {
+  @Nullable Page readPage(
+      @Nullable Key after, int endSlotGroup, ToIntFunction<OfferedChange> extraBytes) {
     var range =
         new RowRange(
             prefix, new ByteWriter().writeBytes(prefix).writeByte(endSlotGroup).toByteArray());
-    var reader = new PageReader();
+    var reader = new PageReader(extraBytes);
     (after == null ? range : range.skipThrough(encodeKey(after)))
         .scanRows(context.getStore(), Table.OFFERED_CHANGES, reader::addRow);
     return reader.changes.isEmpty()
@@ -92,29 +99,39 @@ final class OfferTable {
 
   private final class PageReader {
     private final List<OfferedChange> changes = new ArrayList<>();
+    private final ToIntFunction<OfferedChange> extraBytes;
     private int slot;
     private long byteCount;
     private boolean full;
 
+    PageReader(ToIntFunction<OfferedChange> extraBytes) {
+      this.extraBytes = extraBytes;
+    }
+
     boolean addRow(byte[] rowKey, byte[] value) {
       var key = new Key(Arrays.copyOfRange(rowKey, prefix.length + 1 + Short.BYTES, rowKey.length));
       int rowSlot = Slots.computeSlot(key.getBytes());
-      long rowBytes = ROW_OVERHEAD_BYTES + (long) rowKey.length + value.length;
-      if (!changes.isEmpty() && (rowSlot != slot || byteCount + rowBytes > MAX_PAGE_BYTES)) {
-        full = rowSlot == slot;
+      if (!changes.isEmpty() && rowSlot != slot) {
         return false;
       }
-      slot = rowSlot;
-      byteCount += rowBytes;
       var reader = new ByteReader(value);
       reader.readFormatVersion("offered change", FORMAT_VERSION);
-      return changes.add(
+      var change =
           new OfferedChange(
               key,
               Version.readFrom(reader),
               Version.readFrom(reader),
               reader.readNullable(ByteReader::readSizedBytes),
-              reader.readBoolean()));
+              reader.readBoolean());
+      long rowBytes =
+          ROW_OVERHEAD_BYTES + (long) rowKey.length + value.length + extraBytes.applyAsInt(change);
+      full = !changes.isEmpty() && byteCount + rowBytes > MAX_PAGE_BYTES;
+      if (full) {
+        return false;
+      }
+      slot = rowSlot;
+      byteCount += rowBytes;
+      return changes.add(change);
     }
   }
 }

@@ -67,7 +67,9 @@ final class InjectedBugTest {
         InjectedBugTest.class,
         "purgeBeforeAdoption",
         new MethodReplacingLoader(
-            "partition.PartitionState", "withPurgedThrough", code -> code.aload(0).areturn()));
+            "replication.takeover.AdoptionRule",
+            "compareWithPurgedDeletes",
+            code -> code.aconst_null().areturn()));
   }
 
   @Test
@@ -187,12 +189,20 @@ final class InjectedBugTest {
                     .lreturn()));
   }
 
+  /** Only the source that purges a tombstone remembers its key, so another site takes over. */
   void deleteBeforeAdoption() {
-    deleteKeyThatOnlyOneSinkHas(ScriptedSites.startSites(1));
+    var sites = ScriptedSites.startSites(1);
+    deleteKeyThatOnlyOneSinkHas(sites);
+    sites.connectOnly(sites.siteA, sites.siteB);
+    sites.runForSeconds(15);
+    sites.promoteSite(sites.siteA, 0);
+    sites.checkConvergence();
   }
 
   void purgeBeforeAdoption() {
-    deleteKeyThatOnlyOneSinkHas(ScriptedSites.startSitesWithoutTombstones());
+    var sites = ScriptedSites.startSitesWithoutTombstones();
+    deleteKeyThatOnlyOneSinkHas(sites);
+    sites.checkConvergence();
   }
 
   void readAtIsolatedFollower() {
@@ -252,7 +262,6 @@ final class InjectedBugTest {
     sites.promoteSite(sites.siteB, 0);
     sites.deleteKey(sites.siteB, sites.getKey(0));
     sites.runForSeconds(3);
-    sites.checkConvergence();
   }
 
   private static void losePowerAfterWrite(long seed, boolean injectsBug) {

@@ -1,0 +1,43 @@
+package io.headwater.partition;
+
+import io.headwater.storage.Table;
+import java.nio.ByteBuffer;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The newest unapplied put or delete of each row that {@link Leader#findRow} can read. */
+final class UnappliedRows {
+  private static final Set<Table> INDEXED_TABLES =
+      EnumSet.of(
+          Table.MISSED_REMOVALS,
+          Table.OFFERED_CHANGES,
+          Table.ADOPTED_KEYS,
+          Table.UNRESOLVED_WRITES);
+
+  private record RowKey(Table table, ByteBuffer key) {}
+
+  private final Map<RowKey, LogEntry.RowChange> changes = new HashMap<>();
+
+  void addChange(LogEntry.RowChange change) {
+    if (INDEXED_TABLES.contains(change.table())) {
+      changes.put(new RowKey(change.table(), ByteBuffer.wrap(change.key())), change);
+    }
+  }
+
+  /** Forgets the applied {@code change}, unless a newer one has replaced it. */
+  void removeChange(LogEntry.RowChange change) {
+    if (INDEXED_TABLES.contains(change.table())) {
+      changes.remove(new RowKey(change.table(), ByteBuffer.wrap(change.key())), change);
+    }
+  }
+
+  LogEntry.@Nullable RowChange findChange(Table table, byte[] key) {
+    if (!INDEXED_TABLES.contains(table)) {
+      throw new IllegalArgumentException("table=" + table + " is not one of " + INDEXED_TABLES);
+    }
+    return changes.get(new RowKey(table, ByteBuffer.wrap(key)));
+  }
+}

@@ -1,0 +1,25 @@
+package io.headwater.replication.state;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.record.Key;
+
+/**
+ * How much of one sink's offer the source has compared with its own keys in its current epoch.
+ *
+ * @param nextHash the first key hash that it has not compared, or 0 if it has compared all
+ */
+public record ReceivedOffer(OfferBasis basis, long nextHash) {
+  static ReceivedOffer readFrom(ByteReader reader) {
+    return new ReceivedOffer(OfferBasis.readFrom(reader), reader.readLong());
+  }
+
+  void writeTo(ByteWriter writer) {
+    basis.writeTo(writer);
+    writer.writeLong(nextHash);
+  }
+
+  public boolean coversKey(Key key) {
+    return Long.compareUnsigned(key.getHash(), nextHash - 1) <= 0;
+  }
+}

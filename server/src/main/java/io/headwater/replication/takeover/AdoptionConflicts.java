@@ -1,0 +1,93 @@
+package io.headwater.replication.takeover;
+
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
+import io.headwater.record.Version;
+import io.headwater.replication.lostwrites.UnresolvedWriteTable;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.UnresolvedWrite;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists the changes that an adoption from one sink drops or splits. The caller commits the state.
+ */
+final class AdoptionConflicts {
+  private final LeaderContext context;
+  private final AdoptionRule rule;
+
+  AdoptionConflicts(LeaderContext context, AdoptionRule rule) {
+    this.context = context;
+    this.rule = rule;
+  }
+
+  /** Lists {@code change} in the group of its slot's transactions. */
+  void addToGroup(OfferedChange change, long groupId, boolean superseded) {
+    addRow(
+        new UnresolvedWriteTable.Content(
+            change.key(),
+            change.getFirstVersion(),
+            change.record(),
+            true,
+            groupId,
+            superseded,
+            null));
+  }
+
+  /** Lists {@code change} if the source drops it without having had it. */
+  void addIfDropped(OfferedChange change, AdoptionRule.Decision decision) {
+    // A former source lists its own lost writes, and an absence alone is no evidence of a delete.
+    boolean dropped =
+        !change.lost()
+            && (decision.outcome() == AdoptionRule.Outcome.UNDECIDABLE
+                || (decision.outcome() == AdoptionRule.Outcome.SUPERSEDED
+                    && !change.origin().equals(Version.ZERO)
+                    && !AdoptedKeys.containsChange(context, change)));
+    if (dropped && !isAbsentAtBothSites(change)) {
+      addSingleKey(change.key(), change.getFirstVersion(), change.record());
+    }
+  }
+
+  /** Lists the source's state of a key if the adopted {@code change} was made without it. */
+  void addIfOverwritten(OfferedChange change, Version origin) {
+    KeyState local = context.leader().getKeyState(change.key());
+    if (local != null
+        && !isAbsentAtBothSites(change)
+        && rule.isConcurrentChange(local.metadata(), origin)) {
+      addSingleKey(change.key(), local.metadata().origin(), local.record());
+    }
+  }
+
+  /**
+   * Returns an upper bound for the bytes that {@link #addIfOverwritten} lists for {@code change}.
+   */
+  int estimateOverwrittenBytes(OfferedChange change) {
+    KeyMetadata local = context.leader().getKeyMetadata(change.key());
+    return local != null && rule.isConcurrentChange(local, change.origin())
+        ? local.recordBytes()
+        : 0;
+  }
+
+  private boolean isAbsentAtBothSites(OfferedChange change) {
+    KeyMetadata local = context.leader().getKeyMetadata(change.key());
+    return change.record() == null && (local == null || local.isTombstone());
+  }
+
+  /** The row depends only on the change, so a repeated offer lists it once. */
+  private void addSingleKey(Key key, Version version, byte @Nullable [] record) {
+    addRow(
+        new UnresolvedWriteTable.Content(
+            key, version, record, false, version.sequence(), true, null));
+  }
+
+  private void addRow(UnresolvedWriteTable.Content content) {
+    UnresolvedWriteTable.addRow(
+        context,
+        context
+            .state()
+            .incidents
+            .getOrCreateIncident(
+                UnresolvedWrite.Kind.CONFLICT, rule.basis().history().getLastEpoch()),
+        content);
+  }
+}

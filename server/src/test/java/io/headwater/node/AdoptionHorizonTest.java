@@ -1,0 +1,216 @@
+package io.headwater.node;
+
+import static io.headwater.node.TakeoverScript.ABSENT;
+import static io.headwater.replication.state.UnresolvedWrite.Kind.CONFLICT;
+import static io.headwater.replication.state.UnresolvedWrite.Kind.LOST;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.node.TakeoverScript.Backup;
+import io.headwater.replication.state.UnresolvedWrite;
+import io.headwater.replication.state.WriteSelection;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Adoption despite purged tombstones. A change is dropped silently only if the winner had it. */
+class AdoptionHorizonTest {
+  private static final String NO_TOMBSTONES = "tombstone_max_bytes = \"1B\"";
+
+  private TakeoverScript sites;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredSourceAdoptsFromTwoSinks(boolean switchesSource) {
+    sites = new TakeoverScript("");
+    sites.writeKeys("a", "deleted=old");
+    Backup backup = sites.createBackup("a");
+    // Each offer needs several parts, so site c can overtake the adoption from site b.
+    String value = "x".repeat(50 << 10);
+    List<String> keys = IntStream.range(0, 60).mapToObj(index -> "created" + index).toList();
+    keys.forEach(key -> sites.writeKeys("a", key + "=" + value));
+    if (switchesSource) {
+      promoteSite("b", 0);
+      promoteSite("a", 0);
+    }
+    sites.writeKeys("a", "deleted");
+    sites.runForSeconds(10);
+
+    sites.deployment.crashNode("c-1");
+    sites.restoreSource("a", backup, 3);
+    sites.deployment.simulator.runUntil(
+        () -> sites.getReplica("a").getStore().getKeyCount() > 1, CoreDeployment.TIMEOUT);
+    sites.deployment.crashNode("b-1");
+    sites.deployment.startNode("c-1");
+    sites.waitForStatus("a", status -> status.keyCount() == keys.size());
+    sites.deployment.startNode("b-1");
+    sites.waitUntilStreaming("a");
+
+    assertThat(keys).allMatch(key -> sites.readKeys("a", key).equals(List.of(value)));
+    assertThat(sites.readKeys("a", "deleted")).containsExactly(ABSENT);
+    assertThat(sites.listWrites("a", CONFLICT)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "c"})
+  void laggingSinkRevivesNoKeyThatTheOtherSinkHasDeleted(String firstSink) {
+    sites = new TakeoverScript(NO_TOMBSTONES);
+    Backup backup = sites.createBackup("a");
+    sites.writeKeys("a", "kept=1");
+    sites.writeKeys("a", "deleted=1");
+    sites.runForSeconds(5);
+    sites.cutSites("b");
+    sites.writeKeys("a", "deleted");
+    sites.runForSeconds(5);
+    String lateSink = firstSink.equals("b") ? "c" : "b";
+    sites.deployment.crashNode(lateSink + "-1");
+
+    sites.restoreSource("a", backup, 0);
+    sites.runForSeconds(10);
+    sites.deployment.startNode(lateSink + "-1");
+    sites.waitUntilStreaming("a");
+
+    assertThat(sites.readKeys("a", "kept")).containsExactly("1");
+    assertThat(sites.readKeys("a", "deleted")).containsExactly(ABSENT);
+  }
+
+  @Test
+  void restoredSourceAdoptsThePurgedDeleteOfAnAdoptedKey() {
+    sites = new TakeoverScript("");
+    adoptKeyAtSiteB("adopted");
+    Backup backup = sites.createBackup("b");
+    sites.writeKeys("b", "adopted");
+    sites.runForSeconds(10);
+
+    sites.restoreSource("b", backup, 2);
+    sites.waitUntilStreaming("b");
+
+    assertThat(sites.readKeys("b", "adopted")).containsExactly(ABSENT);
+    assertThat(sites.listWrites("b", CONFLICT)).isEmpty();
+  }
+
+  @Test
+  void restoredSourceListsARecordThatOnlyItsBackupHas() {
+    sites = new TakeoverScript("");
+    sites.writeKeys("a", "deleted=1");
+    sites.runForSeconds(5);
+    sites.cutSites("a");
+    sites.writeKeys("a", "unreplicated=1");
+    Backup backup = sites.createBackup("a");
+    sites.promoteIsolatedSite("b");
+    sites.healLinks("b");
+    sites.writeKeys("b", "deleted");
+    sites.discardWrites("a", WriteSelection.DEFAULT);
+    sites.runForSeconds(10);
+
+    sites.restoreSource("b", backup, 2);
+    sites.waitUntilStreaming("b");
+
+    assertThat(sites.readKeys("b", "deleted")).containsExactly(ABSENT);
+    assertThat(sites.readKeys("b", "unreplicated")).containsExactly(ABSENT);
+    assertThat(listConflicts("b")).containsExactly("unreplicated=1");
+  }
+
+  @Test
+  void listsTheWinnersWriteThatAdoptionReplaces() {
+    sites = new TakeoverScript("");
+    sites.promoteIsolatedSite("b");
+    sites.healLinksExcept("a");
+    sites.writeKeys("b", "key=rival");
+    sites.writeKeys("a", "key=winner");
+    sites.runForSeconds(5);
+    sites.deployment.awaitResult(sites.deployment.getOperations("a-1").forcePromotion(false, 2));
+
+    sites.deployment.network.healAll();
+    sites.waitUntilStreaming("a");
+
+    assertThat(sites.readKeys("a", "key")).containsExactly("rival");
+    assertThat(listConflicts("a")).containsExactly("key=winner");
+  }
+
+  @Test
+  void appliesTheLostWriteOfAKeyThatWasOnceAdopted() {
+    sites = new TakeoverScript("");
+    adoptKeyAtSiteB("key");
+    sites.cutSites("b");
+    sites.writeKeys("b", "key=lost");
+    sites.promoteIsolatedSite("c");
+    sites.healLinks("c");
+
+    assertThat(sites.listWrites("b", LOST))
+        .extracting(UnresolvedWrite::superseded)
+        .containsExactly(false);
+    sites.deployment.awaitResult(
+        sites.getLostWrites("b").applyWrites(WriteSelection.DEFAULT, false));
+    assertThat(sites.readKeys("c", "key")).containsExactly("lost");
+  }
+
+  @Test
+  void adoptsAfterTheSourceHasPurgedItsOwnTombstones() {
+    sites = new TakeoverScript(NO_TOMBSTONES);
+    sites.cutSites("b");
+    sites.writeKeys("a", "kept=1");
+    sites.writeKeys("a", "deleted=1");
+    sites.promoteIsolatedSite("b");
+    sites.writeKeys("b", "deleted=2");
+    sites.writeKeys("b", "deleted");
+    sites.runForSeconds(5);
+
+    sites.healLinks("b");
+
+    assertThat(sites.readKeys("c", "kept")).containsExactly("1");
+    assertThat(sites.readKeys("c", "deleted")).containsExactly(ABSENT);
+    assertThat(listConflicts("b")).containsExactly("deleted=1");
+  }
+
+  @Test
+  void undecidableKeyIsListedAndBlocksNoOtherSlot() {
+    sites = new TakeoverScript(NO_TOMBSTONES);
+    List<String> keys = IntStream.range(0, 60).mapToObj(index -> "key" + index).toList();
+    keys.forEach(key -> sites.writeKeys("a", key + "=old"));
+    sites.writeKeys("a", "deleted=old");
+    sites.runForSeconds(5);
+    sites.cutSites("b");
+    String value = "x".repeat(50 << 10);
+    keys.forEach(key -> sites.writeKeys("a", key + "=" + value));
+    sites.writeKeys("a", "undecidable=1");
+    // A restored source cannot tell which keys were purged before its backup.
+    sites.promoteIsolatedSite("b");
+    sites.writeKeys("b", "deleted");
+    sites.runForSeconds(5);
+    sites.deployment.crashNode("a-1");
+    sites.restoreSource("b", sites.createBackup("b"), 2);
+    sites.waitForStatus(
+        "b", status -> status.sinks().getLast().progress().cause().contains("key undecidable;"));
+
+    assertThat(listConflicts("b")).containsExactly("undecidable=1");
+    sites.deployment.awaitResult(sites.deployment.getOperations("b-1").resetSink("c", true, true));
+    sites.deployment.wipeNode("a-1");
+    sites.waitUntilStreaming("b");
+    assertThat(keys).allMatch(key -> sites.readKeys("c", key).equals(List.of(value)));
+  }
+
+  /** Leaves site b as the source of all sites, with {@code key} adopted from site c. */
+  private void adoptKeyAtSiteB(String key) {
+    sites.cutSites("b");
+    sites.writeKeys("a", key + "=1");
+    sites.promoteIsolatedSite("b");
+    sites.healLinks("b");
+  }
+
+  private void promoteSite(String site, int aboveEpoch) {
+    sites.deployment.awaitResult(
+        sites.deployment.getOperations(site + "-1").promoteSite(false, aboveEpoch));
+    sites.waitUntilStreaming(site);
+  }
+
+  private List<String> listConflicts(String site) {
+    return sites.listWrites(site, CONFLICT).stream()
+        .map(
+            write ->
+                new String(write.key(), UTF_8) + "=" + TakeoverScript.decodeValue(write.record()))
+        .toList();
+  }
+}
