@@ -158,9 +158,8 @@ public final class ControlPlane {
         (_, _) -> CompletableFuture.completedFuture(lagReports.getReports()));
     collector = new StatusCollector(context, metadata, directory, calls, lagReports);
     arbiter = new EpochArbiter(context, metadata, metadataClient, collector);
-    drainMessages =
-        new DrainMessages(
-            node, new SwitchoverCoordinator(context, metadataClient, collector, calls));
+    var switchover = new SwitchoverCoordinator(context, metadataClient, collector, calls);
+    drainMessages = new DrainMessages(context, node, switchover);
     server.registerProcedure(
         DrainMessages.SEND_REQUEST,
         (_, request) -> CompletableFuture.completedFuture(drainMessages.sendRequest(request)));
@@ -174,6 +173,7 @@ public final class ControlPlane {
             directory,
             List.of(
                 moves::computeDocument,
+                switchover::computeDocument,
                 gossip::computeDocument,
                 controller::computeDocument,
                 collector::computeDocument));
@@ -198,7 +198,8 @@ public final class ControlPlane {
             new KeyLookup(context, metadata, dataOperations, remoteCalls),
             new MembershipOperations(context, metadata, metadataClient, directory),
             dataOperations,
-            copyOperations);
+            copyOperations,
+            switchover);
   }
 
   /** Starts the stored replicas, announces this node and answers other nodes. */
@@ -381,6 +382,7 @@ public final class ControlPlane {
         }
       }
       case Request request -> server.handleRequest(senderNodeId, request);
+      case ControlMessage.Lease lease -> calls.handleLease(senderNodeId, lease);
       case Response response -> calls.handleResponse(senderNodeId, response);
     }
   }

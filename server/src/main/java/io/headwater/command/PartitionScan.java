@@ -7,7 +7,10 @@ import io.headwater.record.Key;
 import io.headwater.record.Records;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +53,15 @@ public record PartitionScan(
   /** Runs the scan on this node, which must lead {@code partition}. It may be repeated. */
   public CompletableFuture<Page> runOnLeader(
       KeyValueService service, int partition, Function<Failure, Exception> exceptionFactory) {
+    return runOnLeader(service, partition, exceptionFactory, () -> true);
+  }
+
+  /** Fails without a change unless {@code mayDelete} holds when the deletion is evaluated. */
+  public CompletableFuture<Page> runOnLeader(
+      KeyValueService service,
+      int partition,
+      Function<Failure, Exception> exceptionFactory,
+      BooleanSupplier mayDelete) {
     var read = new FunctionOperation<>(List.of(), this::readPage, exceptionFactory);
     service.submitReads(partition, false, List.of(read));
     return read.result.thenCompose(
@@ -59,15 +71,21 @@ public record PartitionScan(
           }
           List<Key> keys = page.keys.stream().map(Key::new).toList();
           var deletion =
-              new FunctionOperation<>(
+              new FunctionOperation<Optional<Page>>(
                   keys,
                   keyspace -> {
+                    if (!mayDelete.getAsBoolean()) {
+                      return Optional.empty();
+                    }
                     keys.forEach(keyspace::deleteRecord);
-                    return new Page(List.of(), page.nextCursor);
+                    return Optional.of(new Page(List.of(), page.nextCursor));
                   },
                   exceptionFactory);
           service.submitWrites(partition, List.of(deletion));
-          return deletion.result;
+          return deletion.result.thenApply(
+              result ->
+                  result.orElseThrow(
+                      () -> new CompletionException(exceptionFactory.apply(Failure.UNAVAILABLE))));
         });
   }
 

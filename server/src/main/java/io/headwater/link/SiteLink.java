@@ -57,6 +57,9 @@ public interface SiteLink {
   /** Returns whether the link's capacity, and not a processor, has recently held packets back. */
   boolean isLinkLimited();
 
+  /** Returns whether data has recently waited in either direction, which delays all packets. */
+  boolean isBacklogged();
+
   /**
    * States that the positive {@code fraction} of {@code partition} awaits repair. Repeat it with
    * every poll.

@@ -64,7 +64,7 @@ public final class LeaderView {
   /** At a sink, returns the session whose stream is arriving, or null if there is none. */
   public @Nullable Session findLiveSession() {
     InboundSession session = role.get() instanceof SinkRole sink ? sink.getSession() : null;
-    return session != null && session.getLiveness().isLive()
+    return session != null && session.getLiveness().hasRecentPacket()
         ? new Session(context.state().sourceSite, session.getSessionId())
         : null;
   }

@@ -16,7 +16,10 @@ public final class MetadataClient {
   public record Proposal(@Nullable SiteMetadata candidate) {}
 
   public static final Procedure<Proposal, SiteMetadata> PROPOSE =
-      new Procedure<>("propose_metadata", Proposal.class, SiteMetadata.class);
+      new Procedure<>(
+          "propose_metadata", Proposal.class, SiteMetadata.class, Procedure.Effect.COMPARE_AND_SET);
+  public static final Procedure<Proposal, SiteMetadata> READ =
+      new Procedure<>("read_metadata", Proposal.class, SiteMetadata.class);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -55,7 +58,10 @@ public final class MetadataClient {
   private CompletableFuture<SiteMetadata> sendProposal(@Nullable SiteMetadata candidate) {
     return calls
         .callLeaders(
-            PROPOSE, new Proposal(candidate), List.of(SiteLayout.METADATA_GROUP_ID), TIMEOUT)
+            candidate == null ? READ : PROPOSE,
+            new Proposal(candidate),
+            List.of(SiteLayout.METADATA_GROUP_ID),
+            TIMEOUT)
         .thenApply(
             results -> {
               SiteMetadata document = results.requireAll().getFirst();

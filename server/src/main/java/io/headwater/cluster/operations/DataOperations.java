@@ -97,7 +97,8 @@ public final class DataOperations {
   private static final Procedure<RestoreStep.Install, Boolean> INSTALL_RESTORE =
       new Procedure<>("install_restore", RestoreStep.Install.class, Boolean.class);
   private static final Procedure<RestoreStep.Begin, Boolean> BEGIN_RESTORE =
-      new Procedure<>("begin_restore", RestoreStep.Begin.class, Boolean.class);
+      new Procedure<>(
+          "begin_restore", RestoreStep.Begin.class, Boolean.class, Procedure.Effect.MUTATION);
   private static final Procedure<RestoreStep.Load, Boolean> LOAD_RESTORE =
       new Procedure<>("load_restore", RestoreStep.Load.class, Boolean.class);
   private static final Procedure<RestoreStep.Finish, Boolean> FINISH_RESTORE =

@@ -1,13 +1,18 @@
 package io.headwater.cluster.operations;
 
 import io.headwater.binary.ByteReader;
+import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.DrainResult;
 import io.headwater.cluster.model.LocalNode;
 import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.rpc.Procedure;
+import io.headwater.cluster.rpc.RequestLeases;
 import io.headwater.cluster.rpc.SiteMessageType;
 import io.headwater.record.Epochs;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Carries a promotion's request for a switchover to the source, and the replies back. The leaders
  * of partition 0 exchange the messages. The sink repeats its request, and the source answers each
- * copy with the current state.
+ * copy with the current state and a token of {@link RequestLeases}. The source drains and hands
+ * over only while requests return its tokens, so it does neither for a command that has ended.
  */
 public final class DrainMessages {
   /** Asks {@code sourceSite} to hand over {@code epoch}. */
@@ -34,11 +40,18 @@ public final class DrainMessages {
     }
   }
 
-  /** Whether the link took a request, and the reply that has arrived since the previous one. */
-  public record Exchange(boolean sent, @Nullable Reply reply) {}
+  /**
+   * Whether the link took a request, and the reply that has arrived since the previous one.
+   *
+   * @param issuerId identifies the process that has sent {@code reply}
+   */
+  public record Exchange(boolean sent, @Nullable Reply reply, long issuerId) {}
 
   public static final Procedure<Request, Exchange> SEND_REQUEST =
       new Procedure<>("send_drain_request", Request.class, Exchange.class);
+
+  /** Covers a round trip at the highest lag at which a source drains. */
+  static final Duration LEASE_DURATION = Duration.ofSeconds(5);
 
   /** More concurrent promotions than this can lose replies and repeat a drain. */
   private static final int MAX_REQUEST_COUNT = 64;
@@ -46,17 +59,30 @@ public final class DrainMessages {
   /** One switchover, which all requests of {@code site} for {@code epoch} share while it runs. */
   private record Attempt(String site, long epoch, CompletableFuture<Reply> reply) {}
 
+  private record Lease(long issuerId, long token) {
+    static final Lease NONE = new Lease(0, RequestLeases.NO_TOKEN);
+  }
+
+  private final RequestLeases leases;
   private final LocalNode node;
   private final SwitchoverCoordinator switchover;
   private final SequencedMap<Long, Attempt> attemptsByRequestId = new LinkedHashMap<>();
   private final SequencedMap<Long, Reply> repliesByRequestId = new LinkedHashMap<>();
 
-  public DrainMessages(LocalNode node, SwitchoverCoordinator switchover) {
+  /** At a sink, the lease of each request's last reply. */
+  private final SequencedMap<Long, Lease> leasesByRequestId = new LinkedHashMap<>();
+
+  /** At the source, the last valid token that each sink has returned. */
+  private final Map<String, Long> tokensBySite = new HashMap<>();
+
+  public DrainMessages(ControlContext context, LocalNode node, SwitchoverCoordinator switchover) {
+    leases = new RequestLeases(context, LEASE_DURATION);
     this.node = node;
     this.switchover = switchover;
   }
 
   public Exchange sendRequest(Request request) {
+    Lease lease = leasesByRequestId.getOrDefault(request.requestId(), Lease.NONE);
     boolean sent =
         node.sendSiteMessage(
             request.sourceSite(),
@@ -65,19 +91,25 @@ public final class DrainMessages {
                     .beginMessage()
                     .writeLong(request.requestId())
                     .writeLong(request.epoch())
+                    .writeLong(lease.token())
                     .toByteArray());
-    return new Exchange(sent, repliesByRequestId.remove(request.requestId()));
+    return new Exchange(sent, repliesByRequestId.remove(request.requestId()), lease.issuerId());
   }
 
   public void handleRequest(String remoteSite, ByteReader reader) {
     long requestId = reader.readLong();
     long epoch = reader.readLong();
+    long token = reader.readLong();
+    boolean leased = leases.isValid(token);
+    if (leased) {
+      tokensBySite.put(remoteSite, token);
+    }
     Attempt attempt = attemptsByRequestId.get(requestId);
-    if (attempt == null) {
+    if (attempt == null && leased) {
       attempt = joinOrStartAttempt(remoteSite, epoch);
       putBounded(attemptsByRequestId, requestId, attempt);
     }
-    Reply reply = attempt.reply().getNow(Reply.IN_PROGRESS);
+    Reply reply = attempt == null ? Reply.IN_PROGRESS : attempt.reply().getNow(Reply.IN_PROGRESS);
     node.sendSiteMessage(remoteSite, () -> encodeReply(requestId, reply));
   }
 
@@ -88,6 +120,7 @@ public final class DrainMessages {
             reader.readNullable(input -> input.readEnum(DrainResult.values())),
             reader.readLong(),
             reader.readNullable(ByteReader::readString));
+    putBounded(leasesByRequestId, requestId, new Lease(reader.readLong(), reader.readLong()));
     putBounded(repliesByRequestId, requestId, reply);
   }
 
@@ -103,7 +136,12 @@ public final class DrainMessages {
                     site,
                     epoch,
                     switchover
-                        .handOverEpoch(epoch, site)
+                        .handOverEpoch(
+                            epoch,
+                            site,
+                            () ->
+                                leases.isValid(
+                                    tokensBySite.getOrDefault(site, RequestLeases.NO_TOKEN)))
                         .exceptionally(DrainMessages::describeFailure)));
   }
 
@@ -119,13 +157,15 @@ public final class DrainMessages {
         null, Epochs.NONE, String.valueOf(OperationException.unwrapFailure(failure).getMessage()));
   }
 
-  private static byte[] encodeReply(long requestId, Reply reply) {
+  private byte[] encodeReply(long requestId, Reply reply) {
     return SiteMessageType.DRAIN_REPLY
         .beginMessage()
         .writeLong(requestId)
         .writeNullable(reply.result(), (result, output) -> output.writeEnum(result))
         .writeLong(reply.newEpoch())
         .writeNullable(reply.failure(), (failure, output) -> output.writeString(failure))
+        .writeLong(leases.getIssuerId())
+        .writeLong(leases.issueToken())
         .toByteArray();
   }
 }

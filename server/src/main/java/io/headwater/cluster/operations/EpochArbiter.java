@@ -56,7 +56,7 @@ public final class EpochArbiter {
     CompletableFuture<Collection<TakeoverStatus>> partitions =
         claim.isFollowed() || claim.forced()
             ? CompletableFuture.completedFuture(List.of())
-            : collector.sampleTakeoverStatuses();
+            : sampleStreams(claim);
     var _ =
         partitions
             .thenCompose(
@@ -73,6 +73,20 @@ public final class EpochArbiter {
                         OperationException.unwrapFailure(failure).getMessage());
                   }
                 });
+  }
+
+  /** A partition that does not answer may have a stream, so it gets the time of an election. */
+  private CompletableFuture<Collection<TakeoverStatus>> sampleStreams(EpochClaim claim) {
+    return collector
+        .sampleTakeoverStatuses()
+        .thenCompose(
+            statuses ->
+                statuses.size() == context.config().cluster().partitionCount()
+                        || hasStreamWithThirdSite(statuses, claim.sourceSite())
+                    ? CompletableFuture.completedFuture(statuses)
+                    : collector
+                        .getTakeoverStatuses()
+                        .thenApply(results -> results.values().values()));
   }
 
   private SiteMetadata resolveClaim(

@@ -15,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
 public final class ForwardedScans implements PartitionScan.Forwarder {
   private static final Procedure<PartitionScan, PartitionScan.Page> SCAN_PARTITION =
       new Procedure<>("scan_partition", PartitionScan.class, PartitionScan.Page.class);
+  private static final Procedure<PartitionScan, PartitionScan.Page> DELETE_PAGE =
+      new Procedure<>(
+          "delete_page", PartitionScan.class, PartitionScan.Page.class, Procedure.Effect.MUTATION);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private final ControlContext context;
@@ -30,12 +33,23 @@ public final class ForwardedScans implements PartitionScan.Forwarder {
         SCAN_PARTITION,
         (partition, scan) ->
             scan.runOnLeader(service, partition, _ -> new NotLeaderException(partition)));
+    server.registerLeasedProcedure(
+        DELETE_PAGE,
+        (partition, scan, isLeaseValid) ->
+            scan.runOnLeader(
+                service, partition, _ -> new NotLeaderException(partition), isLeaseValid));
   }
 
   @Override
   public CompletableFuture<PartitionScan.Page> forwardScan(int partition, PartitionScan scan) {
     return context
-        .runOperation(() -> calls.callLeaders(SCAN_PARTITION, scan, List.of(partition), TIMEOUT))
+        .runOperation(
+            () ->
+                calls.callLeaders(
+                    scan.deletesKeys() ? DELETE_PAGE : SCAN_PARTITION,
+                    scan,
+                    List.of(partition),
+                    TIMEOUT))
         .thenApply(results -> results.requireAll().getFirst());
   }
 }

@@ -36,10 +36,17 @@ public final class LostWriteOperations {
   private static final Procedure<ListRequest, WritePage> LIST =
       new Procedure<>("list_unresolved_writes", ListRequest.class, WritePage.class);
   private static final Procedure<ApplyRequest, ApplyResult> APPLY =
-      new Procedure<>("apply_lost_write_groups", ApplyRequest.class, ApplyResult.class);
+      new Procedure<>(
+          "apply_lost_write_groups",
+          ApplyRequest.class,
+          ApplyResult.class,
+          Procedure.Effect.MUTATION);
   private static final Procedure<WriteSelection, UnresolvedWrite.Counts> DISCARD =
       new Procedure<>(
-          "discard_unresolved_writes", WriteSelection.class, UnresolvedWrite.Counts.class);
+          "discard_unresolved_writes",
+          WriteSelection.class,
+          UnresolvedWrite.Counts.class,
+          Procedure.Effect.MUTATION);
   private static final Pattern CURSOR = Pattern.compile("([0-9]{1,5})-([0-9a-f]*)");
 
   private final ControlContext context;

@@ -39,7 +39,7 @@ public final class Procedures {
   static final Procedure<String, ScrubTotals> SCRUB_REPLICAS =
       new Procedure<>("scrub_replicas", String.class, ScrubTotals.class);
   static final Procedure<String, Integer> OVERRIDE_RECOVERY =
-      new Procedure<>("override_recovery", String.class, Integer.class);
+      new Procedure<>("override_recovery", String.class, Integer.class, Procedure.Effect.MUTATION);
 
   private final ControlContext context;
   private final MetadataGroup metadata;
@@ -57,6 +57,7 @@ public final class Procedures {
   public void registerHandlers(CallServer server) {
     server.registerProcedure(
         MetadataClient.PROPOSE, (_, proposal) -> metadata.proposeDocument(proposal.candidate()));
+    server.registerProcedure(MetadataClient.READ, (_, _) -> metadata.proposeDocument(null));
     server.registerProcedure(
         StatusCollector.GET_STATUS, (partition, _) -> getControl(partition).getStatus());
     server.registerProcedure(

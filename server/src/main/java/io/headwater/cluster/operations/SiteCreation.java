@@ -29,9 +29,9 @@ public final class SiteCreation {
   public record Report(String site, int createdPartitionCount) {}
 
   static final Procedure<String, Boolean> PREPARE_CREATION =
-      new Procedure<>("prepare_creation", String.class, Boolean.class);
+      new Procedure<>("prepare_creation", String.class, Boolean.class, Procedure.Effect.MUTATION);
   static final Procedure<Long, Boolean> CREATE_PARTITION =
-      new Procedure<>("create_partition", Long.class, Boolean.class);
+      new Procedure<>("create_partition", Long.class, Boolean.class, Procedure.Effect.MUTATION);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 

@@ -90,6 +90,7 @@ public final class SiteOperations {
   private final CopyOperations copyOperations;
   private final RemoteKeyCounts keyCounts;
   private final KeyLookup keyLookup;
+  private final SwitchoverCoordinator switchover;
 
   public SiteOperations(
       ControlContext context,
@@ -101,7 +102,9 @@ public final class SiteOperations {
       KeyLookup keyLookup,
       MembershipOperations membership,
       DataOperations dataOperations,
-      CopyOperations copyOperations) {
+      CopyOperations copyOperations,
+      SwitchoverCoordinator switchover) {
+    this.switchover = switchover;
     this.copyOperations = copyOperations;
     this.dataOperations = dataOperations;
     this.membership = membership;
@@ -285,9 +288,8 @@ public final class SiteOperations {
                 .readDocument()
                 .thenCompose(
                     document ->
-                        new SwitchoverCoordinator(context, metadata, collector, calls)
-                            .switchSource(
-                                document, selectSinks(document, target).getFirst(), drainTimeout)));
+                        switchover.switchSource(
+                            document, selectSinks(document, target).getFirst(), drainTimeout)));
   }
 
   /**

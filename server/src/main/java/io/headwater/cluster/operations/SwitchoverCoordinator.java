@@ -21,8 +21,11 @@ import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.ReplicationStatus.State;
 import io.headwater.replication.state.TakeoverStatus;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +55,7 @@ public final class SwitchoverCoordinator {
   private final MetadataClient metadata;
   private final StatusCollector collector;
   private final CallClient calls;
+  private final Set<Long> runningDrainIds = new HashSet<>();
 
   public SwitchoverCoordinator(
       ControlContext context,
@@ -64,6 +68,16 @@ public final class SwitchoverCoordinator {
     this.calls = calls;
   }
 
+  /** Ends a drain of this node whose command no longer runs, as after a restart. */
+  public SiteMetadata computeDocument(SiteMetadata current) {
+    Drain drain = current.drain();
+    return drain != null
+            && drain.coordinatorNodeId() == context.getLocalNodeId()
+            && !runningDrainIds.contains(drain.drainId())
+        ? current.endDrain(drain.drainId())
+        : current;
+  }
+
   /**
    * {@code document} is current, names this site as the source, and has the site {@code target}.
    */
@@ -74,7 +88,7 @@ public final class SwitchoverCoordinator {
         .thenCompose(
             statuses -> {
               requireStreaming(statuses, target, Long.MAX_VALUE);
-              return drainAndCommit(document.epoch(), target, drainTimeout);
+              return drainAndCommit(document.epoch(), target, drainTimeout, () -> true);
             })
         .thenCompose(
             newEpoch -> awaitNewSource(newEpoch, target, drainTimeout).thenApply(_ -> newEpoch))
@@ -86,8 +100,11 @@ public final class SwitchoverCoordinator {
                     context.getElapsedMillis(startNanos) / 1000.0));
   }
 
-  /** Serves the promotion of {@code target}, which follows this site in {@code epoch}. */
-  CompletableFuture<Reply> handOverEpoch(long epoch, String target) {
+  /**
+   * Serves the promotion of {@code target}, which follows this site in {@code epoch}. The drain
+   * starts and commits only while {@code isRequested} holds.
+   */
+  CompletableFuture<Reply> handOverEpoch(long epoch, String target, BooleanSupplier isRequested) {
     return metadata
         .readDocument()
         .thenCompose(
@@ -99,7 +116,7 @@ public final class SwitchoverCoordinator {
                 // another.
                 return document.epoch() > epoch
                     ? CompletableFuture.completedFuture(Reply.IN_PROGRESS)
-                    : drainForPromotion(epoch, target)
+                    : drainForPromotion(epoch, target, isRequested)
                         .exceptionallyCompose(failure -> awaitOtherDrain(target, failure));
               }
               EpochClaim claim = document.getClaim();
@@ -137,7 +154,8 @@ public final class SwitchoverCoordinator {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private CompletableFuture<Reply> drainForPromotion(long epoch, String target) {
+  private CompletableFuture<Reply> drainForPromotion(
+      long epoch, String target, BooleanSupplier isRequested) {
     long maxLagMillis = PROMOTION_DRAIN_TIMEOUT.toMillis();
     return awaitStreaming(target, maxLagMillis)
         .thenCompose(
@@ -147,7 +165,7 @@ public final class SwitchoverCoordinator {
                     Reply.createUndrained(DrainResult.SOURCE_LOST_DATA));
               }
               requireStreaming(statuses, target, maxLagMillis);
-              return drainAndCommit(epoch, target, PROMOTION_DRAIN_TIMEOUT)
+              return drainAndCommit(epoch, target, PROMOTION_DRAIN_TIMEOUT, isRequested)
                   .thenApply(newEpoch -> new Reply(DrainResult.DRAINED, newEpoch, null));
             });
   }
@@ -193,15 +211,17 @@ public final class SwitchoverCoordinator {
   }
 
   /** Returns the committed epoch of {@code target}. */
-  private CompletableFuture<Long> drainAndCommit(long epoch, String target, Duration timeout) {
+  private CompletableFuture<Long> drainAndCommit(
+      long epoch, String target, Duration timeout, BooleanSupplier isRequested) {
     var drain =
         new Drain(
             context.random().nextLong(), target, context.getLocalNodeId(), timeout.toMillis());
     long newEpoch = Epochs.createSuccessor(epoch, context.random());
     EpochClaim handover = EpochClaim.createHandover(newEpoch, target, epoch);
     long deadlineNanos = context.computeDeadline(timeout);
+    runningDrainIds.add(drain.drainId());
     return metadata
-        .updateDocument(current -> startDrain(current, epoch, drain))
+        .updateDocument(current -> startDrain(current, epoch, drain, isRequested))
         .thenCompose(draining -> recordDrain(draining, drain))
         .thenCompose(
             _ ->
@@ -210,7 +230,10 @@ public final class SwitchoverCoordinator {
                     deadlineNanos,
                     "had no confirmation of all their writes from %s after %d ms; the switchover was cancelled"
                         .formatted(drain.target(), drain.timeoutMillis())))
-        .thenCompose(_ -> metadata.updateDocument(current -> commitEpoch(current, handover, drain)))
+        .thenCompose(
+            _ ->
+                metadata.updateDocument(
+                    current -> commitEpoch(current, handover, drain, isRequested)))
         .exceptionallyCompose(
             failure ->
                 metadata
@@ -220,18 +243,31 @@ public final class SwitchoverCoordinator {
                             current.epoch() == newEpoch
                                 ? CompletableFuture.completedFuture(current)
                                 : CompletableFuture.failedFuture(failure)))
+        .whenComplete((_, _) -> runningDrainIds.remove(drain.drainId()))
         .thenApply(_ -> newEpoch);
   }
 
-  private static SiteMetadata startDrain(SiteMetadata current, long epoch, Drain drain) {
+  private static void requireRequested(Drain drain, BooleanSupplier isRequested) {
+    if (!isRequested.getAsBoolean()) {
+      throw new OperationException(
+          UNAVAILABLE,
+          "the requests of %s have stopped arriving; the switchover was cancelled"
+              .formatted(drain.target()));
+    }
+  }
+
+  private static SiteMetadata startDrain(
+      SiteMetadata current, long epoch, Drain drain, BooleanSupplier isRequested) {
     requireEpoch(epoch, current.epoch(), current.sourceSite());
     if (current.drain() != null && !current.hasDrain(drain.drainId())) {
       throw new OperationException(REFUSED, "another switchover or a promotion is in progress");
     }
+    requireRequested(drain, isRequested);
     return current.withDrain(drain);
   }
 
-  private static SiteMetadata commitEpoch(SiteMetadata current, EpochClaim handover, Drain drain) {
+  private static SiteMetadata commitEpoch(
+      SiteMetadata current, EpochClaim handover, Drain drain, BooleanSupplier isRequested) {
     if (current.epoch() == handover.epoch()) {
       return current;
     }
@@ -240,6 +276,7 @@ public final class SwitchoverCoordinator {
       throw new OperationException(
           UNAVAILABLE, "the drain ended before the epoch changed; the switchover was cancelled");
     }
+    requireRequested(drain, isRequested);
     return current.claimEpoch(handover);
   }
 

@@ -23,7 +23,8 @@ import java.util.function.IntUnaryOperator;
 
 /**
  * Calls a procedure on many group leaders or nodes, with one message per node. Requests are
- * repeated until they are answered, and follow a group to its new leader.
+ * repeated until they are answered, and follow a group to its new leader. A call does not end while
+ * a node that has not answered may still start its procedure under a lease.
  */
 public final class CallClient {
   private static final Duration RETRANSMISSION_PERIOD = Duration.ofMillis(400);
@@ -44,7 +45,10 @@ public final class CallClient {
     this.leaderLookup = leaderLookup;
   }
 
-  /** Calls the leader of each group. The future never fails; it completes within the timeout. */
+  /**
+   * Calls the leader of each group. The future never fails; it completes within the timeout and one
+   * lease duration.
+   */
   public <A, R> CompletableFuture<CallResults<R>> callLeaders(
       Procedure<A, R> procedure, A argument, List<Integer> groupIds, Duration timeout) {
     return new Call<>(procedure, argument, leaderLookup, CallClient::describeGroup, timeout, false)
@@ -84,6 +88,13 @@ public final class CallClient {
     }
   }
 
+  public void handleLease(int senderNodeId, ControlMessage.Lease lease) {
+    Call<?> call = calls.get(lease.callId());
+    if (call != null) {
+      call.acceptLease(senderNodeId, lease.token());
+    }
+  }
+
   /** Sends the requests that are due and applies timeouts. */
   public void advanceCalls() {
     List.copyOf(calls.values()).forEach(Call::advance);
@@ -98,6 +109,9 @@ public final class CallClient {
   private String describeNode(int nodeId) {
     return "node " + nameLookup.apply(nodeId);
   }
+
+  /** {@code expiryNanos} is on this node's clock, and no earlier than the issuer's expiry. */
+  private record HeldLease(long token, long expiryNanos) {}
 
   private static final class Attempt {
     int nodeId = RaftGroup.NO_LEADER;
@@ -117,6 +131,8 @@ public final class CallClient {
     private final SortedMap<Integer, R> values = new TreeMap<>();
     private final SortedMap<Integer, String> errors = new TreeMap<>();
     private final CompletableFuture<CallResults<R>> result = new CompletableFuture<>();
+    private final Map<Integer, HeldLease> leasesByNodeId = new TreeMap<>();
+    private long earliestEndNanos = context.clock().getNanoTime();
     private boolean timedOut;
 
     Call(
@@ -154,6 +170,7 @@ public final class CallClient {
         int nodeId = router.applyAsInt(target);
         if (context.hasPassed(attempt.deadlineNanos)) {
           timedOut = true;
+          abandonNode(attempt);
           errors.put(
               target,
               "%s did not answer within %d ms"
@@ -161,6 +178,9 @@ public final class CallClient {
           iterator.remove();
         } else if (nodeId != RaftGroup.NO_LEADER
             && (nodeId != attempt.nodeId || context.hasPassed(attempt.retransmissionNanos))) {
+          if (nodeId != attempt.nodeId) {
+            abandonNode(attempt);
+          }
           attempt.nodeId = nodeId;
           attempt.retransmissionNanos = context.computeDeadline(RETRANSMISSION_PERIOD);
           targetsByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(target);
@@ -168,9 +188,32 @@ public final class CallClient {
       }
       targetsByNode.forEach(
           (nodeId, targets) ->
-              new Request(callId, procedure.name(), argument, targets)
+              new Request(callId, procedure.name(), argument, targets, getLeaseToken(nodeId))
                   .sendTo(context.network(), nodeId));
       completeIfFinished();
+    }
+
+    void acceptLease(int nodeId, long token) {
+      leasesByNodeId.put(
+          nodeId, new HeldLease(token, context.computeDeadline(CallServer.LEASE_DURATION)));
+      for (Attempt attempt : attempts.values()) {
+        if (attempt.nodeId == nodeId) {
+          attempt.retransmissionNanos = context.clock().getNanoTime();
+        }
+      }
+      advance();
+    }
+
+    private long getLeaseToken(int nodeId) {
+      HeldLease lease = leasesByNodeId.get(nodeId);
+      return lease == null ? RequestLeases.NO_TOKEN : lease.token();
+    }
+
+    private void abandonNode(Attempt attempt) {
+      HeldLease lease = leasesByNodeId.get(attempt.nodeId);
+      if (lease != null && lease.expiryNanos() - earliestEndNanos > 0) {
+        earliestEndNanos = lease.expiryNanos();
+      }
     }
 
     void handleOutcome(int senderNodeId, Outcome outcome) {
@@ -199,7 +242,9 @@ public final class CallClient {
     }
 
     void completeIfFinished() {
-      if (attempts.isEmpty()) {
+      boolean superseded =
+          procedure.effect() == Procedure.Effect.COMPARE_AND_SET && errors.isEmpty();
+      if (attempts.isEmpty() && (superseded || context.hasPassed(earliestEndNanos))) {
         calls.remove(callId);
         result.complete(new CallResults<>(values, errors, timedOut));
       }

@@ -19,12 +19,23 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 
 /**
  * Runs the procedures that {@link CallClient}s request. A repeated request does not start a running
- * procedure again, and gets the result again if the response was lost.
+ * procedure again, and gets the result again if the response was lost. A procedure that changes
+ * state starts only under a lease, which {@link CallClient} outlasts, so it never starts after its
+ * call has ended.
  */
 public final class CallServer {
+  /** A handler that checks its request's lease again where it changes state. */
+  public interface LeasedHandler<A, R> {
+    /** {@code isLeaseValid} is thread-safe. */
+    CompletableFuture<? extends R> handleCall(int target, A argument, BooleanSupplier isLeaseValid);
+  }
+
+  static final Duration LEASE_DURATION = Duration.ofSeconds(2);
+
   /** Much longer than the client's retransmission period. */
   private static final Duration RETENTION = Duration.ofSeconds(5);
 
@@ -34,6 +45,8 @@ public final class CallServer {
   private static final long MAX_RETAINED_BYTES = 32 << 20;
   private static final int OUTCOME_OVERHEAD_BYTES = 128;
   private static final byte[] EMPTY_BODY = new byte[0];
+
+  private record Registration(Procedure.Effect effect, LeasedHandler<byte[], Object> handler) {}
 
   private record CallKey(int callerNodeId, long callId) {}
 
@@ -45,31 +58,50 @@ public final class CallServer {
   }
 
   private final ControlContext context;
-  private final Map<String, BiFunction<Integer, byte[], CompletableFuture<?>>> handlers =
-      new HashMap<>();
+  private final RequestLeases leases;
+  private final Map<String, Registration> handlers = new HashMap<>();
   private final Map<CallKey, Execution> executions = new LinkedHashMap<>();
 
   public CallServer(ControlContext context) {
     this.context = context;
+    leases = new RequestLeases(context, LEASE_DURATION);
   }
 
   /** {@code handler} gets the target and the argument. Its future may complete on any thread. */
   public <A, R> void registerProcedure(
       Procedure<A, R> procedure, BiFunction<Integer, A, CompletableFuture<R>> handler) {
+    registerLeasedProcedure(procedure, (target, argument, _) -> handler.apply(target, argument));
+  }
+
+  public <A, R> void registerLeasedProcedure(
+      Procedure<A, R> procedure, LeasedHandler<A, R> handler) {
     handlers.put(
         procedure.name(),
-        (target, argument) ->
-            handler.apply(target, Json.decodeValue(argument, procedure.argumentType())));
+        new Registration(
+            procedure.effect(),
+            (target, argument, isLeaseValid) ->
+                handler.handleCall(
+                    target, Json.decodeValue(argument, procedure.argumentType()), isLeaseValid)));
   }
 
   public void handleRequest(int callerNodeId, Request request) {
     var key = new CallKey(callerNodeId, request.callId());
     Execution execution = executions.computeIfAbsent(key, _ -> new Execution());
     execution.expiryNanos = context.computeDeadline(RETENTION);
+    Registration registration = handlers.get(request.procedure());
+    boolean mayStart =
+        registration == null
+            || registration.effect() == Procedure.Effect.HARMLESS
+            || leases.isValid(request.leaseToken());
+    boolean needsLease = false;
     for (int target : request.targets()) {
       Outcome known = execution.outcomes.get(target);
       if (known != null && known.code() != Code.NOT_LEADER) {
         queueOutcome(key, execution, known);
+        continue;
+      }
+      if (!mayStart) {
+        needsLease = true;
         continue;
       }
       execution.outcomes.put(target, new Outcome(target, Code.RUNNING, EMPTY_BODY));
@@ -80,6 +112,10 @@ public final class CallServer {
               .thenAccept(
                   outcome ->
                       context.scheduler().execute(() -> finishTarget(key, execution, outcome)));
+    }
+    if (needsLease) {
+      new ControlMessage.Lease(request.callId(), leases.issueToken())
+          .sendTo(context.network(), callerNodeId);
     }
   }
 
@@ -104,12 +140,14 @@ public final class CallServer {
   }
 
   private CompletableFuture<?> startProcedure(Request request, int target) {
-    var handler = handlers.get(request.procedure());
+    Registration registration = handlers.get(request.procedure());
     try {
-      if (handler == null) {
+      if (registration == null) {
         throw new IllegalStateException("this release has no procedure " + request.procedure());
       }
-      return handler.apply(target, request.argument());
+      return registration
+          .handler()
+          .handleCall(target, request.argument(), () -> leases.isValid(request.leaseToken()));
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }

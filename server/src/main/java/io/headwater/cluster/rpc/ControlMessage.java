@@ -7,11 +7,11 @@ import io.headwater.transport.PeerNetwork;
 import java.util.List;
 
 /**
- * A message on the control channel. Format 2: a version byte, a type byte, then the record's
+ * A message on the control channel. Format 3: a version byte, a type byte, then the record's
  * components in order, in the encodings of {@link ByteWriter}.
  */
 public sealed interface ControlMessage {
-  int FORMAT_VERSION = 2;
+  int FORMAT_VERSION = 3;
 
   /** The sender leads {@code groupId} in {@code term}. */
   record Claim(int groupId, long term, boolean serving) {}
@@ -27,8 +27,12 @@ public sealed interface ControlMessage {
       implements ControlMessage {}
 
   /** Starts a procedure for each of {@code targets}, or asks how far it is. */
-  record Request(long callId, String procedure, byte[] argument, List<Integer> targets)
+  record Request(
+      long callId, String procedure, byte[] argument, List<Integer> targets, long leaseToken)
       implements ControlMessage {}
+
+  /** Answers a request that needs a valid token of {@link RequestLeases} and has none. */
+  record Lease(long callId, long token) implements ControlMessage {}
 
   /** The state of a procedure for one target. */
   enum Code {
@@ -63,13 +67,20 @@ public sealed interface ControlMessage {
                           .writeVarint(claim.term())
                           .writeBoolean(claim.serving()))
               .writeBoolean(loaded);
-      case Request(long callId, String procedure, byte[] argument, List<Integer> targets) ->
+      case Request(
+              long callId,
+              String procedure,
+              byte[] argument,
+              List<Integer> targets,
+              long leaseToken) ->
           writer
               .writeByte(1)
               .writeLong(callId)
               .writeString(procedure)
               .writeSizedBytes(argument)
-              .writeList(targets, (target, output) -> output.writeVarint(target));
+              .writeList(targets, (target, output) -> output.writeVarint(target))
+              .writeLong(leaseToken);
+      case Lease(long callId, long token) -> writer.writeByte(3).writeLong(callId).writeLong(token);
       case Response(long callId, List<Outcome> outcomes) ->
           writer
               .writeByte(2)
@@ -102,7 +113,8 @@ public sealed interface ControlMessage {
               reader.readLong(),
               reader.readString(),
               reader.readSizedBytes(),
-              reader.readList(ByteReader::readVarintAsInt));
+              reader.readList(ByteReader::readVarintAsInt),
+              reader.readLong());
       case 2 ->
           new Response(
               reader.readLong(),
@@ -110,6 +122,7 @@ public sealed interface ControlMessage {
                   input ->
                       new Outcome(
                           input.readVarintAsInt(), readCode(input), input.readSizedBytes())));
+      case 3 -> new Lease(reader.readLong(), reader.readLong());
       default -> throw new MalformedDataException("unknown control message type=" + type);
     };
   }

@@ -82,6 +82,14 @@ final class RoutedLink implements SiteLink {
   }
 
   @Override
+  public boolean isBacklogged() {
+    long nowNanos = node.clock().getNanoTime();
+    return isLinkLimited()
+        || site.sent().getBottleneck(nowNanos) != Bottleneck.NONE
+        || site.received().getBottleneck(nowNanos) != Bottleneck.NONE;
+  }
+
+  @Override
   public void reportRepairBacklog(int partition, double fraction) {
     site.repairBacklog().recordPartition(partition, fraction);
   }

@@ -20,6 +20,7 @@ public final class StreamLiveness {
   private boolean started;
   private long startNanos;
   private long lastPacketNanos;
+  private long connectionNumber;
 
   public StreamLiveness(LeaderContext context, SiteLink link) {
     this.context = context;
@@ -33,10 +34,21 @@ public final class StreamLiveness {
       startNanos = context.getNanoTime();
     }
     lastPacketNanos = context.getNanoTime();
+    connectionNumber = link.getConnectionNumber();
   }
 
-  public boolean isLive() {
+  /** Returns whether a packet has arrived within the silence timeout. */
+  public boolean hasRecentPacket() {
     return started && link.isConnected() && !context.hasElapsed(SILENCE_TIMEOUT, lastPacketNanos);
+  }
+
+  /** The next packet can wait behind a large frame for much longer than the silence timeout. */
+  public boolean isLive() {
+    return hasRecentPacket()
+        || (started
+            && link.isConnected()
+            && link.getConnectionNumber() == connectionNumber
+            && link.isBacklogged());
   }
 
   public boolean isEstablished() {

@@ -1,0 +1,99 @@
+package io.headwater.simulation.sites;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.Operation;
+import io.headwater.record.Key;
+import io.headwater.record.Records;
+import io.headwater.simulation.SimulatedBottleneck;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Neither a busy link nor a local pause makes a healthy source count as lost. */
+final class ApparentSilenceTest {
+  private record LargeWrite(Key key, byte[] value) implements Operation {
+    @Override
+    public List<Key> getKeys() {
+      return List.of(key);
+    }
+
+    @Override
+    public void execute(Keyspace keyspace) {
+      keyspace.putRecord(key, Records.createRecord(0, Records.NO_EXPIRY, value, 0, value.length));
+    }
+
+    @Override
+    public void onSuccess() {}
+
+    @Override
+    public void onFailure(Failure failure) {
+      throw new AssertionError(failure);
+    }
+  }
+
+  private static final int LINK_BYTES_PER_SECOND = 20_000;
+
+  private final ScriptedSites sites = ScriptedSites.startSites(1);
+  private final Deployment deployment = sites.deployment;
+
+  @Test
+  void promotionIsRefusedWhileALargeFrameArrives() {
+    occupyLink(sites.siteB);
+
+    var promotion = deployment.operator.promoteSite(sites.siteB, 0);
+    sites.waitUntil(promotion::isDone);
+
+    assertThat(promotion.exceptionNow()).hasMessageContaining("is reachable but was not drained");
+  }
+
+  @Test
+  void isolatedPromotionDoesNotDemoteASourceThatSendsALargeFrame() {
+    sites.isolateSite(sites.siteB);
+    sites.promoteSite(sites.siteB, 0);
+    occupyLink(sites.siteC);
+
+    deployment.network.healAll();
+    sites.runForSeconds(6);
+
+    assertThat(sites.getStatus(sites.siteA).source()).isEqualTo(sites.siteA.name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.7, 0.72})
+  void promotionIsRefusedAfterAPauseOfItsNode(double pauseDelaySeconds) {
+    Operator operator = deployment.operator;
+    var pause =
+        operator.submitCommand(
+            sites.siteA, operations -> operations.setSinkPaused(sites.siteB.name, true));
+    assertThat(operator.awaitResult(pause)).isPresent();
+    sites.runForSeconds(3);
+
+    var promotion = operator.promoteSite(sites.siteB, 0);
+    sites.runForSeconds(pauseDelaySeconds);
+    sites.siteB.nodes.getFirst().process.pause();
+    sites.runForSeconds(4);
+    sites.siteB.nodes.getFirst().process.resume();
+    sites.waitUntil(promotion::isDone);
+
+    assertThat(promotion.exceptionNow()).hasMessageContaining("is reachable but was not drained");
+  }
+
+  /** Writes a value that takes a minute to reach {@code sink}. */
+  private void occupyLink(Site sink) {
+    deployment.history.recording = false;
+    var bottleneck = new SimulatedBottleneck(deployment.simulator, LINK_BYTES_PER_SECOND);
+    deployment.forEachHostPair(
+        sites.siteA, sink, (from, to) -> deployment.network.setBottleneck(from, to, bottleneck));
+    byte[] value = new byte[60 * LINK_BYTES_PER_SECOND];
+    deployment.random.nextBytes(value);
+    sites
+        .findLeader(sites.siteA)
+        .submitRequest(
+            core -> core.submitWrites(0, List.of(new LargeWrite(sites.getKey(0).key, value))));
+    sites.runForSeconds(5);
+  }
+}

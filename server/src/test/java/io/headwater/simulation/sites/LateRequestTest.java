@@ -1,0 +1,113 @@
+package io.headwater.simulation.sites;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.command.PartitionScan;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.state.ReplicationStatus;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A request changes nothing after its command has ended. */
+final class LateRequestTest {
+  private final ScriptedSites sites = ScriptedSites.startSites(3);
+  private final Deployment deployment = sites.deployment;
+  private final Operator operator = deployment.operator;
+
+  @Test
+  void delayedFlushKeepsALaterWrite() {
+    SiteNode leader = sites.findLeader(sites.siteA);
+    SiteNode caller = sites.siteA.nodes.get((leader.nodeId + 1) % 3);
+    deployment.history.recording = false;
+    deployment.network.block(caller.name, leader.name);
+    var flush =
+        caller
+            .core
+            .createScanForwarder()
+            .forwardScan(0, new PartitionScan(0, 512, null, null, /* deletesKeys= */ true));
+    sites.waitUntil(flush::isDone);
+    int write = sites.writeKey(sites.siteA, sites.getKey(0));
+
+    deployment.network.healAll();
+    sites.runForSeconds(10);
+
+    assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(write);
+  }
+
+  /** The stall begins after the command's read, or one round trip later. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.03, 0.07})
+  void delayedPauseDoesNotOverrideALaterResume(double stallDelaySeconds) {
+    SiteNode caller = sites.siteA.nodes.getFirst();
+    SiteNode peer = sites.siteA.nodes.getLast();
+    setPeerLatency(caller, Duration.ofMillis(20));
+    var pause = caller.core.getOperations().setSinkPaused(sites.siteB.name, true);
+    sites.runForSeconds(stallDelaySeconds);
+    setPeerLatency(caller, Duration.ofSeconds(14));
+    sites.waitUntil(pause::isDone);
+    var resume = peer.core.getOperations().setSinkPaused(sites.siteB.name, false);
+    assertThat(operator.awaitResult(resume)).isPresent();
+
+    sites.runForSeconds(10);
+    setPeerLatency(caller, Duration.ofMillis(1));
+    sites.runForSeconds(20);
+
+    assertThat(sites.getSinkProgress(sites.siteA, sites.siteB).state())
+        .isEqualTo(ReplicationStatus.State.STREAMING);
+  }
+
+  @Test
+  void restartOfItsCoordinatorEndsADrain() {
+    dropAcknowledgements();
+    var _ =
+        operator.submitCommand(
+            sites.siteA,
+            operations -> operations.switchSource(sites.siteB.name, Duration.ofMinutes(10)));
+    sites.runForSeconds(0.5);
+    assertThat(sites.getStatus(sites.siteA).draining()).isTrue();
+
+    sites.siteA.nodes.forEach(SiteNode::killProcess);
+    sites.siteA.nodes.forEach(SiteNode::startProcess);
+
+    sites.writeKey(sites.siteA, sites.getKey(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 1})
+  void resumedNodeDoesNotHandOverForARefusedPromotion(double pauseDelaySeconds) {
+    setSinkPaused(true);
+    sites.runForSeconds(3);
+    SiteNode leader = sites.findLeader(sites.siteA);
+    var promotion = operator.promoteSite(sites.siteB, 0);
+    sites.runForSeconds(pauseDelaySeconds);
+    leader.process.pause();
+    sites.waitUntil(promotion::isDone);
+    assertThat(promotion).isCompletedExceptionally();
+    setSinkPaused(false);
+    sites.runForSeconds(3);
+
+    leader.process.resume();
+    sites.runForSeconds(10);
+
+    assertThat(sites.getStatus(sites.siteA).source()).isEqualTo(sites.siteA.name);
+  }
+
+  private void setSinkPaused(boolean paused) {
+    var command =
+        operator.submitCommand(
+            sites.siteA, operations -> operations.setSinkPaused(sites.siteB.name, paused));
+    assertThat(operator.awaitResult(command)).isPresent();
+  }
+
+  private void setPeerLatency(SiteNode node, Duration latency) {
+    for (SiteNode peer : sites.siteA.nodes) {
+      deployment.network.setLatency(node.name, peer.name, latency, Duration.ZERO);
+    }
+  }
+
+  private void dropAcknowledgements() {
+    deployment.packets.filter = (_, _, _, message) -> message instanceof SinkMessage.Ack;
+  }
+}
