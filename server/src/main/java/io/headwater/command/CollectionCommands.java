@@ -2,6 +2,7 @@ package io.headwater.command;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.headwater.keyspace.WorkMeter;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -132,6 +133,7 @@ final class CollectionCommands {
     }
     writeEntryListHeader(call.reply, replyCount, withValues);
     for (int ordinal = 0; ordinal < replyCount; ordinal++) {
+      WorkMeter.chargeWork(WorkMeter.MEMBER_UNITS);
       int index =
           requestedCount < 0
               ? ThreadLocalRandom.current().nextInt(count)

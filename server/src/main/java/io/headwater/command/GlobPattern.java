@@ -1,11 +1,15 @@
 package io.headwater.command;
 
+import io.headwater.keyspace.WorkMeter;
+
 /** A pattern with {@code *}, {@code ?}, {@code [a-z]}, {@code [^a]} and backslash escapes. */
 public final class GlobPattern {
   /** Bounds the cost of a match, which is at most the product of the two lengths. */
   private static final int MAX_PATTERN_BYTES = 1024;
 
   private static final int NO_MATCH = -1;
+  private static final long STEP_UNITS = 16;
+  private static final int CHARGED_STEP_COUNT = 16;
 
   private final byte[] pattern;
 
@@ -26,11 +30,15 @@ public final class GlobPattern {
     // Only the last star is ever extended, which avoids exponential backtracking.
     int retryPatternIndex = NO_MATCH;
     int retryTextIndex = 0;
+    int stepCount = -1;
     while (textIndex < text.length) {
       if (patternIndex < pattern.length && pattern[patternIndex] == '*') {
         retryPatternIndex = ++patternIndex;
         retryTextIndex = textIndex;
         continue;
+      }
+      if (++stepCount % CHARGED_STEP_COUNT == 0) {
+        WorkMeter.chargeWork(STEP_UNITS * CHARGED_STEP_COUNT);
       }
       patternIndex = matchByte(patternIndex, text[textIndex++]);
       if (patternIndex == NO_MATCH) {
@@ -75,6 +83,7 @@ public final class GlobPattern {
         matched |= pattern[index] == value;
       }
     }
+    WorkMeter.chargeWork(STEP_UNITS * (index - start));
     return matched != negated ? Math.min(index + 1, pattern.length) : NO_MATCH;
   }
 }

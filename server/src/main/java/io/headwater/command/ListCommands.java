@@ -4,7 +4,6 @@ import static io.headwater.command.ValueType.LIST;
 
 import io.headwater.command.Command.KeyPositions;
 import io.headwater.record.Key;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -65,17 +64,21 @@ final class ListCommands {
       }
     }
     PackedCollection list = getList(call);
-    int[] indexes =
-        findMatches(list, call.getBytes(2), rank < 0, maximumLength)
-            .skip(Math.abs(rank) - 1)
-            .limit(count == 0 ? Long.MAX_VALUE : Math.abs(count))
-            .toArray();
+    BitSet indexes = new BitSet();
+    findMatches(list, call.getBytes(2), rank < 0, maximumLength)
+        .skip(Math.abs(rank) - 1)
+        .limit(count == 0 ? Long.MAX_VALUE : Math.abs(count))
+        .forEach(indexes::set);
     if (count >= 0) {
-      call.reply.writeArrayHeader(indexes.length);
-    } else if (indexes.length == 0) {
+      call.reply.writeArrayHeader(indexes.cardinality());
+    } else if (indexes.isEmpty()) {
       call.reply.writeNull();
     }
-    Arrays.stream(indexes).forEach(call.reply::writeInteger);
+    for (int index = rank < 0 ? indexes.length() - 1 : indexes.nextSetBit(0);
+        index >= 0;
+        index = rank < 0 ? indexes.previousSetBit(index - 1) : indexes.nextSetBit(index + 1)) {
+      call.reply.writeInteger(index);
+    }
   }
 
   private static long parseRank(Call call, int index) {

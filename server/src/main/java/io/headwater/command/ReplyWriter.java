@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.config.ClientLimits;
+import io.headwater.keyspace.WorkMeter;
 import io.headwater.runtime.LargeAllocations;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,8 @@ public final class ReplyWriter {
   private static final int INITIAL_BYTES = 24;
   private static final int MAX_EXPECTED_BYTES = 32 << 10;
   private static final int MIN_REFERENCED_BYTES = 256;
+  private static final int MIN_LINE_BYTES = 3;
+  private static final int MAX_HEADER_BYTES = 24;
   private static final int MAX_PUBLICATION_BYTES = 4 << 20;
   private static final int PUBLICATION_OVERHEAD_BYTES = 32;
 
@@ -37,6 +40,7 @@ public final class ReplyWriter {
   private ByteWriter buffer = new ByteWriter(INITIAL_BYTES);
   private @Nullable List<Reference> references;
   private int referencedBytes;
+  private int unannouncedBytes;
   private List<byte[]> publications = List.of();
   private int publicationBytes;
 
@@ -236,6 +240,12 @@ public final class ReplyWriter {
       }
       references.add(new Reference(buffer.getLength(), source, offset, length));
       referencedBytes += length;
+      // The loader of a larger array has announced it.
+      unannouncedBytes += length < LargeAllocations.MIN_COUNTED_BYTES ? length : 0;
+      if (unannouncedBytes >= LargeAllocations.MIN_COUNTED_BYTES) {
+        LargeAllocations.announceBytes(unannouncedBytes);
+        unannouncedBytes = 0;
+      }
     } else {
       copyBytes(source, offset, length);
     }
@@ -287,10 +297,20 @@ public final class ReplyWriter {
   }
 
   private void copyBytes(byte[] source, int offset, int length) {
-    if (buffer.getLength() + length > buffer.getBuffer().length) {
-      LargeAllocations.announceBytes((long) buffer.getLength() + length);
-    }
+    prepareWrite(length);
     buffer.writeBytes(source, offset, length);
+  }
+
+  /** Accounts for up to {@code length} more bytes in the buffer. */
+  private void prepareWrite(int length) {
+    WorkMeter.chargeWork(length);
+    if (buffer.getLength() + length > buffer.getBuffer().length) {
+      long capacity = Math.max(2L * buffer.getBuffer().length, (long) buffer.getLength() + length);
+      if (capacity >= LargeAllocations.MIN_COUNTED_BYTES) {
+        LargeAllocations.announceBytes(capacity);
+        buffer.reserveCapacity(length);
+      }
+    }
   }
 
   private void writeHeader(char type, long value) {
@@ -298,6 +318,8 @@ public final class ReplyWriter {
       writeLine(type, Long.toString(value));
       return;
     }
+    requireCapacity(MIN_LINE_BYTES);
+    prepareWrite(MAX_HEADER_BYTES);
     buffer.writeByte(type);
     writeDigits(value);
     writeLineEnd();
@@ -311,6 +333,8 @@ public final class ReplyWriter {
   }
 
   private void writeLine(char type, String text) {
+    requireCapacity(MIN_LINE_BYTES + text.length());
+    prepareWrite(MIN_LINE_BYTES + text.length());
     buffer.writeByte(type);
     for (int index = 0; index < text.length(); index++) {
       buffer.writeByte(text.charAt(index));

@@ -1,5 +1,6 @@
 package io.headwater.command;
 
+import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.Key;
 import io.headwater.runtime.LargeAllocations;
 import java.util.ArrayDeque;
@@ -155,6 +156,7 @@ enum SetOperation {
     boolean firstSmaller = first.getCount() < second.getCount();
     PackedCollection smaller = firstSmaller ? first : second;
     PackedCollection larger = firstSmaller ? second : first;
+    WorkMeter.chargeWork((long) WorkMeter.MEMBER_UNITS * smaller.getCount());
     int nextIndex = 0;
     for (int index = 0; index < smaller.getCount(); index++) {
       int found = larger.searchMember(smaller.getMember(index), nextIndex);
@@ -165,10 +167,12 @@ enum SetOperation {
     }
   }
 
+  /** Call this for each member that a command adds to its working set of {@code byteCount}. */
   static void requireWorkingSetSize(long byteCount) {
     if (byteCount > ReplyWriter.MAX_REPLY_BYTES) {
       throw CommandException.createSizeError("working set", byteCount, ReplyWriter.MAX_REPLY_BYTES);
     }
-    LargeAllocations.announceBytes(byteCount);
+    LargeAllocations.announceWorkingSet(byteCount);
+    WorkMeter.chargeWork(WorkMeter.MEMBER_UNITS);
   }
 }

@@ -2,6 +2,7 @@ package io.headwater.command;
 
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
 import java.util.LinkedHashMap;
@@ -52,9 +53,10 @@ public final class StagedKeyspace implements Keyspace {
   public byte @Nullable [] getRecord(Key key) {
     byte[] record = changes == null ? null : changes.get(key);
     if (record == null) {
-      return parent.getRecord(key);
+      record = parent.getRecord(key);
     }
-    return record.length == 0 ? null : record;
+    WorkMeter.chargeWork(WorkMeter.MEMBER_UNITS + (record == null ? 0L : record.length));
+    return record == null || record.length == 0 ? null : record;
   }
 
   @Override
@@ -65,6 +67,7 @@ public final class StagedKeyspace implements Keyspace {
 
   @Override
   public void putRecord(Key key, byte[] record) {
+    WorkMeter.chargeWork(WorkMeter.MEMBER_UNITS + (long) record.length);
     if (changes == null) {
       changes = LinkedHashMap.newLinkedHashMap(1);
     }

@@ -24,6 +24,12 @@ public interface Operation {
   /** Called instead of {@link #onSuccess}, on any thread; must not block. */
   void onFailure(Failure failure);
 
+  /**
+   * Tells that the operation is large or follows a large one, so that its delay says nothing about
+   * the partition. Called on the partition's scheduler; must not block.
+   */
+  default void onDeferred() {}
+
   /** Returns whether the operation may run for long, and access any key in its keys' slot. */
   default boolean containsScript() {
     return false;

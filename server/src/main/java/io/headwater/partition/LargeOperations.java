@@ -5,6 +5,7 @@ import io.headwater.keyspace.Operation;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Slots;
+import io.headwater.runtime.LargeAllocations;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -15,7 +16,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes write operations with large inputs or slow scripts on the read pool, so that the
+ * Executes write operations with large inputs or a high cost on the read pool, so that the
  * partition serves other slots meanwhile. Later operations of the same slot wait, which keeps their
  * order and the inputs unchanged. A node holds one such result at a time.
  */
@@ -38,6 +39,9 @@ final class LargeOperations {
   private boolean aborted;
   private @Nullable Result result;
 
+  /** Expiries in its slot wait for this operation, so that they cannot outdate it again. */
+  private @Nullable Operation repeatedOperation;
+
   /** {@code resumeOperations} gets the deferred operations back once the first has its result. */
   LargeOperations(Leader leader, Consumer<List<Operation>> resumeOperations) {
     this.leader = leader;
@@ -49,8 +53,13 @@ final class LargeOperations {
     return deferred.isEmpty();
   }
 
-  /** Takes {@code operation} if it is large or must follow one that is. */
+  /** Takes {@code operation} if it is large, must follow one that is, or has an outdated result. */
   boolean tryDefer(Operation operation) {
+    if (result != null && !result.reads.areCurrent()) {
+      releaseResult();
+      slowOperations.add(operation);
+      repeatedOperation = operation;
+    }
     if (result != null || !(isBlocked(operation) || isLarge(operation))) {
       return false;
     }
@@ -58,7 +67,7 @@ final class LargeOperations {
     return true;
   }
 
-  /** Takes {@code operation}, whose scripts have outlasted their time slice. */
+  /** Takes {@code operation}, which has outlasted its time slice. */
   void deferSlowOperation(Operation operation) {
     slowOperations.add(operation);
     deferOperation(operation);
@@ -74,14 +83,16 @@ final class LargeOperations {
       permit.acquirePermit(leader, this::startExecution);
     }
     deferred.add(operation);
-    operation.getKeys().forEach(key -> blockedSlots.set(Slots.computeSlot(key.getBytes())));
+    operation.onDeferred();
+    // A batch of expiries spans many slots, whose writes need not follow it.
+    if (operation.isAtomic() || deferred.size() == 1) {
+      operation.getKeys().forEach(key -> blockedSlots.set(Slots.computeSlot(key.getBytes())));
+    }
   }
 
   /** Returns the changes of {@code operation}, or null if the caller must execute it. */
   @Nullable WriteKeyspace findResult(Operation operation) {
-    return result != null && result.operation.equals(operation) && result.reads.areCurrent()
-        ? result.keyspace
-        : null;
+    return result != null && result.operation.equals(operation) ? result.keyspace : null;
   }
 
   /** Call this once the first resumed operation has been proposed or has failed. */
@@ -104,13 +115,13 @@ final class LargeOperations {
 
   private boolean isBlocked(Operation operation) {
     return !deferred.isEmpty()
-        && operation.isAtomic()
+        && (operation.isAtomic() || deferred.getFirst().equals(repeatedOperation))
         && operation.getKeys().stream()
             .anyMatch(key -> blockedSlots.get(Slots.computeSlot(key.getBytes())));
   }
 
   private boolean isLarge(Operation operation) {
-    if (operation.containsScript() && slowOperations.contains(operation)) {
+    if (!slowOperations.isEmpty() && slowOperations.contains(operation)) {
       return true;
     }
     if (!operation.readsRecords()) {
@@ -147,10 +158,13 @@ final class LargeOperations {
             leader.getReplica().getContext().clock().getWallTimeMillis(),
             /* timeSliced= */ false);
     try {
-      operation.execute(keyspace);
-      if (keyspace.checkLimits() == null) {
-        keyspace.encodeChanges();
-      }
+      LargeAllocations.runLargeRequest(
+          () -> {
+            operation.execute(keyspace);
+            if (keyspace.checkLimits() == null) {
+              keyspace.encodeChanges();
+            }
+          });
       return new Result(operation, reads, keyspace);
     } catch (RuntimeException _) {
       // The partition's scheduler repeats the operation, and handles the exception if it recurs.
@@ -165,6 +179,9 @@ final class LargeOperations {
       return;
     }
     result = executed;
+    if (executed.operation.equals(repeatedOperation)) {
+      repeatedOperation = null;
+    }
     resumeOperations.accept(List.copyOf(deferred));
     deferred.clear();
     blockedSlots.clear();

@@ -5,4 +5,5 @@ public final class LeaderPermits {
   final LeaderPermit expiryBacklog = new LeaderPermit();
   final LeaderPermit purgeBacklog = new LeaderPermit();
   final LeaderPermit largeOperation = new LeaderPermit();
+  final LargeReads largeReads = new LargeReads();
 }

@@ -45,6 +45,12 @@ final class OptimisticReads implements KeyStates {
     return firstResults.entrySet().stream()
         .allMatch(
             read ->
-                Objects.equals(leader.getKeyMetadata(read.getKey()), read.getValue().orElse(null)));
+                isUnchanged(read.getValue().orElse(null), leader.getKeyMetadata(read.getKey())));
+  }
+
+  /** The purge of a tombstone changes nothing that an operation sees. */
+  private static boolean isUnchanged(@Nullable KeyMetadata first, @Nullable KeyMetadata current) {
+    return Objects.equals(first, current)
+        || (current == null && first != null && first.isTombstone());
   }
 }

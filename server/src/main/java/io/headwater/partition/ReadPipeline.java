@@ -2,11 +2,14 @@ package io.headwater.partition;
 
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Operation;
+import io.headwater.keyspace.TimeSliceException;
+import io.headwater.keyspace.WorkMeter;
 import io.headwater.raft.RaftGroup;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
+import io.headwater.runtime.LargeAllocations;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionSnapshot;
 import io.headwater.storage.PartitionStore;
@@ -31,7 +34,25 @@ final class ReadPipeline {
     SUCCEEDED,
     EXPIRED_KEY_READ,
     NOT_READABLE,
+    TOO_COSTLY,
     FAILED
+  }
+
+  /** Where an operation runs, which limits its work and memory. */
+  private enum Lane {
+    EVENT_LOOP,
+    READ_POOL,
+    LARGE_READS;
+
+    void runRequest(Runnable request) {
+      switch (this) {
+        case EVENT_LOOP -> WorkMeter.runWithLimit(WorkMeter.EVENT_LOOP_UNITS, request);
+        case READ_POOL ->
+            LargeAllocations.runSmallRequest(
+                () -> WorkMeter.runWithLimit(WorkMeter.SHARED_THREAD_UNITS, request));
+        case LARGE_READS -> LargeAllocations.runLargeRequest(request);
+      }
+    }
   }
 
   /** The states at a log {@code index} of the keys whose changes up to it were not yet applied. */
@@ -138,7 +159,7 @@ final class ReadPipeline {
     byte[] record = replica.getStore().findCachedRecord(operation.getKeys().getFirst());
     return record != null
         && record.length <= MAX_INLINE_RECORD_BYTES
-        && executeOperation(operation, record, Overlay.EMPTY, initialAccessNumber)
+        && executeOperation(operation, Lane.EVENT_LOOP, record, Overlay.EMPTY, initialAccessNumber)
             == Outcome.SUCCEEDED;
   }
 
@@ -154,7 +175,8 @@ final class ReadPipeline {
         state == null
             ? tryExecuteCached(operation)
             : state.metadata().recordBytes() <= MAX_INLINE_RECORD_BYTES
-                && executeOperation(operation, null, overlay, accessNumber) == Outcome.SUCCEEDED;
+                && executeOperation(operation, Lane.EVENT_LOOP, null, overlay, accessNumber)
+                    == Outcome.SUCCEEDED;
     if (executed) {
       operation.onSuccess();
     }
@@ -216,7 +238,26 @@ final class ReadPipeline {
   }
 
   private void runOperation(Operation operation, Overlay overlay, Consumer<Operation> onExecuted) {
-    switch (executeOperation(operation, null, overlay, accessNumber)) {
+    runOperation(operation, Lane.READ_POOL, overlay, accessNumber, onExecuted);
+  }
+
+  private void runOperation(
+      Operation operation,
+      Lane lane,
+      Overlay overlay,
+      int initialAccessNumber,
+      Consumer<Operation> onExecuted) {
+    switch (executeOperation(operation, lane, null, overlay, initialAccessNumber)) {
+      case TOO_COSTLY ->
+          replica
+              .getContext()
+              .permits()
+              .largeReads
+              .submitRead(
+                  replica.getContext().readExecutor(),
+                  () ->
+                      runOperation(
+                          operation, Lane.LARGE_READS, overlay, initialAccessNumber, onExecuted));
       case SUCCEEDED -> onExecuted.accept(operation);
       case EXPIRED_KEY_READ -> replica.submitWrites(List.of(operation));
       case NOT_READABLE -> operation.onFailure(Failure.LOADING);
@@ -226,10 +267,11 @@ final class ReadPipeline {
 
   private Outcome executeOperation(
       Operation operation,
+      Lane lane,
       byte @Nullable [] cachedRecord,
       Overlay overlay,
       int initialAccessNumber) {
-    if (!isReadable(initialAccessNumber)) {
+    if (!isReadable(initialAccessNumber) || accessNumber != initialAccessNumber) {
       return Outcome.NOT_READABLE;
     }
     PartitionStore store = replica.getStore();
@@ -257,11 +299,13 @@ final class ReadPipeline {
               store.getKeyCount(),
               replica.getAppliedState(),
               replica.getContext().clock().getWallTimeMillis());
-      operation.execute(keyspace);
+      lane.runRequest(() -> operation.execute(keyspace));
       if (accessNumber != initialAccessNumber || keyspace.isMetadataUncached()) {
         return Outcome.FAILED;
       }
       return keyspace.isExpiredKeyRead() ? Outcome.EXPIRED_KEY_READ : Outcome.SUCCEEDED;
+    } catch (TimeSliceException | LargeAllocations.RefusedException _) {
+      return Outcome.TOO_COSTLY;
     } catch (DamagedDataException damage) {
       replica
           .getScheduler()

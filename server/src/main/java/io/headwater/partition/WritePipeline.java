@@ -3,6 +3,7 @@ package io.headwater.partition;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Operation;
 import io.headwater.keyspace.TimeSliceException;
+import io.headwater.keyspace.WorkMeter;
 import io.headwater.runtime.Clock;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.KeyReads;
@@ -157,9 +158,11 @@ final class WritePipeline {
     long timeMillis = clock.getWallTimeMillis();
     Queue<Operation> accepted = new ConcurrentLinkedQueue<>();
     int acceptedCount = 0;
+    long entryUnits = 0;
     proposedOperations.add(accepted);
     while (!waitingOperations.isEmpty()
         && acceptedCount < MAX_ENTRY_OPERATIONS
+        && entryUnits < WorkMeter.SHARED_THREAD_UNITS
         && leader.getEntryHeapBytes() < MAX_ENTRY_HEAP_BYTES) {
       Operation operation = waitingOperations.element();
       if (largeOperations.tryDefer(operation)) {
@@ -173,10 +176,24 @@ final class WritePipeline {
               : new WriteKeyspace(leader, leader, timeMillis, !largeOperations.hasResult());
       Failure failure;
       try {
-        failure = executed != null ? executed.checkLimits() : executeOperation(operation, keyspace);
+        if (executed == null) {
+          entryUnits +=
+              WorkMeter.runWithLimit(
+                  keyspace.isTimeSliced()
+                      ? WorkMeter.SHARED_THREAD_UNITS
+                      : WorkMeter.UNLIMITED_UNITS,
+                  () -> operation.execute(keyspace));
+        }
+        failure = keyspace.checkLimits();
       } catch (TimeSliceException _) {
         largeOperations.deferSlowOperation(waitingOperations.remove());
         break;
+      } catch (DamagedDataException damage) {
+        throw damage;
+      } catch (RuntimeException exception) {
+        // Stopping the node would let one command stop each leader in turn.
+        LOGGER.error("a write operation failed and changed nothing", exception);
+        failure = Failure.UNAVAILABLE;
       }
       if (failure != null) {
         waitingOperations.remove().onFailure(failure);
@@ -210,18 +227,5 @@ final class WritePipeline {
     if (!waitingForMemory) {
       memory.cancelReservation();
     }
-  }
-
-  private static @Nullable Failure executeOperation(Operation operation, WriteKeyspace keyspace) {
-    try {
-      operation.execute(keyspace);
-    } catch (DamagedDataException | TimeSliceException exception) {
-      throw exception;
-    } catch (RuntimeException exception) {
-      // Stopping the node would let one command stop each leader in turn.
-      LOGGER.error("a write operation failed and changed nothing", exception);
-      return Failure.UNAVAILABLE;
-    }
-    return keyspace.checkLimits();
   }
 }

@@ -15,8 +15,10 @@ import io.netty.handler.ssl.SslHandler;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +64,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** The number of finished requests whose messages wait for earlier requests. */
   private int unpublishedRequestCount;
+
+  /** The number of published messages that wait for the broker's thread. */
+  private int undeliveredMessageCount;
 
   private int submittedBatchCount;
   private long memoryWaitMillis;
@@ -159,7 +164,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
       while (!pendingRequests.isEmpty()) {
         publishMessages(pendingRequests.removeFirst());
       }
-      memory.closeAccount();
+      if (undeliveredMessageCount == 0) {
+        memory.closeAccount();
+      }
     }
   }
 
@@ -227,7 +234,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Finishes {@code request} with {@code action}, once all earlier requests have taken effect. */
   void runInOrder(Request request, Runnable action) {
-    Runnable finishingAction =
+    startInOrder(
+        request,
         () -> {
           try {
             action.run();
@@ -235,14 +243,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
             request.reply.setError(error.getMessage());
           }
           finishRequest(request);
-        };
+        });
+  }
+
+  /** Like {@link #runInOrder}, for an {@code action} that finishes {@code request} itself. */
+  void startInOrder(Request request, Runnable action) {
     // A subscriber's earlier replies must also have been written, because messages follow them.
     if (queuesBySlot.isEmpty()
         && unpublishedRequestCount == 0
         && !session.subscriptions.isSubscribed()) {
-      finishingAction.run();
+      action.run();
     } else {
-      runAlone(request, finishingAction);
+      runAlone(request, action);
     }
   }
 
@@ -267,9 +279,34 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (request.finished && request.reply.getPublicationBytes() > 0) {
       unpublishedRequestCount--;
       for (byte[] message : request.reply.getPublications()) {
-        server.broker.publishMessage(Publication.decodeMessage(message));
+        publishMessage(Publication.decodeMessage(message), _ -> {});
       }
     }
+  }
+
+  /** Passes the number of receivers to {@code onDelivered}, and parses no request until then. */
+  void publishMessage(Publication publication, IntConsumer onDelivered) {
+    CompletableFuture<Integer> delivery = server.broker.publishMessage(publication);
+    if (delivery.isDone()) {
+      onDelivered.accept(delivery.join());
+      return;
+    }
+    long byteCount = (long) publication.channel().getBytes().length + publication.payload().length;
+    memory.chargeBytes(byteCount);
+    undeliveredMessageCount++;
+    delivery.whenCompleteAsync(
+        (receiverCount, failure) -> {
+          memory.chargeBytes(-byteCount);
+          undeliveredMessageCount--;
+          if (failure == null) {
+            onDelivered.accept(receiverCount);
+          } else {
+            channel.pipeline().fireExceptionCaught(failure);
+          }
+          closeAccountIfUnused();
+          dispatcher.markChanged(this);
+        },
+        dispatcher::executeTask);
   }
 
   /** Stops counting {@code request} in {@link AdmissionControl}. */
@@ -392,6 +429,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private boolean canAcceptRequest() {
     return barrier == null
+        && undeliveredMessageCount == 0
         && pendingRequests.size() < server.limits.maxPendingRequests()
         && admissionShare.hasRoom()
         && (isIdle() || memory.hasRoom(Request.REPLY_ALLOWANCE_BYTES));

@@ -103,12 +103,21 @@ final class Dispatcher {
 
   void addBatch(RequestBatch batch, boolean followerAllowed) {
     if (batch.ordered) {
+      batch.awaited = true;
       stallDetector.recordSubmission(batch.partition, turnNanos);
     }
     Int2ObjectOpenHashMap<List<RequestBatch>> readPath = followerAllowed ? followerReads : reads;
     (batch.ordered ? writes : readPath)
         .computeIfAbsent(batch.partition, _ -> new ArrayList<>())
         .add(batch);
+  }
+
+  /** Records that the partition has completed or deferred {@code batch}. */
+  void recordProgress(RequestBatch batch, long nowNanos) {
+    if (batch.awaited) {
+      batch.awaited = false;
+      stallDetector.recordCompletion(batch.partition, nowNanos);
+    }
   }
 
   /** Records a task that ran. Tasks without keys are scans, which would distort the read p99. */
@@ -183,9 +192,7 @@ final class Dispatcher {
       RequestBatch next = batch.nextCompleted;
       batch.nextCompleted = null;
       batch.finished = true;
-      if (batch.ordered) {
-        stallDetector.recordCompletion(batch.partition, turnNanos);
-      }
+      recordProgress(batch, turnNanos);
       batch.queue.finishBatches();
       batch = next;
     }

@@ -2,6 +2,8 @@ package io.headwater.resp;
 
 import io.headwater.command.ReplyWriter;
 import io.headwater.command.Task;
+import io.headwater.keyspace.TimeSliceException;
+import io.headwater.keyspace.WorkMeter;
 import io.headwater.runtime.LargeAllocations;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -9,15 +11,44 @@ import java.util.concurrent.Executors;
 
 /**
  * Runs the scripts that have no keys, and therefore no partition, on a thread of its own: they may
- * take too long for an event loop. Each connection has at most one in the queue. Thread-safe.
+ * take too long for an event loop. So may a query. Each connection has at most one in the queue.
+ * Thread-safe.
  */
 final class KeylessScriptRunner implements AutoCloseable {
+  /**
+   * About a millisecond, and several times the cost of {@code COMMAND} or {@code CLUSTER SLOTS}.
+   */
+  private static final long MAX_INLINE_QUERY_UNITS = 4 << 20;
+
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("script").daemon().factory());
 
   /** Runs {@code task} and finishes {@code request}. Call this on the connection's event loop. */
   void submitTask(Connection connection, Request request, Task task) {
-    connection.runAlone(request, () -> startTask(connection, request, task));
+    submitWork(
+        connection,
+        request,
+        () -> {
+          ReplyWriter reply = request.reply;
+          task.evaluateWithoutKeys(reply);
+          request.chargeReplyOrFail(connection.memory);
+        },
+        () -> connection.finishRequest(request));
+  }
+
+  /**
+   * Runs {@code query} at once, and again on the thread if it is costly. It must not throw {@link
+   * io.headwater.command.CommandException}. Then runs {@code continuation} on the event loop.
+   */
+  void runQuery(Connection connection, Request request, Runnable query, Runnable continuation) {
+    try {
+      WorkMeter.runWithLimit(MAX_INLINE_QUERY_UNITS, query);
+    } catch (TimeSliceException _) {
+      request.dropReply();
+      submitWork(connection, request, query, continuation);
+      return;
+    }
+    continuation.run();
   }
 
   @Override
@@ -25,30 +56,32 @@ final class KeylessScriptRunner implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  private void startTask(Connection connection, Request request, Task task) {
+  private void submitWork(
+      Connection connection, Request request, Runnable work, Runnable continuation) {
+    connection.runAlone(request, () -> startWork(connection, work, continuation));
+  }
+
+  private void startWork(Connection connection, Runnable work, Runnable continuation) {
     connection.addSubmittedBatches(1);
     var _ =
-        CompletableFuture.runAsync(() -> evaluateTask(connection, request, task), executor)
+        CompletableFuture.supplyAsync(() -> tryRunWork(connection, work), executor)
             .whenCompleteAsync(
-                (_, failure) -> {
-                  if (failure == null) {
-                    connection.finishRequest(request);
-                  } else {
+                (finished, failure) -> {
+                  if (failure != null) {
                     connection.channel.pipeline().fireExceptionCaught(failure);
+                  } else if (finished) {
+                    continuation.run();
                   }
                   connection.addSubmittedBatches(-1);
                 },
                 connection.channel.eventLoop());
   }
 
-  private static void evaluateTask(Connection connection, Request request, Task task) {
+  private static boolean tryRunWork(Connection connection, Runnable work) {
     if (!connection.channel.isOpen()) {
-      return;
+      return false;
     }
-    ReplyWriter reply = request.reply;
-    LargeAllocations.runTask(() -> task.evaluateWithoutKeys(reply));
-    if (!request.tryChargeReply(connection.memory, reply.getHeapBytes(), true)) {
-      reply.setError(Routing.MEMORY_ERROR);
-    }
+    LargeAllocations.runTask(() -> LargeAllocations.runLargeRequest(work));
+    return true;
   }
 }

@@ -3,23 +3,32 @@ package io.headwater.resp;
 import io.headwater.command.Arguments;
 import io.headwater.command.GlobPattern;
 import io.headwater.command.ReplyWriter;
+import io.headwater.keyspace.TimeSliceException;
 import io.headwater.keyspace.Topology;
+import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.Key;
 import io.headwater.transport.PeerNetwork;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The subscriptions of this node's connections. Every publication goes to all nodes of the site, so
  * a subscription does not depend on leaders (journal/client-commands.md). Thread-safe.
  */
-final class MessageBroker {
+final class MessageBroker implements AutoCloseable {
   /** Messages of other nodes are dropped while this many bytes await their delivery. */
   private static final long MAX_RECEIVED_BYTES = 32 << 20;
 
@@ -36,6 +45,12 @@ final class MessageBroker {
   private final Map<SubscriptionKind, Map<Key, Set<Subscriptions>>> subscribersByKind =
       new EnumMap<>(SubscriptionKind.class);
   private final AtomicLong receivedBytes = new AtomicLong();
+
+  /** Delivers a message whose matching would delay an event loop, and those that follow it. */
+  private final ExecutorService matchingExecutor =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("publish").daemon().factory());
+
+  private final AtomicInteger queuedMessageCount = new AtomicInteger();
 
   /** {@code deliveryExecutor} delivers the messages of other nodes, and must keep their order. */
   MessageBroker(PeerNetwork peers, Supplier<Topology> topologies, Executor deliveryExecutor) {
@@ -68,7 +83,7 @@ final class MessageBroker {
   /**
    * Sends {@code publication} to the site, and returns the number of its receivers at this node.
    */
-  int publishMessage(Publication publication) {
+  CompletableFuture<Integer> publishMessage(Publication publication) {
     Topology topology = topologies.get();
     byte[] message = publication.encodeMessage();
     for (Topology.Node node : topology.nodes()) {
@@ -86,7 +101,12 @@ final class MessageBroker {
   void deferMessage(Arguments arguments, ReplyWriter carrier, ReplyWriter reply) {
     Publication publication = Publication.parseRequest(arguments);
     carrier.addPublication(publication.encodeMessage());
-    reply.writeInteger(visitReceivers(publication, (_, _, _) -> {}));
+    reply.writeInteger(visitReceivers(publication, findPatterns(publication), (_, _, _) -> {}));
+  }
+
+  @Override
+  public void close() {
+    matchingExecutor.shutdownNow();
   }
 
   private void receiveMessage(byte[] message) {
@@ -98,27 +118,58 @@ final class MessageBroker {
     receivedBytes.addAndGet(chargedBytes);
     deliveryExecutor.execute(
         () -> {
-          receivedBytes.addAndGet(-chargedBytes);
-          deliverMessage(publication);
+          var _ =
+              deliverMessage(publication)
+                  .whenComplete((_, _) -> receivedBytes.addAndGet(-chargedBytes));
         });
   }
 
-  private int deliverMessage(Publication publication) {
-    return visitReceivers(
-        publication, (subscriber, kind, name) -> subscriber.addMessage(kind, name, publication));
+  private CompletableFuture<Integer> deliverMessage(Publication publication) {
+    SubscriberVisitor delivery =
+        (subscriber, kind, name) -> subscriber.addMessage(kind, name, publication);
+    List<Key> patterns = queuedMessageCount.get() == 0 ? tryFindPatterns(publication) : null;
+    if (patterns != null) {
+      return CompletableFuture.completedFuture(visitReceivers(publication, patterns, delivery));
+    }
+    queuedMessageCount.incrementAndGet();
+    return CompletableFuture.supplyAsync(
+            () -> visitReceivers(publication, findPatterns(publication), delivery),
+            matchingExecutor)
+        .whenComplete((_, _) -> queuedMessageCount.decrementAndGet());
+  }
+
+  /** Returns null if the matching is too costly for an event loop. */
+  private @Nullable List<Key> tryFindPatterns(Publication publication) {
+    List<Key> patterns = new ArrayList<>();
+    try {
+      WorkMeter.runWithLimit(
+          WorkMeter.EVENT_LOOP_UNITS, () -> patterns.addAll(findPatterns(publication)));
+      return patterns;
+    } catch (TimeSliceException _) {
+      return null;
+    }
+  }
+
+  private List<Key> findPatterns(Publication publication) {
+    Set<Key> patterns = getSubscribers(SubscriptionKind.PATTERN).keySet();
+    byte[] channel = publication.channel().getBytes();
+    return publication.sharded() || patterns.isEmpty()
+        ? List.of()
+        : patterns.stream()
+            .filter(pattern -> new GlobPattern(pattern.getBytes()).matchesText(channel))
+            .toList();
   }
 
   /** Returns the number of subscriptions that match {@code publication}. */
-  private int visitReceivers(Publication publication, SubscriberVisitor visitor) {
+  private int visitReceivers(
+      Publication publication, List<Key> patterns, SubscriberVisitor visitor) {
     Key channel = publication.channel();
     if (publication.sharded()) {
       return visitSubscribers(SubscriptionKind.SHARD_CHANNEL, channel, visitor);
     }
     int receiverCount = visitSubscribers(SubscriptionKind.CHANNEL, channel, visitor);
-    for (Key pattern : getSubscribers(SubscriptionKind.PATTERN).keySet()) {
-      if (new GlobPattern(pattern.getBytes()).matchesText(channel.getBytes())) {
-        receiverCount += visitSubscribers(SubscriptionKind.PATTERN, pattern, visitor);
-      }
+    for (Key pattern : patterns) {
+      receiverCount += visitSubscribers(SubscriptionKind.PATTERN, pattern, visitor);
     }
     return receiverCount;
   }

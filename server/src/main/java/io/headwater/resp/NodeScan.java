@@ -299,6 +299,7 @@ final class NodeScan {
     connection.server.slowLog.recordRequest(connection.session, request, System.nanoTime());
     try {
       replyWriter.run();
+      request.chargeReplyOrFail(connection.memory);
     } catch (CommandException tooLarge) {
       request.reply.setError(tooLarge.getMessage());
     }

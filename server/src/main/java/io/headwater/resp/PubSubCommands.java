@@ -2,6 +2,7 @@ package io.headwater.resp;
 
 import io.headwater.command.Arguments;
 import io.headwater.command.Command;
+import io.headwater.command.Command.Access;
 import io.headwater.command.Command.KeyPositions;
 import io.headwater.command.CommandException;
 import io.headwater.command.GlobPattern;
@@ -11,6 +12,7 @@ import io.headwater.record.Key;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 
 /** The publish/subscribe commands. */
@@ -37,8 +39,10 @@ final class PubSubCommands {
           (session, arguments, reply) ->
               session.subscriptions.removeNames(kind, parseNames(kind, arguments), reply));
     }
-    table.addOrderedCommand("publish", 3, KeyPositions.NONE, PubSubCommands::publishMessage);
-    table.addOrderedCommand("spublish", 3, KeyPositions.FIRST, PubSubCommands::publishMessage);
+    table.addAsyncCommand(
+        "publish", 3, Access.NONE, KeyPositions.NONE, PubSubCommands::publishMessage);
+    table.addAsyncCommand(
+        "spublish", 3, Access.NONE, KeyPositions.FIRST, PubSubCommands::publishMessage);
     addChannelQueries(table, "pubsub|", SubscriptionKind.CHANNEL);
     addChannelQueries(table, "pubsub|shard", SubscriptionKind.SHARD_CHANNEL);
     table.addQuery(
@@ -86,8 +90,15 @@ final class PubSubCommands {
     return names;
   }
 
-  private static void publishMessage(Session session, Arguments arguments, ReplyWriter reply) {
-    reply.writeInteger(session.server.broker.publishMessage(Publication.parseRequest(arguments)));
+  private static void publishMessage(Session session, Arguments arguments, Request request) {
+    Publication publication = Publication.parseRequest(arguments);
+    Connection connection = session.connection;
+    IntConsumer onDelivered =
+        receiverCount -> {
+          request.reply.writeInteger(receiverCount);
+          connection.finishRequest(request);
+        };
+    connection.startInOrder(request, () -> connection.publishMessage(publication, onDelivered));
   }
 
   private static void listChannels(Set<Key> channels, Arguments arguments, ReplyWriter reply) {

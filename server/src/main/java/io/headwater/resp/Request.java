@@ -47,6 +47,13 @@ final class Request {
     return true;
   }
 
+  /** Charges the reply of a request that changed nothing, or replaces it with an error. */
+  void chargeReplyOrFail(MemoryAccount memory) {
+    if (!tryChargeReply(memory, reply.getHeapBytes(), true)) {
+      reply.setError(Routing.MEMORY_ERROR);
+    }
+  }
+
   void dropReply() {
     reply = new ReplyWriter(reply.isResp3());
   }

@@ -35,6 +35,9 @@ final class RequestBatch implements Operation, TaskBatch {
   /** Set by the event loop when it has received the outcome. */
   boolean finished;
 
+  /** Whether the {@link StallDetector} awaits the batch. Confined to the event loop. */
+  boolean awaited;
+
   /** The link in {@link Dispatcher}'s stack of completed batches. */
   @Nullable RequestBatch nextCompleted;
 
@@ -149,6 +152,12 @@ final class RequestBatch implements Operation, TaskBatch {
     }
     request.requiredReplyBytes = request.reply.getHeapBytes();
     return false;
+  }
+
+  @Override
+  public void onDeferred() {
+    Dispatcher dispatcher = queue.connection.dispatcher;
+    dispatcher.executeTask(() -> dispatcher.recordProgress(this, System.nanoTime()));
   }
 
   @Override

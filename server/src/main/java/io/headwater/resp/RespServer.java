@@ -167,6 +167,7 @@ public final class RespServer implements AutoCloseable {
     listener.close().awaitUninterruptibly();
     drainer.closeConnections();
     state.keylessScriptRunner.close();
+    state.broker.close();
     state.scriptEngine.close();
   }
 

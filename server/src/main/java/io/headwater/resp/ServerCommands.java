@@ -4,6 +4,7 @@ import io.headwater.command.Arguments;
 import io.headwater.command.Command;
 import io.headwater.command.Command.Access;
 import io.headwater.command.Command.KeyPositions;
+import io.headwater.command.CommandException;
 import io.headwater.command.CommandTable;
 import io.headwater.command.ReplyWriter;
 import io.headwater.command.Task;
@@ -23,7 +24,16 @@ final class ServerCommands {
 
   /** A {@link SessionHandler} that changes nothing, so that a transaction may contain it. */
   @FunctionalInterface
-  interface QueryHandler extends SessionHandler {}
+  interface QueryHandler extends SessionHandler {
+    /** Writes the result or the error. */
+    default void evaluateQuery(Session session, Arguments arguments, ReplyWriter reply) {
+      try {
+        runCommand(session, arguments, reply);
+      } catch (CommandException error) {
+        reply.setError(error.getMessage());
+      }
+    }
+  }
 
   /** A command that calls {@link Connection#finishRequest} itself, unless it throws. */
   @FunctionalInterface

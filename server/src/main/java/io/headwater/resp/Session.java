@@ -7,6 +7,7 @@ import io.headwater.command.CommandException;
 import io.headwater.command.Invocation;
 import io.headwater.command.Task;
 import io.headwater.resp.ServerCommands.AsyncHandler;
+import io.headwater.resp.ServerCommands.QueryHandler;
 import io.headwater.resp.ServerCommands.SessionHandler;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,15 @@ final class Session {
 
   private void runCommand(Request request, Command command, Arguments arguments) {
     switch (command.handler()) {
+      case QueryHandler handler ->
+          server.keylessScriptRunner.runQuery(
+              connection,
+              request,
+              () -> {
+                handler.evaluateQuery(this, arguments, request.reply);
+                request.chargeReplyOrFail(connection.memory);
+              },
+              () -> connection.finishRequest(request));
       case SessionHandler handler -> {
         handler.runCommand(this, arguments, request.reply);
         connection.finishRequest(request);

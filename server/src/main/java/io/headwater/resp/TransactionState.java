@@ -13,12 +13,15 @@ import io.headwater.command.WatchedKey;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Topology;
+import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.Key;
 import io.headwater.record.Slots;
 import io.headwater.resp.ServerCommands.AsyncHandler;
 import io.headwater.resp.ServerCommands.QueryHandler;
 import io.headwater.resp.ServerCommands.SessionHandler;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -141,6 +144,10 @@ final class TransactionState {
   /** Ends the transaction because of a malformed {@code EXEC}, and returns the error for that. */
   CommandException abortExec(CommandException cause) {
     resetState();
+    return createAbortError(cause);
+  }
+
+  private static CommandException createAbortError(CommandException cause) {
     return new CommandException(
         String.valueOf(cause.getMessage())
             .replaceFirst("ERR", "EXECABORT Transaction discarded because of:"));
@@ -200,11 +207,7 @@ final class TransactionState {
     if (PubSubCommands.isPublishCommand(command)) {
       session.server.broker.deferMessage(arguments, result, result);
     } else if (command.handler() instanceof QueryHandler handler) {
-      try {
-        handler.runCommand(session, arguments, result);
-      } catch (CommandException error) {
-        result.setError(error.getMessage());
-      }
+      handler.evaluateQuery(session, arguments, result);
     } else {
       result.writeOk();
     }
@@ -291,10 +294,31 @@ final class TransactionState {
       throw new CommandException("EXECABORT Transaction discarded because of previous errors.");
     }
     var transaction = new Transaction(watchedKeys.values());
+    var remainingSteps = new ArrayDeque<>(queued);
+    session.server.keylessScriptRunner.runQuery(
+        session.connection,
+        request,
+        () -> addSteps(remainingSteps, transaction, request),
+        () -> startTransaction(request, transaction, keys));
+  }
+
+  /** A later call continues at the step that has exceeded the limit of the {@link WorkMeter}. */
+  private static void addSteps(
+      Deque<Consumer<Transaction>> steps, Transaction transaction, Request request) {
     try {
-      queued.forEach(step -> step.accept(transaction));
+      for (; !steps.isEmpty(); steps.remove()) {
+        steps.element().accept(transaction);
+      }
     } catch (CommandException error) {
-      throw abortExec(error);
+      request.reply.setError(createAbortError(error).getMessage());
+    }
+  }
+
+  private void startTransaction(Request request, Transaction transaction, List<Key> keys) {
+    if (request.reply.isError()) {
+      resetState();
+      session.connection.finishRequest(request);
+      return;
     }
     boolean unguarded = watchFailed || unguardedKeys.sharesSlot(transaction.getKeys());
     request.argumentBytes += chargedBytes;

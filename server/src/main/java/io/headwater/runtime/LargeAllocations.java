@@ -7,29 +7,43 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits how many tasks of the process work on large arrays at once. A node has up to 84 threads
  * that may block, and its heap does not hold a large record for each. {@link HeapBudget} bounds
- * what outlives a task. Thread-safe.
+ * what outlives a task. Requests have permits of their own, because they can hold one for minutes,
+ * while a partition's thread must apply its log. Thread-safe.
  */
 public final class LargeAllocations {
   /** The heap in which the largest write is applied, logged, stored and replicated. */
   public static final long MIN_HEAP_BYTES = 640L << 20;
 
-  private static final long MIN_COUNTED_BYTES = 128 << 10;
+  /** {@link #announceBytes} ignores a smaller array. */
+  public static final long MIN_COUNTED_BYTES = 128 << 10;
+
+  private static final long MAX_SMALL_TASK_BYTES = 1 << 20;
+  private static final long MAX_MEDIUM_TASK_BYTES = 4 << 20;
   private static final int HEAP_MULTIPLE =
       Math.clamp(Runtime.getRuntime().maxMemory() / MIN_HEAP_BYTES, 1, 1024);
-  private static final List<Gate> GATES =
-      List.of(new Gate(1 << 20, 8 * HEAP_MULTIPLE), new Gate(4 << 20, HEAP_MULTIPLE));
 
-  /** A task that waits for a full or hung disk loses its permit after this time. */
+  /** A node's own task that waits for a full or hung disk loses its permit after this time. */
   private static final Duration PERMIT_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final List<Gate> GATES =
+      List.of(
+          new Gate(MAX_SMALL_TASK_BYTES, 8 * HEAP_MULTIPLE, PERMIT_TIMEOUT),
+          new Gate(MAX_MEDIUM_TASK_BYTES, HEAP_MULTIPLE, PERMIT_TIMEOUT));
+
+  /** The callers of {@link #runLargeRequest} limit the number of smaller requests. */
+  private static final List<Gate> REQUEST_GATES =
+      List.of(new Gate(MAX_MEDIUM_TASK_BYTES, HEAP_MULTIPLE, null));
 
   private static final ThreadLocal<LargeAllocations> CURRENT =
       ThreadLocal.withInitial(LargeAllocations::new);
 
-  private static final class RefusedException extends RuntimeException {
+  /** Abandons a task that may not allocate large arrays. */
+  public static final class RefusedException extends RuntimeException {
     RefusedException() {
       super(null, null, false, false);
     }
@@ -37,7 +51,10 @@ public final class LargeAllocations {
 
   private boolean inTask;
   private boolean refusing;
+  private List<Gate> gates = GATES;
+  private long maxBytes = Long.MAX_VALUE;
   private long announcedBytes;
+  private long maxWorkingSetBytes;
   private int passedGateCount;
 
   private LargeAllocations() {}
@@ -45,12 +62,43 @@ public final class LargeAllocations {
   /** Runs {@code task}, which may block in {@link #announceBytes}. */
   public static void runTask(Runnable task) {
     LargeAllocations current = CURRENT.get();
+    releaseBytes();
     current.inTask = true;
     try {
       task.run();
     } finally {
       current.inTask = false;
       releaseBytes();
+    }
+  }
+
+  /**
+   * Runs a client's {@code request}, which never blocks in {@link #announceBytes}.
+   *
+   * @throws RefusedException if it needs {@link #runLargeRequest}
+   */
+  public static void runSmallRequest(Runnable request) {
+    runRequest(MAX_SMALL_TASK_BYTES, request);
+  }
+
+  /**
+   * Runs a client's {@code request}, which may wait for other requests in {@link #announceBytes}.
+   */
+  public static void runLargeRequest(Runnable request) {
+    runRequest(Long.MAX_VALUE, request);
+  }
+
+  private static void runRequest(long maxBytes, Runnable request) {
+    LargeAllocations current = CURRENT.get();
+    releaseBytes();
+    current.gates = REQUEST_GATES;
+    current.maxBytes = maxBytes;
+    try {
+      request.run();
+    } finally {
+      releaseBytes();
+      current.gates = GATES;
+      current.maxBytes = Long.MAX_VALUE;
     }
   }
 
@@ -82,33 +130,53 @@ public final class LargeAllocations {
     if (current.refusing) {
       throw new RefusedException();
     }
-    if (!current.inTask) {
-      return;
-    }
     current.announcedBytes += bytes;
-    while (current.passedGateCount < GATES.size()
-        && current.announcedBytes > GATES.get(current.passedGateCount).thresholdBytes) {
-      GATES.get(current.passedGateCount++).acquirePermit();
+    if (current.announcedBytes > current.maxBytes) {
+      throw new RefusedException();
     }
+    while (current.inTask
+        && current.passedGateCount < current.gates.size()
+        && current.announcedBytes > current.gates.get(current.passedGateCount).thresholdBytes) {
+      current.gates.get(current.passedGateCount++).acquirePermit();
+    }
+  }
+
+  /**
+   * Announces the growth of a structure that now has {@code totalBytes}, and doubles its arrays.
+   */
+  public static void announceWorkingSet(long totalBytes) {
+    LargeAllocations current = CURRENT.get();
+    if (current.inTask && totalBytes - current.maxWorkingSetBytes >= MIN_COUNTED_BYTES) {
+      announceBytes(2 * (totalBytes - current.maxWorkingSetBytes));
+      current.maxWorkingSetBytes = totalBytes;
+    }
+  }
+
+  /** Returns the bytes that the calling thread's task has announced. */
+  public static long getAnnouncedBytes() {
+    return CURRENT.get().announcedBytes;
   }
 
   /** States that the task no longer holds the bytes that it has announced. */
   public static void releaseBytes() {
     LargeAllocations current = CURRENT.get();
     current.announcedBytes = 0;
+    current.maxWorkingSetBytes = 0;
     while (current.passedGateCount > 0) {
-      GATES.get(--current.passedGateCount).releasePermit();
+      current.gates.get(--current.passedGateCount).releasePermit();
     }
   }
 
-  /** A fair semaphore for the tasks above {@code thresholdBytes}, whose permits expire. */
+  /** A fair semaphore for the tasks above {@code thresholdBytes}, whose permits may expire. */
   private static final class Gate {
     private final long thresholdBytes;
     private final int permitCount;
+    private final @Nullable Duration timeout;
     private final Deque<Thread> waitingThreads = new ArrayDeque<>();
     private final SequencedMap<Thread, Long> expiryNanosByHolder = new LinkedHashMap<>();
 
-    Gate(long thresholdBytes, int permitCount) {
+    Gate(long thresholdBytes, int permitCount, @Nullable Duration timeout) {
+      this.timeout = timeout;
       this.thresholdBytes = thresholdBytes;
       this.permitCount = permitCount;
     }
@@ -122,13 +190,16 @@ public final class LargeAllocations {
         }
         while (expiryNanosByHolder.size() >= permitCount) {
           long remainingNanos = expiryNanosByHolder.firstEntry().getValue() - System.nanoTime();
-          if (remainingNanos > 0) {
+          if (timeout == null) {
+            wait();
+          } else if (remainingNanos > 0) {
             TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
           } else {
             expiryNanosByHolder.pollFirstEntry();
           }
         }
-        expiryNanosByHolder.put(thread, System.nanoTime() + PERMIT_TIMEOUT.toNanos());
+        expiryNanosByHolder.put(
+            thread, System.nanoTime() + (timeout == null ? 0 : timeout.toNanos()));
       } catch (InterruptedException _) {
         thread.interrupt();
       } finally {

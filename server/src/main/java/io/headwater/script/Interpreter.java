@@ -4,6 +4,7 @@ import static io.headwater.script.NativeFunction.createCallback;
 import static io.headwater.script.NativeFunction.linkFunction;
 
 import io.headwater.command.CommandException;
+import io.headwater.runtime.LargeAllocations;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
@@ -208,6 +209,12 @@ final class Interpreter {
       if (requiredBytes > MAX_MEMORY_BYTES) {
         interpreter.abortScript(
             CommandException.createSizeError("script memory", requiredBytes, MAX_MEMORY_BYTES));
+      }
+      try {
+        interpreter.heap.announceGrowth(requiredBytes);
+      } catch (LargeAllocations.RefusedException refusal) {
+        // An exception that reaches the calling C function would end the process.
+        interpreter.abortScript(refusal);
       }
       if (interpreter.errorAllowed && interpreter.isAborted()) {
         return 0;

@@ -42,16 +42,20 @@ final class LuaHeap {
     announcedBytes = usedBytes;
   }
 
+  /** Call this before the heap grows to {@code requiredBytes}. */
+  void announceGrowth(long requiredBytes) {
+    if (requiredBytes - announcedBytes >= ANNOUNCEMENT_STEP_BYTES) {
+      LargeAllocations.announceBytes(requiredBytes - announcedBytes);
+      announcedBytes = requiredBytes;
+    }
+  }
+
   /** Implements {@code lua_Alloc}. */
   long resizeBlock(long address, long oldBytes, long newBytes) {
     usedBytes += newBytes - oldBytes;
     usedBytes += (long) BLOCK_OVERHEAD_BYTES * (Long.signum(newBytes) - Long.signum(oldBytes));
     if (newBytes == 0) {
       return FREE.callFunction(address);
-    }
-    if (usedBytes - announcedBytes >= ANNOUNCEMENT_STEP_BYTES) {
-      LargeAllocations.announceBytes(usedBytes - announcedBytes);
-      announcedBytes = usedBytes;
     }
     if (stackAddress == 0 ? newBytes == INITIAL_STACK_BYTES : address == stackAddress) {
       stackAddress = REALLOC.callFunction(address, newBytes + STACK_PADDING_BYTES);

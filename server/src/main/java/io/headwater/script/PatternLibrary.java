@@ -65,7 +65,7 @@ final class PatternLibrary {
       output.writeString(matcher.subject.getRange(copiedOffset, matcher.matchStart));
       copiedOffset = matcher.matchEnd;
       if (hasTemplate) {
-        expandTemplate(execution, stack, matcher, output);
+        expandTemplate(stack, matcher, output);
       } else if (!tryWriteCallbackResult(execution, stack, matcher, output)) {
         copiedOffset = matcher.matchStart;
       }
@@ -77,8 +77,7 @@ final class PatternLibrary {
     return 2;
   }
 
-  private static void expandTemplate(
-      Execution execution, LuaStack stack, PatternMatcher matcher, StringOutput output) {
+  private static void expandTemplate(LuaStack stack, PatternMatcher matcher, StringOutput output) {
     StringInput template = new StringInput(stack.getString(3));
     int offset = 0;
     while (offset < template.length()) {
@@ -90,7 +89,6 @@ final class PatternLibrary {
       } else if (character == '0') {
         output.writeString(matcher.subject.getRange(matcher.matchStart, matcher.matchEnd));
       } else {
-        execution.checkAbort();
         matcher.pushCapture(stack, character - '1');
         output.writeString(stack.getString(-1));
         stack.popValues(1);

@@ -68,6 +68,7 @@ final class PatternMatcher {
 
   /** Pushes a capture. Without captures, {@code index} 0 is the whole match. */
   void pushCapture(LuaStack stack, int index) {
+    execution.checkAbort();
     if (index == 0 && captureCount == 0) {
       stack.pushString(subject.getRange(matchStart, matchEnd));
     } else if (index >= captureCount) {

@@ -3,6 +3,7 @@ package io.headwater.script;
 import io.headwater.command.CommandException;
 import io.headwater.command.ReplyWriter;
 import io.headwater.keyspace.TimeSliceException;
+import io.headwater.keyspace.WorkMeter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Set;
@@ -61,7 +62,9 @@ public final class ScriptEngine implements AutoCloseable {
     Sandbox sandbox = idleSandbox != null ? idleSandbox : registerSandbox(new Sandbox());
     sandbox.watchdog.startTimer(timeSliced);
     try {
-      sandbox.interpreter.runAttached(() -> action.accept(sandbox));
+      WorkMeter.runWithAbortCheck(
+          sandbox.interpreter::checkAbort,
+          () -> sandbox.interpreter.runAttached(() -> action.accept(sandbox)));
     } finally {
       sandbox.watchdog.stopTimer();
       sandbox.clearExecution();

@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
+import io.headwater.runtime.LargeAllocations;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +75,109 @@ class LargeOperationTest {
 
     assertThat(deployment.awaitResult(large)).isNull();
     assertThat(deployment.hasKey("a-1", LARGE)).isFalse();
+  }
+
+  @Test
+  void costlyWriteWithSmallInputsLeavesThePartitionThread() {
+    List<Boolean> finishedOnPartitionThread = new ArrayList<>();
+    var costly =
+        deployment.submitOperation(
+            "a-1",
+            "small",
+            true,
+            keyspace -> {
+              WorkMeter.chargeWork(WorkMeter.SHARED_THREAD_UNITS + 1);
+              finishedOnPartitionThread.add(keyspace.isTimeSliced());
+            });
+
+    assertThat(deployment.awaitResult(costly)).isNull();
+    assertThat(finishedOnPartitionThread).containsExactly(false);
+  }
+
+  @Test
+  void outdatedWriteIsRepeatedOffThePartitionThreadAndOnlyOnce() {
+    List<String> inputs = List.of(LARGE, "{slot}first", "{slot}second");
+    for (int index = 1; index < inputs.size(); index++) {
+      Key key = new Key(inputs.get(index).getBytes(UTF_8));
+      long lifetimeMillis = 3000L * index - 1000;
+      deployment.awaitResult(
+          deployment.submitOperation(
+              "a-1",
+              inputs.get(index),
+              true,
+              keyspace ->
+                  keyspace.putRecord(
+                      key,
+                      Records.createRecord(
+                          0, keyspace.getTimeMillis() + lifetimeMillis, new byte[1], 0, 1))));
+    }
+    var runCount = new AtomicInteger();
+
+    var large =
+        deployment.submitOperation(
+            "a-1",
+            inputs,
+            true,
+            keyspace -> {
+              runCount.incrementAndGet();
+              inputs.forEach(name -> keyspace.getRecord(new Key(name.getBytes(UTF_8))));
+              deployment.simulator.runFor(Duration.ofSeconds(3));
+              assertThat(keyspace.isTimeSliced()).isFalse();
+              deployment.writeKey("a-1", "other");
+            });
+
+    assertThat(deployment.awaitResult(large)).isNull();
+    assertThat(runCount).hasValue(2);
+  }
+
+  @Test
+  void costlyReadOfACachedKeyLeavesTheEventLoop() {
+    deployment.recordCacheBytes = 16 << 20;
+    List.copyOf(deployment.hosts.keySet()).forEach(deployment::crashNode);
+    List.copyOf(deployment.hosts.keySet()).forEach(deployment::startNode);
+    deployment.waitUntilReady();
+    deployment.writeKey("a-1", "small");
+    deployment.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(deployment.hasKey("a-1", "small")).isTrue();
+    List<String> events = new ArrayList<>();
+
+    var read =
+        deployment.submitOperation(
+            "a-1",
+            "small",
+            false,
+            _ -> {
+              events.add("started");
+              WorkMeter.chargeWork(WorkMeter.EVENT_LOOP_UNITS + 1);
+              events.add("finished");
+            });
+
+    assertThat(events).containsExactly("started");
+    assertThat(deployment.awaitResult(read)).isNull();
+    assertThat(events).containsExactly("started", "started", "finished");
+  }
+
+  @Test
+  void largeReadsOccupyFewThreads() {
+    var runningCount = new AtomicInteger();
+    List<Integer> observedCounts = new ArrayList<>();
+    List<CompletableFuture<Failure>> reads = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      reads.add(
+          deployment.submitOperation(
+              "a-1",
+              LARGE,
+              false,
+              _ -> {
+                LargeAllocations.announceBytes(2 << 20);
+                observedCounts.add(runningCount.incrementAndGet());
+                deployment.simulator.runFor(Duration.ofMillis(10));
+                runningCount.decrementAndGet();
+              }));
+    }
+
+    assertThat(reads).allSatisfy(read -> assertThat(deployment.awaitResult(read)).isNull());
+    assertThat(observedCounts).hasSize(12).contains(4).doesNotContain(5);
   }
 
   @Test
