@@ -4,9 +4,12 @@ import static io.headwater.node.SitePair.SMALL_RECORD;
 import static io.headwater.node.SitePair.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.replication.state.ReplicationStatus.State;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fullsync ends whatever the number and size of the differing keys. */
 class FullsyncProgressTest {
@@ -25,5 +28,29 @@ class FullsyncProgressTest {
 
     sites.assertConvergence();
     assertThat(sites.getStore("b-1", 0).getKeyCount()).isZero();
+  }
+
+  /** One pass over the slot takes several times the interval between the overflows. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsDespiteRecurringOverflows(boolean deletes) {
+    var sites = new SitePair(1, NO_TOMBSTONES, 2 << 20);
+    List<String> keys = createKeys("{slot}", 20_000, 100);
+    sites.writeKeys(deletes ? keys : List.of(), SMALL_RECORD);
+    sites.runCut(() -> sites.writeKeys(keys, deletes ? null : SMALL_RECORD));
+
+    byte[] largeRecord = SitePair.createRecord(2 << 20);
+    boolean streaming = false;
+    for (int burst = 0; burst < 30 && !streaming; burst++) {
+      sites.writeKeys(List.of("{slot}a", "{slot}b", "{slot}c"), null);
+      sites.writeKeys(List.of("{slot}a", "{slot}b", "{slot}c"), largeRecord);
+      sites.deployment.simulator.runFor(Duration.ofSeconds(2));
+      streaming =
+          sites.deployment.getStatus("a-1").sinks().getFirst().progress().state()
+              == State.STREAMING;
+    }
+
+    assertThat(streaming).isTrue();
+    sites.assertConvergence();
   }
 }

@@ -16,7 +16,19 @@ final class SitePair {
   final CoreDeployment deployment;
 
   SitePair(int partitionCount, String replicationSettings) {
-    deployment = new CoreDeployment(1, List.of("a", "b"), 1, partitionCount, replicationSettings);
+    this(partitionCount, replicationSettings, 0);
+  }
+
+  /** A {@code backgroundBytesPerSecond} of 0 sets no rate limit. */
+  SitePair(int partitionCount, String replicationSettings, long backgroundBytesPerSecond) {
+    deployment =
+        new CoreDeployment(
+            1,
+            List.of("a", "b"),
+            1,
+            partitionCount,
+            text -> text.replace("[replication]", "[replication]\n" + replicationSettings),
+            process -> process.setBackgroundBytesPerSecond(backgroundBytesPerSecond));
     deployment.network.setLatency("a-1", "b-1", Duration.ofMillis(75), Duration.ZERO);
     deployment.waitUntilStreaming("a-1");
   }

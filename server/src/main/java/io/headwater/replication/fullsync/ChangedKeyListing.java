@@ -31,9 +31,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists the keys of one range that changed after the sink's complete position, in key order and
- * page by page. It reads the {@link ChangeIndex} if that covers the gap, and otherwise scans the
- * metadata of the leaves that changed. One page is read at a time, in the background.
+ * Lists the keys of one range that changed after {@link GapTracker#getRepairedThrough}, in key
+ * order and page by page. It reads the {@link ChangeIndex} if that covers the gap, and otherwise
+ * scans the metadata of the leaves that changed. One page is read at a time, in the background.
  */
 final class ChangedKeyListing {
   /** A range grows until its listing reads this many keys, unless one slot group has more. */
@@ -56,6 +56,7 @@ final class ChangedKeyListing {
   private final LeaderContext context;
   private final ActiveRange range;
   private final Version complete;
+  private final Version repairedThrough;
   private final Version skippedThrough;
 
   /** The leaves to scan, or null if the index is read. */
@@ -67,12 +68,14 @@ final class ChangedKeyListing {
   private ChangedKeyListing(
       LeaderContext context,
       ActiveRange range,
+      Version repairedThrough,
       Version skippedThrough,
       @Nullable BitSet changedLeaves,
       long estimatedKeyCount) {
     this.context = context;
     this.range = range;
     this.complete = range.getCompletePosition();
+    this.repairedThrough = repairedThrough;
     this.skippedThrough = skippedThrough;
     this.changedLeaves = changedLeaves;
     this.estimatedKeyCount = estimatedKeyCount;
@@ -91,29 +94,47 @@ final class ChangedKeyListing {
         ReplicationState.decodeState(context.getReplica().getAppliedReplicationState())
             .source
             .changeIndex;
-    if (skippedThrough.isAfter(index.end().position()) && !index.start().isAfter(complete)) {
+    Version repairedThrough = gaps.getRepairedThrough(firstSlotGroup);
+    boolean readsIndex =
+        !index.start().isAfter(repairedThrough)
+            && !(repairedThrough.isAfter(complete)
+                && isScanCheaper(context.getStore(), firstSlotGroup, repairedThrough, index));
+    if (readsIndex && skippedThrough.isAfter(index.end().position())) {
       return null;
     }
-    BitSet changedLeaves = index.start().isAfter(complete) ? new BitSet() : null;
+    BitSet changedLeaves = readsIndex ? null : new BitSet();
     long keyCount = 0;
     int endLeaf = firstLeaf;
     for (int group = firstSlotGroup;
         group < Key.SLOT_GROUP_COUNT
             && keyCount < RANGE_KEYS
             && gaps.isWaiting(group)
+            && gaps.getRepairedThrough(group).equals(repairedThrough)
             && gaps.getCoverage().getCompletePosition(endLeaf, skippedThrough).equals(complete);
         group++) {
       LeafRange leaves = LeafRange.getSlotGroupLeaves(group);
       keyCount +=
           changedLeaves == null
               ? index.keyCount() / Key.SLOT_GROUP_COUNT
-              : selectChangedLeaves(context.getStore(), leaves, complete, changedLeaves);
+              : selectChangedLeaves(context.getStore(), leaves, repairedThrough, changedLeaves);
       endLeaf = leaves.end();
     }
     ActiveRange range =
         gaps.activateRange(
             new LeafRange(firstLeaf, endLeaf), complete, new RangePhase.Repairing(null));
-    return new ChangedKeyListing(context, range, skippedThrough, changedLeaves, keyCount);
+    return new ChangedKeyListing(
+        context, range, repairedThrough, skippedThrough, changedLeaves, keyCount);
+  }
+
+  /** The index still names the keys that an earlier pass has repaired. */
+  private static boolean isScanCheaper(
+      PartitionStore store, int slotGroup, Version repairedThrough, IndexExtent index) {
+    LeafRange leaves = LeafRange.getSlotGroupLeaves(slotGroup);
+    double keyShare =
+        (double) store.summarizeLeaves(leaves).keyCount()
+            / (double) Math.max(1, store.getKeyCount());
+    return (double) selectChangedLeaves(store, leaves, repairedThrough, new BitSet())
+        <= keyShare * (double) index.keyCount();
   }
 
   /** Adds the {@code leaves} that changed after {@code complete}, and returns their key count. */
@@ -183,7 +204,7 @@ final class ChangedKeyListing {
       if (metadata == null) {
         // Its tombstone has been purged.
         candidates.add(new Candidate(key, skippedThrough, 0, true));
-      } else if (metadata.version().isAfter(complete)) {
+      } else if (metadata.version().isAfter(repairedThrough)) {
         candidates.add(createCandidate(key, metadata));
       }
       lastListedKey = key;
@@ -210,7 +231,7 @@ final class ChangedKeyListing {
             }
             scannedCount++;
             lastListedKey = key;
-            if (metadata.version().isAfter(complete)) {
+            if (metadata.version().isAfter(repairedThrough)) {
               candidates.add(createCandidate(key, metadata));
               keyBytes += ListingMemory.estimateHeapBytes(key);
             }

@@ -205,15 +205,18 @@ public final class Fullsync {
       if (partCount > 1) {
         range.setPhase(new RangePhase.Sketching(sketchCount, partCount - 1));
       } else {
-        compareRange(range, sketchCount + 1, (_, _) -> {});
+        finishRepairs(range, sketchCount + 1);
       }
     }
   }
 
-  private boolean hasRangeToRead() {
-    if (listing != null && !gaps.isActive(listing.getRange())) {
-      listing = null;
+  private void finishRepairs(ActiveRange range, int sketchCount) {
+    if (!gaps.releaseIfInterrupted(range)) {
+      compareRange(range, sketchCount, (_, _) -> {});
     }
+  }
+
+  private boolean hasRangeToRead() {
     return sketches.hasParts()
         ? sketches.hasCapacity()
         : listing != null || findWaitingSlotGroup() >= 0;
@@ -257,16 +260,14 @@ public final class Fullsync {
                 .reserveInsertion()
                 .setAction(
                     () -> {
-                      if (gaps.isActive(range)) {
-                        repairs.addKeys(
-                            range,
-                            page.candidates().stream()
-                                .filter(
-                                    candidate ->
-                                        gaps.isAwaitingRepair(candidate.key(), candidate.version()))
-                                .toList(),
-                            page.last() ? () -> compareRange(range, 0, (_, _) -> {}) : () -> {});
-                      }
+                      repairs.addKeys(
+                          range,
+                          page.candidates().stream()
+                              .filter(
+                                  candidate ->
+                                      gaps.isAwaitingRepair(candidate.key(), candidate.version()))
+                              .toList(),
+                          page.last() ? () -> finishRepairs(range, 0) : () -> {});
                       listing = page.last() ? null : listing;
                       finishRead();
                     }));

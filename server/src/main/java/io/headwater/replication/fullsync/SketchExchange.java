@@ -23,7 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -107,9 +107,6 @@ final class SketchExchange {
   }
 
   boolean hasParts() {
-    while (!waitingParts.isEmpty() && !stream.getGaps().isActive(waitingParts.element().range)) {
-      waitingParts.remove();
-    }
     return !waitingParts.isEmpty();
   }
 
@@ -124,9 +121,6 @@ final class SketchExchange {
     SentSketch sketch = Fullsync.takeRequest(sentSketches, reply.requestId());
     Part part = sketch.part;
     memory.releaseBytes(sketch.heapBytes);
-    if (!stream.getGaps().isActive(part.range)) {
-      return;
-    }
     if (reply.missingHashes() == null) {
       long cellCount =
           Math.max(2 * reply.differenceCount(), (reply.partCount() > 1 ? 1 : 3) * part.cellCount);
@@ -139,17 +133,22 @@ final class SketchExchange {
           (differencesPerLeaf + (double) reply.differenceCount() / keyHashes.computeLeafCount())
               / 2;
     }
-    TreeSet<Key> keys = new TreeSet<>(sinkKeys);
+    TreeSummary summary = context.getStore().summarizeLeaves(keyHashes.getLeaves());
+    int recordBytes = (int) (summary.recordBytes() / Math.max(1, summary.keyCount()));
+    // A key that only the sink has is repaired without a record.
+    Map<Key, Integer> recordBytesByKey = new TreeMap<>();
+    sinkKeys.forEach(key -> recordBytesByKey.put(key, 0));
     reply.missingHashes().stream()
         .map(hash -> sketch.keysByHash.get((long) hash))
         .filter(Objects::nonNull)
-        .forEach(keys::add);
-    TreeSummary summary = context.getStore().summarizeLeaves(keyHashes.getLeaves());
-    int recordBytes = (int) (summary.recordBytes() / Math.max(1, summary.keyCount()));
+        .forEach(key -> recordBytesByKey.put(key, recordBytes));
     repairs.addKeys(
         part.range,
-        keys.stream()
-            .map(key -> new RepairSender.Candidate(key, Version.ZERO, recordBytes, false))
+        recordBytesByKey.entrySet().stream()
+            .map(
+                entry ->
+                    new RepairSender.Candidate(
+                        entry.getKey(), Version.ZERO, entry.getValue(), false))
             .toList(),
         () -> onPartRepaired.accept(part.range));
   }

@@ -21,11 +21,17 @@ public final class GapTracker {
   /** {@link #withheldChanges} takes a quarter of the partition's share of the heap. */
   private static final int TRACKED_CHANGES_PER_SHARE_BYTE = 2;
 
-  /** Consecutive slot groups that fullsync repairs together. A skip abandons the range. */
+  /**
+   * Consecutive slot groups that fullsync repairs together. A skip interrupts the range: its
+   * listing or its sketches continue, and a further pass then lists only what changed since.
+   */
   public static final class ActiveRange {
     private final LeafRange leaves;
     private final Version completePosition;
     private RangePhase phase;
+
+    /** Where the first skip during this range began. */
+    private @Nullable Version interruptedAt;
 
     private ActiveRange(LeafRange leaves, Version completePosition, RangePhase phase) {
       this.leaves = leaves;
@@ -57,6 +63,9 @@ public final class GapTracker {
   /** By slot group. */
   private final @Nullable ActiveRange[] activeRanges = new ActiveRange[Key.SLOT_GROUP_COUNT];
 
+  /** By slot group: the position through which an interrupted range has sent every change. */
+  private final Version[] repairedThrough = new Version[Key.SLOT_GROUP_COUNT];
+
   /** By the distance of their version from {@link #skippedThrough}. */
   private BitSet withheldChanges = new BitSet();
 
@@ -67,6 +76,7 @@ public final class GapTracker {
         Math.min(MAX_TRACKED_CHANGES, TRACKED_CHANGES_PER_SHARE_BYTE * heapShareBytes);
     this.coverage = coverage;
     this.skippedThrough = start;
+    Arrays.fill(repairedThrough, Version.ZERO);
   }
 
   public Coverage getCoverage() {
@@ -81,8 +91,38 @@ public final class GapTracker {
   void recordSkip(Version from, Version through) {
     coverage.openGap(LeafRange.ALL, from);
     skippedThrough = through;
-    Arrays.fill(activeRanges, null);
+    for (ActiveRange range : activeRanges) {
+      if (range != null && range.interruptedAt == null) {
+        range.interruptedAt = from;
+        if (range.phase instanceof RangePhase.Comparing) {
+          releaseIfInterrupted(range);
+        }
+      }
+    }
     withheldChanges = new BitSet();
+  }
+
+  /**
+   * Call this once all repairs of {@code range} are sent. If a skip has interrupted it, its slot
+   * groups wait for a further pass, and the result is true.
+   */
+  public boolean releaseIfInterrupted(ActiveRange range) {
+    Version interruptedAt = range.interruptedAt;
+    if (interruptedAt == null) {
+      return false;
+    }
+    int firstGroup = range.leaves.getFirstSlotGroup();
+    int endGroup = range.leaves.getEndSlotGroup();
+    Arrays.fill(repairedThrough, firstGroup, endGroup, interruptedAt);
+    Arrays.fill(activeRanges, firstGroup, endGroup, null);
+    return true;
+  }
+
+  /** Returns the position through which the sink has been sent every change of a slot group. */
+  public Version getRepairedThrough(int slotGroup) {
+    int leaf = LeafRange.getSlotGroupLeaves(slotGroup).start();
+    return Version.max(
+        repairedThrough[slotGroup], coverage.getCompletePosition(leaf, skippedThrough));
   }
 
   /** Returns whether {@code slotGroup} has a gap and is in no active range. */
@@ -97,8 +137,10 @@ public final class GapTracker {
     return range;
   }
 
+  /** Returns whether {@code range} has neither ended nor been interrupted. */
   public boolean isActive(ActiveRange range) {
-    return range.equals(activeRanges[range.leaves.getFirstSlotGroup()]);
+    return range.interruptedAt == null
+        && range.equals(activeRanges[range.leaves.getFirstSlotGroup()]);
   }
 
   /** Records that the sink has found {@code range} equal at {@code position}. */
@@ -124,7 +166,7 @@ public final class GapTracker {
       return false;
     }
     if (!version.isAfter(skippedThrough)) {
-      return version.isAfter(coverage.getCompletePosition(key.getLeaf(), skippedThrough));
+      return version.isAfter(getRepairedThrough(key.getSlotGroup()));
     }
     long distance = version.sequence() - skippedThrough.sequence();
     return distance >= maxTrackedChanges || withheldChanges.get((int) distance);
@@ -144,6 +186,7 @@ public final class GapTracker {
   private boolean isRepairSent(Key key) {
     ActiveRange range = activeRanges[key.getSlotGroup()];
     return range != null
+        && range.interruptedAt == null
         && switch (range.phase) {
           case RangePhase.Repairing repairing ->
               repairing.lastSentKey() != null && key.compareTo(repairing.lastSentKey()) <= 0;

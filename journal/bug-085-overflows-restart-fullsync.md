@@ -1,0 +1,8 @@
+# Bug 85: recurring overflows kept a fullsync from ending
+
+- **Found by** an independent model that tested replication.
+- **Symptom.** With a burst above the queue's size every 2 s, a new sink stopped at 40,964 of a slot's 120,000 keys.
+- **Cause.** Each skip of the stream abandoned the active ranges, and the next listing began at the slot group's first key.
+- **Fix.** A skip only interrupts a range. Its listing or sketches run to their end, and the next pass lists the changes since the first skip. Only a range that was not interrupted is compared. The test then showed a second stall: each key that only the sink had was charged the mean size of the source's records in its leaves, here 2 MiB.
+- **Test.** `FullsyncProgressTest.endsDespiteRecurringOverflows`
+- **Cost.** None measured. A gap still closes only if the changes of one overflow can be repaired before the next. A new session requests the versions of an unfinished group's keys again, but sends no record twice.
