@@ -27,6 +27,11 @@ final class NoKeyspace implements Keyspace {
   }
 
   @Override
+  public long getEpoch() {
+    throw CommandException.createSyntaxError();
+  }
+
+  @Override
   public void putRecord(Key key, byte[] record) {
     throw CommandException.createSyntaxError();
   }

@@ -5,8 +5,10 @@ import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ public final class StagedKeyspace implements Keyspace {
 
   private final Keyspace parent;
   private @Nullable Map<Key, byte[]> changes;
+  private @Nullable Set<Key> writtenAndDeletedKeys;
   private long changedBytes;
 
   public StagedKeyspace(Keyspace parent) {
@@ -34,10 +37,13 @@ public final class StagedKeyspace implements Keyspace {
   public void commitChanges() {
     if (changes != null) {
       for (Map.Entry<Key, byte[]> change : changes.entrySet()) {
-        if (change.getValue().length == 0) {
-          parent.deleteRecord(change.getKey());
-        } else {
+        if (change.getValue().length > 0) {
           parent.putRecord(change.getKey(), change.getValue());
+        } else if (writtenAndDeletedKeys != null
+            && writtenAndDeletedKeys.contains(change.getKey())) {
+          parent.deleteWrittenRecord(change.getKey());
+        } else {
+          parent.deleteRecord(change.getKey());
         }
       }
     }
@@ -46,6 +52,7 @@ public final class StagedKeyspace implements Keyspace {
 
   void discardChanges() {
     changes = null;
+    writtenAndDeletedKeys = null;
     changedBytes = 0;
   }
 
@@ -85,6 +92,19 @@ public final class StagedKeyspace implements Keyspace {
 
   @Override
   public void deleteRecord(Key key) {
+    if (changes != null && changes.getOrDefault(key, DELETED).length > 0) {
+      deleteWrittenRecord(key);
+    } else {
+      putRecord(key, DELETED);
+    }
+  }
+
+  @Override
+  public void deleteWrittenRecord(Key key) {
+    if (writtenAndDeletedKeys == null) {
+      writtenAndDeletedKeys = new HashSet<>();
+    }
+    writtenAndDeletedKeys.add(key);
     putRecord(key, DELETED);
   }
 
@@ -102,6 +122,11 @@ public final class StagedKeyspace implements Keyspace {
   @Override
   public boolean hasChangedSince(Key key, Version token) {
     return parent.hasChangedSince(key, token);
+  }
+
+  @Override
+  public long getEpoch() {
+    return parent.getEpoch();
   }
 
   @Override

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
  *
  * <pre>
  * command:      0:u8 | list of arguments
- * transaction:  1:u8 | list of (key | changeToken | present:u8) | list of tasks
+ * transaction:  1:u8 | list of (key | changeToken | present:u8 | epoch:u64) | list of tasks
  * constant:     2:u8 | reply:bytes
  * </pre>
  */
@@ -45,7 +45,7 @@ public final class TaskCodec {
                   (watched, _) -> {
                     argumentEncoder.accept(watched.key().getBytes());
                     watched.changeToken().writeTo(writer);
-                    writer.writeBoolean(watched.present());
+                    writer.writeBoolean(watched.present()).writeLong(watched.epoch());
                   })
               .writeList(
                   transaction.getSteps(), (step, _) -> writeTask(step, writer, argumentEncoder));
@@ -77,7 +77,8 @@ public final class TaskCodec {
                         new WatchedKey(
                             new Key(argumentDecoder.get()),
                             Version.readFrom(reader),
-                            reader.readBoolean())));
+                            reader.readBoolean(),
+                            reader.readLong())));
         reader
             .readList(_ -> readTask(reader, taskFactory, argumentDecoder))
             .forEach(transaction::addStep);

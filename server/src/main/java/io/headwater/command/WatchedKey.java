@@ -8,17 +8,20 @@ import io.headwater.record.Version;
  * The state of a key at {@code WATCH}.
  *
  * @param present needed beside the token, because a key expires before its delete is written
+ * @param epoch a promotion or restore can roll a key back to the version that it had at {@code
+ *     WATCH}
  */
-public record WatchedKey(Key key, Version changeToken, boolean present) {
+public record WatchedKey(Key key, Version changeToken, boolean present, long epoch) {
   public static WatchedKey readFrom(Keyspace keyspace, Key key) {
-    boolean present = keyspace.getRecord(key) != null;
-    return new WatchedKey(key, keyspace.getChangeToken(key), present);
+    boolean present = keyspace.hasRecord(key);
+    return new WatchedKey(key, keyspace.getChangeToken(key), present, keyspace.getEpoch());
   }
 
-  /** Returns whether the key was written, deleted or expired since {@link #readFrom}. */
+  /** Returns whether the key may have been written, deleted or expired since {@link #readFrom}. */
   boolean hasChanged(Keyspace keyspace) {
     // The record is read first, so that the comparison covers the record that the transaction sees.
     return present != (keyspace.getRecord(key) != null)
-        || keyspace.hasChangedSince(key, changeToken);
+        || keyspace.hasChangedSince(key, changeToken)
+        || keyspace.getEpoch() != epoch;
   }
 }

@@ -29,11 +29,22 @@ public interface Keyspace {
    */
   boolean hasChangedSince(Key key, Version token);
 
+  /** Returns the epoch of the partition's position. Change tokens compare only within one. */
+  long getEpoch();
+
   /** Takes ownership of {@code record}. Only an operation submitted as a write may call this. */
   void putRecord(Key key, byte[] record);
 
   /** Call this for a missing key too: a delete may have to override a write that arrives later. */
   void deleteRecord(Key key);
+
+  /**
+   * Deletes a key that the operation has written without passing the record on. That counts as a
+   * change even if the key was absent before.
+   */
+  default void deleteWrittenRecord(Key key) {
+    deleteRecord(key);
+  }
 
   /**
    * Notes that a write would have removed data of {@code key}, had it been there. A lost write may

@@ -110,6 +110,11 @@ final class ReadKeyspace implements Keyspace {
         : !metadata.version().equals(token);
   }
 
+  @Override
+  public long getEpoch() {
+    return state.position().epoch();
+  }
+
   private @Nullable KeyMetadata readMetadata(Key key) {
     if (cachedRecord != null && cachedRecord.length == 0) {
       metadataUncached = true;

@@ -10,10 +10,12 @@ import io.headwater.record.Records;
 import io.headwater.record.Version;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,13 @@ final class WriteKeyspace implements Keyspace {
   private final boolean timeSliced;
   private final Map<Key, byte @Nullable []> stagedRecords = new LinkedHashMap<>();
   private final List<Key> missedRemovals = new ArrayList<>();
+
+  /** These get a tombstone even without a stored record, so that {@code WATCH} sees the change. */
+  private final Set<Key> writtenAndDeletedKeys = new HashSet<>();
+
+  /** The index in {@link #stagedRecords} of each key that is deleted because it has expired. */
+  private final Map<Key, Integer> expiredKeyIndexes = new HashMap<>();
+
   private @Nullable Map<Key, byte @Nullable []> deltas;
   private int expiringRecordCount;
   private UnappliedChanges.@Nullable PendingEntry entry;
@@ -63,8 +72,13 @@ final class WriteKeyspace implements Keyspace {
     if (metadata == null) {
       return leader.getState().position();
     }
-    boolean expired = !metadata.isTombstone() && !hasRecord(key);
-    return expired ? leader.getState().position().getNext() : metadata.version();
+    Integer index = hasRecord(key) ? null : expiredKeyIndexes.get(key);
+    if (index == null) {
+      return metadata.version();
+    }
+    // The version that writeChanges will give the key's tombstone.
+    Version position = leader.getState().position();
+    return new Version(position.epoch(), position.sequence() + index + 1);
   }
 
   @Override
@@ -84,6 +98,11 @@ final class WriteKeyspace implements Keyspace {
   }
 
   @Override
+  public long getEpoch() {
+    return leader.getState().position().epoch();
+  }
+
+  @Override
   public void putRecord(Key key, byte[] record) {
     long expiryMillis = Records.getExpiryMillis(record);
     if (expiryMillis <= timeMillis) {
@@ -96,10 +115,18 @@ final class WriteKeyspace implements Keyspace {
 
   @Override
   public void deleteRecord(Key key) {
-    stagedRecords.put(key, null);
+    if (stagedRecords.put(key, null) != null) {
+      writtenAndDeletedKeys.add(key);
+    }
     if (!hasStoredRecord(key)) {
       recordMissedRemoval(key);
     }
+  }
+
+  @Override
+  public void deleteWrittenRecord(Key key) {
+    deleteRecord(key);
+    writtenAndDeletedKeys.add(key);
   }
 
   @Override
@@ -176,7 +203,11 @@ final class WriteKeyspace implements Keyspace {
     if (!listener.isEveryDeleteRecorded()) {
       stagedRecords
           .entrySet()
-          .removeIf(staged -> staged.getValue() == null && !hasStoredRecord(staged.getKey()));
+          .removeIf(
+              staged ->
+                  staged.getValue() == null
+                      && !hasStoredRecord(staged.getKey())
+                      && !writtenAndDeletedKeys.contains(staged.getKey()));
     }
     boolean transactional = atomic && stagedRecords.size() > 1;
     stagedRecords.forEach(
@@ -193,6 +224,7 @@ final class WriteKeyspace implements Keyspace {
   private boolean deleteIfExpired(Key key, KeyMetadata metadata) {
     boolean expired = metadata.expiryMillis() <= timeMillis;
     if (expired) {
+      expiredKeyIndexes.put(key, stagedRecords.size());
       deleteRecord(key);
     }
     return expired;

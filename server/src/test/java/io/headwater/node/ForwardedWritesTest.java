@@ -105,6 +105,34 @@ class ForwardedWritesTest {
   }
 
   @Test
+  void transactionAbortsAfterAPromotionRollsBackAWriteToItsWatchedKey() {
+    startSites(3, 1);
+    forwardCommands("b", "SET k 100");
+    sites.waitUntilStreaming("a-1");
+    WatchedKey watched = watchKey("k");
+    sites.cutSite("c");
+    forwardCommands("b", "SET k 1100");
+    sites.awaitResult(sites.getOperations("c-1").promoteSite(false, 0));
+    sites.simulator.runFor(Duration.ofSeconds(5));
+
+    var transaction = new Transaction(List.of(watched));
+    transaction.addStep(ForwardedCommands.parseCommand("GET k"));
+    var batch = new ForwardedCommands(transaction);
+    assertThat(sites.awaitResult(sites.submitOperation("c-1", "k", false, batch::executeTasks)))
+        .isNull();
+    assertThat(readStoredValue("c", "k")).isEqualTo("100");
+    assertThat(batch.getReply(0).toByteArray()).asString(ISO_8859_1).isEqualTo("*-1\r\n");
+  }
+
+  @Test
+  void transactionCommitsAtASinkAfterASwitchoverWithoutWrites() {
+    startSites(3, 1);
+    sites.awaitResult(sites.getOperations("a-1").switchSource("c", Duration.ofSeconds(10)));
+    sites.waitUntilStreaming("c-1");
+    assertThat(forwardTransaction(watchKey("k"))).isEqualTo("*2 :1 :2");
+  }
+
+  @Test
   void tombstoneThatOnlyTheSourceKeepsAbortsNoTransaction() {
     startSites(4, 1);
     sites.cutSite("c");
@@ -113,7 +141,9 @@ class ForwardedWritesTest {
     forwardCommands("b", "DEL k");
     forwardCommands("b", "SET other 1");
     assertThat(forwardTransaction(beforeWrite)).isEqualTo("*-1");
-    var afterPurge = new WatchedKey(beforeWrite.key(), watchKey("absent").changeToken(), false);
+    var afterPurge =
+        new WatchedKey(
+            beforeWrite.key(), watchKey("absent").changeToken(), false, beforeWrite.epoch());
     assertThat(forwardTransaction(afterPurge)).isEqualTo("*2 :1 :2");
   }
 

@@ -3,12 +3,15 @@ package io.headwater.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.command.StagedKeyspace;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
+import io.headwater.record.Records;
 import io.headwater.record.Version;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,6 +102,64 @@ class KeyspaceIsolationTest {
 
     assertThat(hasChangedSince(token, false)).isTrue();
     assertThat(hasChangedSince(token, true)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void keyThatOneOperationCreatesAndDeletesHasChanged(int stagingDepth) {
+    Version token = runOperation(false, keyspace -> keyspace.getChangeToken(KEY));
+    runStaged(stagingDepth, keyspace -> keyspace.deleteRecord(KEY));
+    assertThat(hasChangedSince(token, true)).isFalse();
+
+    runStaged(
+        stagingDepth,
+        keyspace -> {
+          keyspace.putRecord(KEY, new byte[] {0, 1});
+          keyspace.deleteRecord(KEY);
+          keyspace.deleteRecord(KEY);
+        });
+    assertThat(hasChangedSince(token, true)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keysThatHadExpiredAtTheirTokensAreUnchanged(boolean write) {
+    List<Key> keys = List.of(KEY, new Key("{watched}other".getBytes(UTF_8)));
+    var _ =
+        runOperation(
+            true,
+            keyspace -> {
+              byte[] record =
+                  Records.createRecord(0, keyspace.getTimeMillis() + 1, new byte[1], 0, 1);
+              keys.forEach(key -> keyspace.putRecord(key, record));
+              return true;
+            });
+    deployment.simulator.runFor(Duration.ofMillis(2));
+    List<Version> tokens =
+        runOperation(true, keyspace -> keys.stream().map(keyspace::getChangeToken).toList());
+
+    for (int index = 0; index < keys.size(); index++) {
+      Key key = keys.get(index);
+      Version token = tokens.get(index);
+      boolean changed = runOperation(write, keyspace -> keyspace.hasChangedSince(key, token));
+      assertThat(changed).isFalse();
+    }
+  }
+
+  /** Runs {@code action} as a write behind {@code depth} instances of {@link StagedKeyspace}. */
+  private void runStaged(int depth, Consumer<Keyspace> action) {
+    if (depth == 0) {
+      assertThat(deployment.awaitResult(deployment.submitOperation("a-1", NAME, true, action)))
+          .isNull();
+      return;
+    }
+    runStaged(
+        depth - 1,
+        keyspace -> {
+          var staged = new StagedKeyspace(keyspace);
+          action.accept(staged);
+          staged.commitChanges();
+        });
   }
 
   private void restartNodes() {

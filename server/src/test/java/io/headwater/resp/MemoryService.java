@@ -63,6 +63,11 @@ final class MemoryService implements KeyValueService {
     }
 
     @Override
+    public long getEpoch() {
+      return 1;
+    }
+
+    @Override
     public void putRecord(Key key, byte[] record) {
       deleteRecord(key);
       records.put(key, record);
