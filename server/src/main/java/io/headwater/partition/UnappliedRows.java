@@ -15,6 +15,9 @@ final class UnappliedRows {
           Table.MISSED_REMOVALS,
           Table.OFFERED_CHANGES,
           Table.ADOPTED_KEYS,
+          Table.PURGED_KEYS,
+          Table.SENT_GROUPS,
+          Table.REPLAYABLE_WRITES,
           Table.UNRESOLVED_WRITES);
 
   private record RowKey(Table table, ByteBuffer key) {}

@@ -38,7 +38,10 @@ public final class RowKeys {
     LOST_TRANSACTIONS,
     APPLIED_GROUPS,
     MISSED_REMOVALS,
-    OFFERED_CHANGES;
+    OFFERED_CHANGES,
+    PURGED_KEYS,
+    SENT_GROUPS,
+    REPLAYABLE_WRITES;
 
     public static Section getSection(Table table) {
       return switch (table) {
@@ -52,6 +55,9 @@ public final class RowKeys {
         case APPLIED_GROUPS -> APPLIED_GROUPS;
         case MISSED_REMOVALS -> MISSED_REMOVALS;
         case OFFERED_CHANGES -> OFFERED_CHANGES;
+        case PURGED_KEYS -> PURGED_KEYS;
+        case SENT_GROUPS -> SENT_GROUPS;
+        case REPLAYABLE_WRITES -> REPLAYABLE_WRITES;
       };
     }
   }

@@ -21,5 +21,11 @@ public enum Table {
   /** At the source, the keys of removals that found nothing while lost writes existed. */
   MISSED_REMOVALS,
   /** At the source, changes that a sink has offered and that may not be adopted yet. */
-  OFFERED_CHANGES
+  OFFERED_CHANGES,
+  /** At the source, the keys whose tombstones it purged while it awaited a sink's offer. */
+  PURGED_KEYS,
+  /** At a former source, the groups of lost writes that it has sent without learning the result. */
+  SENT_GROUPS,
+  /** At the source, writes that it repeats on a record that it adopts. */
+  REPLAYABLE_WRITES
 }

@@ -149,7 +149,10 @@ class LostTransactionTest {
     assertThat(sites.applyWrites(DEFAULT, true)).isEqualTo(new ApplyResult(1, 0, 0, 1));
     assertThat(sites.applyWrites(DEFAULT, true)).isEqualTo(new ApplyResult(0, 0, 0, 1));
     assertThat(readAccounts()).startsWith("100", "lost");
+    // This source has no record of the writes that changed no byte in epochs 2 and 3.
     assertThat(sites.applyWrites(new WriteSelection(1, List.of()), false))
+        .isEqualTo(new ApplyResult(0, 1, 0, 0));
+    assertThat(sites.applyWrites(new WriteSelection(1, List.of()), true))
         .isEqualTo(new ApplyResult(1, 0, 0, 0));
     assertThat(readAccounts()).startsWith("declined", "lost");
   }

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.cluster.operations.DataOperations;
 import io.headwater.cluster.operations.LostWriteOperations;
+import io.headwater.command.Arguments;
+import io.headwater.command.CommandTable;
+import io.headwater.command.Invocation;
+import io.headwater.command.ReplyWriter;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.partition.Replica;
 import io.headwater.record.Key;
@@ -32,6 +36,8 @@ import java.util.function.Predicate;
 /** Three simulated sites a, b and c with one node and one partition, whose values are strings. */
 final class TakeoverScript {
   static final String ABSENT = "(absent)";
+
+  private static final CommandTable COMMANDS = new CommandTable(List.of());
 
   record Backup(BackupDescriptor descriptor, List<byte[]> chunks) {}
 
@@ -63,6 +69,37 @@ final class TakeoverScript {
     assertThat(
             deployment.awaitResult(deployment.submitOperation(getNode(site), keys, true, action)))
         .isNull();
+  }
+
+  /**
+   * Runs data commands, whose arguments are separated by spaces, and returns the last RESP2 reply.
+   */
+  String runTransaction(String site, String... commands) {
+    List<Invocation> invocations = new ArrayList<>();
+    for (String command : commands) {
+      var arguments =
+          new Arguments(
+              Arrays.stream(command.split(" "))
+                  .map(text -> text.getBytes(UTF_8))
+                  .toArray(byte[][]::new));
+      invocations.add(new Invocation(COMMANDS.resolveCommand(arguments), arguments));
+    }
+    var reply = new ReplyWriter(false);
+    assertThat(
+            deployment.awaitResult(
+                deployment.submitOperation(
+                    getNode(site),
+                    List.of(commands[0].split(" ", -1)[1]),
+                    invocations.stream().anyMatch(Invocation::isWrite),
+                    keyspace ->
+                        invocations.forEach(
+                            invocation ->
+                                invocation.evaluateTask(keyspace, reply).commitChanges()))))
+        .isNull();
+    return new String(reply.toByteArray(), UTF_8)
+        .replaceAll("\\$\\d+\r\n", "")
+        .replace("\r\n", " ")
+        .strip();
   }
 
   /** Returns the values of one atomic read, or an empty list if the site refuses it. */

@@ -37,10 +37,11 @@ public final class LostWriteExporter {
       List<Long> epochs =
           Stream.concat(state.takeover.unexportedEpochs.stream(), state.takeover.ownEpochs.stream())
               .toList();
-      var progress = new ExportProgress(state.history, epochs);
+      History ownHistory = findOwnHistory(state, context.leader().getState().position());
+      var progress = new ExportProgress(ownHistory, epochs);
       incidents.export = progress;
       incidents.currentEpoch = epochs.getLast();
-      Version fork = state.history.findCommonPrefix(sourceHistory);
+      Version fork = ownHistory.findCommonPrefix(sourceHistory);
       if (state.takeover.isOwnEpoch(fork.epoch())) {
         progress.groupIds = LostTransactions.computeGroups(context, fork);
       }
@@ -53,6 +54,25 @@ public final class LostWriteExporter {
       incident.dependsOnForeignChanges |=
           state.holdsForeignChanges(sourceHistory, context.leader().getState().position());
     }
+  }
+
+  /**
+   * Returns the history in which this site was the source. Release 0.1.0 stored no copy of it, so a
+   * site that was upgraded while it rejoined has only that of its source.
+   */
+  static History findOwnHistory(ReplicationState state, Version position) {
+    long ownEpoch = state.takeover.ownEpochs.getLast();
+    History history = state.history;
+    if (history.containsEpoch(ownEpoch)) {
+      return new History(
+          history.createdMillis(),
+          history.branches().stream().filter(branch -> branch.epoch() <= ownEpoch).toList());
+    }
+    // The leaves that are not repaired yet are complete through the fork.
+    Version fork = state.coverage.getCompletePosition(position);
+    return fork.epoch() < ownEpoch
+        ? history.createBranch(ownEpoch, fork, history.createdMillis())
+        : history;
   }
 
   private static void restrictGrouping(

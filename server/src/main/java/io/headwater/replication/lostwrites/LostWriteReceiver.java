@@ -3,6 +3,7 @@ package io.headwater.replication.lostwrites;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Statement;
+import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.SinkMessage;
@@ -78,7 +79,12 @@ public final class LostWriteReceiver {
       int end = restore.groupEnds().nextSetBit(start) + 1;
       boolean superseded = !restore.supersededWrites().get(start, end).isEmpty();
       appliedGroups.set(
-          groupIndex, applyGroup(statements.subList(start, end), superseded, restore));
+          groupIndex,
+          applyGroup(
+              statements.subList(start, end),
+              superseded,
+              restore.unconfirmedGroups().get(groupIndex),
+              restore));
       start = end;
     }
     context
@@ -86,9 +92,13 @@ public final class LostWriteReceiver {
         .commitEntry(() -> reply.accept(new SourceMessage.RestoreReply(true, appliedGroups)));
   }
 
-  /** Returns whether {@code group} has taken effect, now or earlier. */
+  /**
+   * Returns whether {@code group} has taken effect, now or earlier.
+   *
+   * @param unconfirmed whether an earlier source may have applied it
+   */
   private boolean applyGroup(
-      List<Statement> group, boolean superseded, SinkMessage.Restore restore) {
+      List<Statement> group, boolean superseded, boolean unconfirmed, SinkMessage.Restore restore) {
     byte[] rowKey =
         new ByteWriter()
             .writeString(sinkName)
@@ -100,13 +110,17 @@ public final class LostWriteReceiver {
       return true;
     }
     // One equal key proves nothing: both epochs may have spent the same balance.
-    if (!group.stream().allMatch(this::hasEqualRecord)) {
-      if (!restore.overwrite()
-          && (superseded
-              || !group.stream().allMatch(write -> isUnchanged(write, restore.fork())))) {
-        return false;
-      }
-      for (Statement write : group) {
+    boolean equal = group.stream().allMatch(this::hasEqualRecord);
+    boolean permitted =
+        restore.overwrite()
+            ? !unconfirmed || group.stream().allMatch(this::hasBaseRecord)
+            : !superseded && group.stream().allMatch(write -> isUnchanged(write, restore.fork()));
+    if (!equal && !permitted) {
+      return false;
+    }
+    for (Statement write : group) {
+      // An equal record needs a new origin too, or adoption could replace it with an earlier write.
+      if (!equal || write.version().isAfter(getOrigin(write))) {
         context
             .leader()
             .writeRecord(
@@ -115,6 +129,17 @@ public final class LostWriteReceiver {
     }
     context.leader().changeRow(Table.APPLIED_GROUPS, rowKey, new byte[0]);
     return true;
+  }
+
+  private Version getOrigin(Statement lostWrite) {
+    KeyMetadata current = context.leader().getKeyMetadata(Statements.getKey(lostWrite));
+    return current == null ? Version.ZERO : current.origin();
+  }
+
+  /** Returns whether the key has the record that the former source found when it rejoined. */
+  private boolean hasBaseRecord(Statement lostWrite) {
+    KeyMetadata current = context.leader().getKeyMetadata(Statements.getKey(lostWrite));
+    return current != null && current.version().equals(lostWrite.baseVersion());
   }
 
   private boolean hasEqualRecord(Statement lostWrite) {
@@ -133,24 +158,24 @@ public final class LostWriteReceiver {
   private boolean isUnchanged(Statement lostWrite, @Nullable Version fork) {
     // A later takeover may have lost a transaction of which the write includes a part.
     if ((fork != null && !context.state().history.containsVersion(fork))
+        || !hasRecordedAllWritesAfter(lostWrite.version())
         || MissedRemovals.mayContainKey(context, Statements.getKey(lostWrite))) {
       return false;
     }
     KeyState current = context.leader().getKeyState(Statements.getKey(lostWrite));
     Version version = lostWrite.version();
-    Version origin = current == null ? Version.ZERO : current.metadata().origin();
+    Version origin = getOrigin(lostWrite);
     if (origin.isAfter(version)) {
       return false;
     }
     if (current != null && current.record() != null) {
-      return current.metadata().version().equals(lostWrite.baseVersion())
-          || origin.epoch() == version.epoch();
+      return hasBaseRecord(lostWrite) || origin.epoch() == version.epoch();
     }
     return lostWrite.baseVersion() == null
         && !context.state().takeover.isOwnEpoch(origin.epoch())
         && precedesLostWrite(origin, version, fork)
         && precedesLostWrite(context.getTombstoneHorizon(), version, fork)
-        && hasAllTombstonesAfter(version);
+        && !context.state().takeover.isOwnEpoch(context.getTombstoneHorizon().epoch());
   }
 
   /**
@@ -162,11 +187,13 @@ public final class LostWriteReceiver {
         : !origin.isAfter(fork) && context.state().history.containsVersion(origin);
   }
 
-  /** Only the source of an epoch is certain to have had a tombstone for each of its deletes. */
-  private boolean hasAllTombstonesAfter(Version version) {
+  /**
+   * A write that changes no byte leaves a tombstone or a row of {@link MissedRemovals} only at the
+   * source that made it, and only from its takeover until the sink has released them.
+   */
+  private boolean hasRecordedAllWritesAfter(Version version) {
     ReplicationState state = context.state();
     return !sink.tombstonesReleased
-        && !state.takeover.isOwnEpoch(context.getTombstoneHorizon().epoch())
         && state.history.branches().stream()
             .allMatch(
                 branch ->

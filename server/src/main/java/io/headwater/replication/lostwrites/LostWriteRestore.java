@@ -84,8 +84,12 @@ public final class LostWriteRestore {
             .incidents
             .subtractWrites(UnresolvedWrite.Kind.LOST, group.getFirst().epoch(), group.size());
         appliedCount += group.size();
+        SentGroups.removeGroup(context, group);
+      } else if (SentGroups.wasSentToOtherSource(context, group)) {
+        refusedCount += group.size();
       } else {
         conflictCount += group.size();
+        SentGroups.removeGroup(context, group);
       }
     }
     sentGroups = List.of();
@@ -125,8 +129,12 @@ public final class LostWriteRestore {
         context.state().incidents.getOrCreateIncident(groups.kind(), groups.epoch());
     BitSet groupEnds = new BitSet();
     BitSet supersededWrites = new BitSet();
+    BitSet unconfirmedGroups = new BitSet();
     List<Statement> statements = new ArrayList<>();
-    for (List<Row> group : sentGroups) {
+    for (int index = 0; index < sentGroups.size(); index++) {
+      List<Row> group = sentGroups.get(index);
+      unconfirmedGroups.set(index, SentGroups.wasSentToOtherSource(context, group));
+      SentGroups.addGroup(context, group);
       for (Row row : group) {
         UnresolvedWriteTable.Content write = row.content();
         supersededWrites.set(
@@ -143,9 +151,9 @@ public final class LostWriteRestore {
       }
       groupEnds.set(statements.size() - 1);
     }
-    channel.sendPacket(
-        new SinkMessage.Restore(overwrite, groupEnds, supersededWrites, incident.fork),
-        statements,
-        SiteLink.Traffic.STREAM);
+    var restore =
+        new SinkMessage.Restore(
+            overwrite, groupEnds, supersededWrites, unconfirmedGroups, incident.fork);
+    scope.commitState(() -> channel.sendPacket(restore, statements, SiteLink.Traffic.STREAM));
   }
 }

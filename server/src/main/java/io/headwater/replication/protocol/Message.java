@@ -86,6 +86,7 @@ public sealed interface Message permits SourceMessage, SinkMessage {
               reader.readBoolean(),
               reader.readBitSet(),
               reader.readBitSet(),
+              reader.readBitSet(),
               reader.readNullable(Version::readFrom));
     };
   }

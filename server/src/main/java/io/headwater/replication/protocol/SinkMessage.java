@@ -281,10 +281,15 @@ public sealed interface SinkMessage extends Message {
    * @param groupEnds the index of the last statement of each group, which is applied whole or not
    *     at all
    * @param supersededWrites the indexes of the writes that conflict whatever the source has now
+   * @param unconfirmedGroups the indexes of the groups that an earlier source may have applied
    * @param fork the position of the state to which the writes were made; null if it is unknown
    */
   record Restore(
-      boolean overwrite, BitSet groupEnds, BitSet supersededWrites, @Nullable Version fork)
+      boolean overwrite,
+      BitSet groupEnds,
+      BitSet supersededWrites,
+      BitSet unconfirmedGroups,
+      @Nullable Version fork)
       implements SinkMessage {
     @Override
     public void writeTo(ByteWriter writer) {
@@ -292,6 +297,7 @@ public sealed interface SinkMessage extends Message {
       writer
           .writeBitSet(groupEnds)
           .writeBitSet(supersededWrites)
+          .writeBitSet(unconfirmedGroups)
           .writeNullable(fork, Version::writeTo);
     }
   }

@@ -47,7 +47,9 @@ public final class Incident {
     incident.grouping = reader.readEnum(Grouping.values());
     incident.writeCount = reader.readVarint();
     incident.checked = reader.readBoolean();
-    incident.fork = reader.readNullable(Version::readFrom);
+    Version fork = reader.readNullable(Version::readFrom);
+    // After an upgrade during a rejoin, release 0.2.0 stored the common prefix of equal histories.
+    incident.fork = fork != null && fork.epoch() == Long.MAX_VALUE ? null : fork;
     incident.dependsOnForeignChanges = reader.readBoolean();
     return incident;
   }

@@ -113,19 +113,12 @@ public final class DivergentTombstones {
     }
   }
 
-  /**
-   * The exception is a lost delete outside any transaction. It changes nothing at a source that
-   * lacks the key, and its tombstone stays so that it is exported if that source adopts an older
-   * record.
-   */
+  /** Replacing a lost delete also exports it. */
   private boolean isDivergent(Key key, KeyMetadata tombstone) {
     ReplicationState state = context.state();
     Version completePosition =
         state.coverage.getCompletePosition(key.getLeaf(), context.leader().getState().position());
     return tombstone.version().isAfter(completePosition)
-        && !state.history.containsVersion(tombstone.version())
-        && (!state.seeded
-            || !state.takeover.isLostWrite(tombstone, state.history)
-            || staging.isStagingRequired(key, tombstone, false));
+        && !state.history.containsVersion(tombstone.version());
   }
 }

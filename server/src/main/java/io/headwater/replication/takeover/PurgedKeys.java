@@ -18,16 +18,16 @@ import java.util.List;
  * tell a key that the source has deleted from one that it never had.
  *
  * <pre>
- * key    1 (1) | low bits of the key hash (2)
+ * key    0 (1) | low bits of the key hash (2)
  * value  version of the last evicted purge | list of: key hash (8) | version | own delete (1)
  * </pre>
  *
- * <p>A row of {@link Table.MISSED_REMOVALS} evicts its oldest purge when it is full, which bounds
- * the table. For any key that the row does not list, the evicted version is a tombstone horizon.
+ * <p>A row of {@link Table.PURGED_KEYS} evicts its oldest purge when it is full, which bounds the
+ * table. For any key that the row does not list, the evicted version is a tombstone horizon.
  */
 public final class PurgedKeys {
   private static final int MAX_PURGES_PER_ROW = 16;
-  private static final RowRange ALL_ROWS = RowRange.matchPrefix(new byte[] {1});
+  private static final RowRange ALL_ROWS = RowRange.matchPrefix(new byte[] {0});
 
   /**
    * A purged tombstone, or an upper bound for one.
@@ -76,7 +76,7 @@ public final class PurgedKeys {
     boolean recording = context.state().isAwaitingOffer();
     if (recording != (takeover.purgedKeysStart != null)) {
       takeover.purgedKeysStart = recording ? context.leader().getState().purgedThrough() : null;
-      ALL_ROWS.deleteRows(context.leader(), Table.MISSED_REMOVALS);
+      ALL_ROWS.deleteRows(context.leader(), Table.PURGED_KEYS);
       context.addStateToEntry();
     }
     if (!recording) {
@@ -96,11 +96,11 @@ public final class PurgedKeys {
     var value = new ByteWriter();
     evictedThrough.writeTo(value);
     value.writeList(purges, Purge::writeTo);
-    context.leader().changeRow(Table.MISSED_REMOVALS, encodeKey(key), value.toByteArray());
+    context.leader().changeRow(Table.PURGED_KEYS, encodeKey(key), value.toByteArray());
   }
 
   private static Row readRow(LeaderContext context, Key key) {
-    byte[] value = context.leader().findRow(Table.MISSED_REMOVALS, encodeKey(key));
+    byte[] value = context.leader().findRow(Table.PURGED_KEYS, encodeKey(key));
     if (value == null) {
       return new Row(Version.ZERO, List.of());
     }
@@ -109,6 +109,6 @@ public final class PurgedKeys {
   }
 
   private static byte[] encodeKey(Key key) {
-    return new byte[] {1, (byte) (key.getHash() >>> Byte.SIZE), (byte) key.getHash()};
+    return new byte[] {0, (byte) (key.getHash() >>> Byte.SIZE), (byte) key.getHash()};
   }
 }

@@ -1,0 +1,103 @@
+package io.headwater.node;
+
+import static io.headwater.node.TakeoverScript.ABSENT;
+import static io.headwater.replication.state.UnresolvedWrite.Kind.LOST;
+import static io.headwater.replication.state.WriteSelection.DEFAULT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.storage.PartitionStore;
+import org.junit.jupiter.api.Test;
+
+/** A lost write takes effect once, after the writes that preceded it and before no newer one. */
+class LostWriteOrderTest {
+  private final TakeoverScript sites = new TakeoverScript("");
+
+  @Test
+  void adoptionKeepsAnAppliedWriteThatChangedNoByte() {
+    sites.writeKeys("a", "role=player");
+    sites.runForSeconds(5);
+    sites.cutSites("b");
+    sites.writeKeys("a", "role=admin");
+    sites.writeKeys("a", "{t}1=1", "{t}2=1");
+    sites.runForSeconds(5);
+    sites.cutSites("a");
+    sites.writeKeys("a", "role=player");
+    sites.writeKeys("a", "{t}1", "{t}2");
+    sites.promoteIsolatedSite("b");
+    sites.healLinksExcept("c");
+
+    assertThat(sites.applyWrites(DEFAULT, false)).isEqualTo(new ApplyResult(3, 0, 0, 0));
+    sites.healLinks("b");
+
+    assertThat(sites.readKeys("c", "role")).containsExactly("player");
+    assertThat(sites.readKeys("c", "{t}1", "{t}2")).containsExactly(ABSENT, ABSENT);
+  }
+
+  @Test
+  void keepsARemovalThatAnEarlierSourceAcknowledged() {
+    sites.runTransaction("a", "SADD admins ann");
+    sites.runForSeconds(5);
+    sites.cutSites("a");
+    sites.runTransaction("a", "SADD admins eve");
+    sites.promoteIsolatedSite("b");
+    sites.healLinks("b");
+    sites.runTransaction("b", "SREM admins eve");
+    switchSource("c");
+
+    assertThat(sites.applyWrites(DEFAULT, false)).isEqualTo(new ApplyResult(0, 1, 0, 0));
+    assertThat(sites.runTransaction("c", "SISMEMBER admins eve")).isEqualTo(":0");
+  }
+
+  @Test
+  void keepsARemovalThatWasAcknowledgedBesideARival() {
+    sites.runTransaction("a", "SADD admins ann");
+    sites.runForSeconds(5);
+    sites.cutSites("b");
+    sites.deployment.awaitResult(sites.deployment.getOperations("b-1").promoteSite(false, 0));
+    sites.runTransaction("b", "SADD admins eve");
+    sites.runTransaction("a", "SREM admins eve");
+    sites.deployment.network.healAll();
+    sites.waitUntilStreaming("a");
+
+    assertThat(sites.deployment.awaitResult(sites.getLostWrites("b").applyWrites(DEFAULT, false)))
+        .isEqualTo(new ApplyResult(0, 1, 0, 0));
+    assertThat(sites.runTransaction("a", "SISMEMBER admins eve")).isEqualTo(":0");
+  }
+
+  @Test
+  void doesNotRepeatAGroupThatAnEarlierSourceMayHaveApplied() {
+    sites.cutSites("a");
+    sites.writeKeys("a", "coins=100");
+    sites.promoteIsolatedSite("b");
+    sites.healLinks("b");
+    PartitionStore store = sites.getReplica("b").getStore();
+    var _ = sites.getLostWrites("a").applyWrites(DEFAULT, true);
+    sites.deployment.simulator.runUntil(() -> store.getKeyCount() == 1, CoreDeployment.TIMEOUT);
+    sites.restartSite("a");
+    sites.runForSeconds(20);
+    sites.writeKeys("b", "coins=30");
+    switchSource("c");
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(sites.applyWrites(DEFAULT, true)).isEqualTo(new ApplyResult(0, 0, 1, 0));
+    }
+    assertThat(sites.readKeys("c", "coins")).containsExactly("30");
+  }
+
+  @Test
+  void listsTheLostDeleteOfAKeyThatTheSourceLacks() {
+    sites.cutSites("a");
+    sites.writeKeys("a", "token=1");
+    sites.writeKeys("a", "token");
+    sites.promoteIsolatedSite("b");
+    sites.healLinks("b");
+
+    assertThat(sites.listGroups("a", LOST)).containsExactly("token");
+  }
+
+  private void switchSource(String site) {
+    sites.deployment.awaitResult(sites.deployment.getOperations(site + "-1").promoteSite(false, 0));
+    sites.waitUntilStreaming(site);
+  }
+}
