@@ -67,8 +67,8 @@ from its commit. Three of 30,000 simulation seeds showed that both are wrong:
 | A source that hears of a higher epoch of its own site raises its epoch above it. | Its sinks wait for an epoch that it must not enter. |
 | A former source that is promoted again keeps the old base, and names its handover. | With the handover as its base it demotes a followed rival. Without naming it, sinks that heard of the handover refuse it. |
 
-The cost is one more metadata commit at each site during a switchover. With four or more sites, a site that has accepted
-a late handover can pass it on as followed. By reasoning, that can still leave no source until `promote` is run.
+The cost is one more metadata commit at each site during a switchover. A third site passes the handover on unchanged
+([bug 21](bug-021-handover-leaves-no-source.md)).
 
 A fourth seed reported a source that accepted no write for 90 s. The product was right: a `promote` had lost its node, the source
 handed over 1.5 s later, and the checker kept writing to the former source. The simulated operator now waits for such a request.

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param siteId random; tells this site from one that was created again under the same name
  * @param ownClaim the claim of this site's last promotion or handover, also after a demotion; null
  *     if its last epoch as the source was the first one or was handed over to it
+ * @param relayedHandover the claim to {@code epoch} if that is a handover between two other sites
+ *     whose target has not confirmed it
  * @param sites the other sites, removed ones included
  * @param remoteSites the operator's settings for each of {@code sites}
  * @param drain the switchover that currently makes the source refuse writes
@@ -30,6 +32,7 @@ public record SiteMetadata(
     long epoch,
     String sourceSite,
     @Nullable EpochClaim ownClaim,
+    @Nullable EpochClaim relayedHandover,
     List<SiteEntry> sites,
     List<RemoteSite> remoteSites,
     @Nullable Drain drain,
@@ -84,6 +87,7 @@ public record SiteMetadata(
             Epochs.NONE,
             config.replication().initialSource(),
             null,
+            null,
             List.of(),
             List.of(),
             null,
@@ -110,7 +114,7 @@ public record SiteMetadata(
         revision,
         epoch,
         sourceSite,
-        findCurrentOwnClaim(),
+        findStoredClaim(),
         drain != null,
         remoteSites.stream()
             .filter(
@@ -143,12 +147,32 @@ public record SiteMetadata(
 
   public SiteMetadata withRevision(long value) {
     return new SiteMetadata(
-        value, siteId, layout, epoch, sourceSite, ownClaim, sites, remoteSites, drain, promotion);
+        value,
+        siteId,
+        layout,
+        epoch,
+        sourceSite,
+        ownClaim,
+        relayedHandover,
+        sites,
+        remoteSites,
+        drain,
+        promotion);
   }
 
   public SiteMetadata withLayout(SiteLayout value) {
     return new SiteMetadata(
-        revision, siteId, value, epoch, sourceSite, ownClaim, sites, remoteSites, drain, promotion);
+        revision,
+        siteId,
+        value,
+        epoch,
+        sourceSite,
+        ownClaim,
+        relayedHandover,
+        sites,
+        remoteSites,
+        drain,
+        promotion);
   }
 
   /**
@@ -174,7 +198,7 @@ public record SiteMetadata(
     }
     PromotionReport report = local ? null : promotion;
     return new SiteMetadata(
-        revision, siteId, layout, newEpoch, newSource, claim, sites, settings, null, report);
+        revision, siteId, layout, newEpoch, newSource, claim, null, sites, settings, null, report);
   }
 
   /** Makes this site the source by {@code claim}, unless the document has a higher epoch. */
@@ -184,19 +208,58 @@ public record SiteMetadata(
         : raiseEpoch(claim.epoch(), claim.sourceSite()).withOwnClaim(claim);
   }
 
-  public SiteMetadata withOwnClaim(EpochClaim value) {
+  /** Enters the higher epoch of {@code claim}. Only its target makes a handover followed. */
+  public SiteMetadata acceptClaim(EpochClaim claim) {
+    boolean relayed = claim.isHandover() && findSite(claim.sourceSite()) != null;
+    return raiseEpoch(claim.epoch(), claim.sourceSite())
+        .withRelayedHandover(relayed ? claim : null);
+  }
+
+  /** Records that the current epoch is followed. */
+  public SiteMetadata confirmClaim() {
+    return relayedHandover != null
+        ? withRelayedHandover(null)
+        : withOwnClaim(EpochClaim.createFollowed(epoch, sourceSite));
+  }
+
+  private SiteMetadata withRelayedHandover(@Nullable EpochClaim value) {
     return new SiteMetadata(
-        revision, siteId, layout, epoch, sourceSite, value, sites, remoteSites, drain, promotion);
+        revision,
+        siteId,
+        layout,
+        epoch,
+        sourceSite,
+        ownClaim,
+        value,
+        sites,
+        remoteSites,
+        drain,
+        promotion);
+  }
+
+  private SiteMetadata withOwnClaim(EpochClaim value) {
+    return new SiteMetadata(
+        revision,
+        siteId,
+        layout,
+        epoch,
+        sourceSite,
+        value,
+        relayedHandover,
+        sites,
+        remoteSites,
+        drain,
+        promotion);
   }
 
   /** Returns the claim to {@link #epoch}. */
   public EpochClaim getClaim() {
     return Objects.requireNonNullElse(
-        findCurrentOwnClaim(), EpochClaim.createFollowed(epoch, sourceSite));
+        findStoredClaim(), EpochClaim.createFollowed(epoch, sourceSite));
   }
 
-  private @Nullable EpochClaim findCurrentOwnClaim() {
-    return ownClaim != null && ownClaim.epoch() == epoch ? ownClaim : null;
+  private @Nullable EpochClaim findStoredClaim() {
+    return ownClaim != null && ownClaim.epoch() == epoch ? ownClaim : relayedHandover;
   }
 
   /** Adds or replaces {@code entry}. A removal ends the site's pause, reset and switchover. */
@@ -220,6 +283,7 @@ public record SiteMetadata(
         epoch,
         sourceSite,
         ownClaim,
+        relayedHandover,
         List.copyOf(entries),
         List.copyOf(settings),
         endsDrain ? null : drain,
@@ -228,7 +292,17 @@ public record SiteMetadata(
 
   public SiteMetadata withRemoteSites(List<RemoteSite> value) {
     return new SiteMetadata(
-        revision, siteId, layout, epoch, sourceSite, ownClaim, sites, value, drain, promotion);
+        revision,
+        siteId,
+        layout,
+        epoch,
+        sourceSite,
+        ownClaim,
+        relayedHandover,
+        sites,
+        value,
+        drain,
+        promotion);
   }
 
   public SiteMetadata withDrain(@Nullable Drain value) {
@@ -239,6 +313,7 @@ public record SiteMetadata(
         epoch,
         sourceSite,
         ownClaim,
+        relayedHandover,
         sites,
         remoteSites,
         value,
@@ -251,6 +326,16 @@ public record SiteMetadata(
 
   public SiteMetadata withPromotion(PromotionReport value) {
     return new SiteMetadata(
-        revision, siteId, layout, epoch, sourceSite, ownClaim, sites, remoteSites, drain, value);
+        revision,
+        siteId,
+        layout,
+        epoch,
+        sourceSite,
+        ownClaim,
+        relayedHandover,
+        sites,
+        remoteSites,
+        drain,
+        value);
   }
 }

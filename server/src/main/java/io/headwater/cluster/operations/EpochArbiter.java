@@ -96,10 +96,10 @@ public final class EpochArbiter {
           claim.epoch() == current.epoch()
               && claim.isFollowed()
               && !claim.equals(current.getClaim());
-      return newlyFollowed ? current.withOwnClaim(claim) : current;
+      return newlyFollowed ? current.confirmClaim() : current;
     }
     if (isAcceptable(current.getClaim(), claim, statuses)) {
-      return current.raiseEpoch(claim.epoch(), claim.sourceSite());
+      return current.acceptClaim(claim);
     }
     return current.sourceSite().equals(context.getSiteName())
         ? current.raiseEpoch(

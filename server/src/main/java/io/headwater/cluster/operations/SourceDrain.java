@@ -10,6 +10,7 @@ import io.headwater.cluster.operations.DrainMessages.Reply;
 import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.status.StatusCollector;
 import io.headwater.link.Bottleneck;
+import io.headwater.link.LinkFailure;
 import io.headwater.record.Epochs;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.TakeoverStatus;
@@ -20,11 +21,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One promotion's attempt to make its source switch over. The source counts as reachable while it
- * replies, while any partition receives its stream, or while its data waits for the link. Silence
- * counts only while this node runs and all partitions answer it.
+ * replies, while any partition receives its stream, while its data waits for the link, or while it
+ * refuses handshakes. Silence counts only while this node runs and all partitions answer it.
  */
 final class SourceDrain {
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(2);
@@ -54,6 +57,7 @@ final class SourceDrain {
   private boolean observationInterrupted;
   private boolean sourceObserved;
   private boolean answered;
+  private @Nullable String handshakeRefusal;
 
   /** {@code document} names the source and its epoch. */
   SourceDrain(
@@ -125,13 +129,28 @@ final class SourceDrain {
                     : CompletableFuture.completedFuture(reply));
   }
 
-  /** Returns {@code verdict}, unless the source's replies may be queued behind its data. */
+  /**
+   * Returns {@code verdict}, unless the source's replies may be queued behind its data, or its
+   * nodes refuse this site's handshakes.
+   */
   private CompletableFuture<Reply> confirmSilence(Reply verdict) {
     return collector
         .getSiteStatus()
         .thenApply(
             status -> {
-              if (status.nodes().stream().noneMatch(this::isReceivingBacklog)) {
+              List<SiteStatus.Link> links =
+                  status.nodes().stream()
+                      .flatMap(
+                          node ->
+                              node.report() == null
+                                  ? Stream.empty()
+                                  : node.report().links().stream())
+                      .filter(link -> link.site().equals(request.sourceSite()))
+                      .toList();
+              handshakeRefusal = findHandshakeRefusal(links);
+              if (handshakeRefusal == null
+                  && links.stream()
+                      .allMatch(link -> link.inbound().bottleneck() == Bottleneck.NONE)) {
                 return verdict;
               }
               recordContact();
@@ -139,13 +158,16 @@ final class SourceDrain {
             });
   }
 
-  private boolean isReceivingBacklog(SiteStatus.Node node) {
-    return node.report() != null
-        && node.report().links().stream()
-            .anyMatch(
-                link ->
-                    link.site().equals(request.sourceSite())
-                        && link.inbound().bottleneck() != Bottleneck.NONE);
+  private static @Nullable String findHandshakeRefusal(List<SiteStatus.Link> links) {
+    for (SiteStatus.Link link : links) {
+      LinkFailure failure = link.failure();
+      if (!link.connected()
+          && failure != null
+          && failure.kind() == LinkFailure.Kind.HANDSHAKE_REFUSED) {
+        return "it refuses connections: " + failure.cause();
+      }
+    }
+    return null;
   }
 
   private Reply evaluatePoll(Exchange exchange, Collection<TakeoverStatus> statuses) {
@@ -212,6 +234,8 @@ final class SourceDrain {
                 request.sourceSite(),
                 Objects.requireNonNullElse(
                     reply.failure(),
-                    "it did not hand over within %d s".formatted(TOTAL_TIMEOUT.toSeconds()))));
+                    Objects.requireNonNullElse(
+                        handshakeRefusal,
+                        "it did not hand over within %d s".formatted(TOTAL_TIMEOUT.toSeconds())))));
   }
 }

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param revision rises with each decision, so a lower one is stale
  * @param epoch the highest epoch that the site knows, or {@code Epochs.NONE}
  * @param sourceSite the source of {@code epoch}; this site promotes its partitions if it is named
- * @param ownClaim null unless this site started {@code epoch} without the previous source, or has
- *     handed over in it
+ * @param ownClaim null unless this site started {@code epoch} without the previous source, or knows
+ *     it as a handover to another site
  * @param draining whether the source refuses writes to prepare a switchover
  * @param remoteSites all other sites of the deployment
  */

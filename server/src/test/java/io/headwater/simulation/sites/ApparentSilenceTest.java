@@ -2,18 +2,21 @@ package io.headwater.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.binary.ByteWriter;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.simulation.SimulatedBottleneck;
+import io.headwater.simulation.SimulatedProcess;
+import io.headwater.transport.Network;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Neither a busy link nor a local pause makes a healthy source count as lost. */
+/** No busy link, refused handshake or local pause makes a healthy source count as lost. */
 final class ApparentSilenceTest {
   private record LargeWrite(Key key, byte[] value) implements Operation {
     @Override
@@ -33,6 +36,17 @@ final class ApparentSilenceTest {
     public void onFailure(Failure failure) {
       throw new AssertionError(failure);
     }
+  }
+
+  private record RefusingGateway(Network.Connection connection) implements Network.Listener {
+    @Override
+    public void onMessage(byte[] handshake) {
+      connection.send(new ByteWriter().writeString("incompatible releases").toByteArray());
+      connection.close();
+    }
+
+    @Override
+    public void onClose(String cause) {}
   }
 
   private static final int LINK_BYTES_PER_SECOND = 20_000;
@@ -60,6 +74,27 @@ final class ApparentSilenceTest {
     sites.runForSeconds(6);
 
     assertThat(sites.getStatus(sites.siteA).source()).isEqualTo(sites.siteA.name);
+  }
+
+  @Test
+  void promotionIsRefusedWhileTheSourceRefusesHandshakes() {
+    SiteNode node = sites.siteA.nodes.getFirst();
+    node.killProcess();
+    var process = new SimulatedProcess(deployment.simulator, node.name);
+    deployment
+        .network
+        .attach(process)
+        .listen(
+            node.getClusterNode().addresses().link().toString(),
+            process.createScheduler(),
+            RefusingGateway::new);
+    sites.runForSeconds(3);
+
+    var promotion = deployment.operator.promoteSite(sites.siteB, 0);
+    sites.waitUntil(promotion::isDone);
+
+    assertThat(promotion.exceptionNow())
+        .hasMessageContainingAll("is reachable but was not drained", "incompatible releases");
   }
 
   @ParameterizedTest

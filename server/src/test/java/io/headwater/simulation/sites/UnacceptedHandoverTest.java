@@ -3,7 +3,10 @@ package io.headwater.simulation.sites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.SiteStatus;
+import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.SinkMessage;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -86,6 +89,34 @@ final class UnacceptedHandoverTest {
   @Test
   void completesWithoutARival() {
     assertSourceAfterHealing(sites.siteC);
+  }
+
+  @Test
+  void completesThroughAThirdSite() {
+    sites.deployment.healLink(sites.siteA, sites.siteB);
+    sites.deployment.healLink(sites.siteB, sites.siteC);
+
+    sites.writeKey(sites.siteC, sites.getKey(0));
+
+    assertSourceAfterHealing(sites.siteC);
+  }
+
+  @Test
+  void thirdSiteDoesNotAnnounceItAsFollowed() {
+    List<EpochClaim> claims = new ArrayList<>();
+    sites.connectOnly(sites.siteA, sites.siteB);
+    sites.waitUntilEpochEntered(sites.siteB, 2);
+    sites.deployment.packets.filter =
+        (fromSite, _, _, message) -> {
+          if (fromSite.equals(sites.siteB.name)
+              && message instanceof SinkMessage.Announce announce) {
+            claims.add(announce.claim());
+          }
+          return false;
+        };
+    sites.runForSeconds(2);
+
+    assertThat(claims).isNotEmpty().allMatch(EpochClaim::isHandover);
   }
 
   private void commitUnannouncedHandover(Site source, Site target, int epochNumber) {
