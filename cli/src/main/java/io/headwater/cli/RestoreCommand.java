@@ -10,6 +10,7 @@ import io.headwater.cli.backup.ProgressReporter;
 import io.headwater.cli.backup.ReplicaCopier;
 import io.headwater.cli.backup.Transfer;
 import io.headwater.client.AdminClient;
+import io.headwater.replication.state.LoadingCause;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -121,8 +122,15 @@ final class RestoreCommand extends AdminCommand {
       if (status.path("accepting_writes").asBoolean()) {
         return status;
       }
-      progress.reportProgress(
-          () -> "taking newer records from the sinks; to skip a sink, run `sink pause`");
+      if (status
+          .path("outages")
+          .findValuesAsText("cause")
+          .contains(LoadingCause.ADOPTION_REFUSED.getDescription())) {
+        throw new IOException(
+            "the data is restored, but the site answers LOADING until every sink is adopted from or paused. Back up a sink before you reset it: it may hold the only copy of newer data\n"
+                + formatSinks(status));
+      }
+      progress.reportProgress(() -> "taking newer records from the sinks\n" + formatSinks(status));
       Thread.sleep(POLL_PERIOD);
     }
   }
@@ -130,16 +138,20 @@ final class RestoreCommand extends AdminCommand {
   private static String formatSource(JsonNode report) {
     return BackupReports.formatTransfer("Restored", report)
         + "This site is the source in epoch %d.\n".formatted(report.path("epoch").asInt())
-        + report
-            .path("sinks")
-            .valueStream()
-            .map(
-                sink ->
-                    "%s: %s. %s"
-                        .formatted(
-                            sink.path("name").asText(),
-                            sink.path("state").asText(),
-                            sink.path("cause").asText()))
-            .collect(Collectors.joining("\n"));
+        + formatSinks(report);
+  }
+
+  private static String formatSinks(JsonNode report) {
+    return report
+        .path("sinks")
+        .valueStream()
+        .map(
+            sink ->
+                "%s: %s. %s"
+                    .formatted(
+                        sink.path("name").asText(),
+                        sink.path("state").asText(),
+                        sink.path("cause").asText()))
+        .collect(Collectors.joining("\n"));
   }
 }

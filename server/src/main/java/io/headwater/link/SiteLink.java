@@ -1,5 +1,7 @@
 package io.headwater.link;
 
+import java.time.Duration;
+
 /**
  * This node's channel to the partition leaders of one other site. Packets may be lost, or reordered
  * when a route changes; sessions detect both by offset. No packet is delivered twice, which
@@ -24,6 +26,9 @@ public interface SiteLink {
 
   /** Returns whether the other site has answered within the link timeout. */
   boolean isConnected();
+
+  /** Returns how long this node has run since the link was last connected. */
+  Duration getDowntime();
 
   /**
    * Returns a number that changes whenever the connection is lost and its queued packets are

@@ -38,6 +38,7 @@ final class OutboundSession {
   private final StreamLiveness liveness;
   private SinkMessage.@Nullable Hello hello;
   private boolean helloAnswered;
+  private boolean streamDeferred;
   private @Nullable Adoption adoption;
   private @Nullable StreamSender stream;
   private @Nullable Fullsync fullsync;
@@ -136,6 +137,9 @@ final class OutboundSession {
       sendHandshakeHeartbeat();
     } else if (!helloAnswered) {
       answerHello(hello);
+    } else if (streamDeferred && !context.state().isAdoptingOverBackup()) {
+      streamDeferred = false;
+      beginStream(hello);
     } else if (window.isIdleFor(HEARTBEAT_INTERVAL)) {
       window.sendMessage(SourceMessage.Stream.HEARTBEAT);
     }
@@ -241,8 +245,17 @@ final class OutboundSession {
               + received.position()
               + " that this source has lost; promote it");
     } else if (received.hasOffer()) {
-      adoption = new Adoption(context, sink, window, received, () -> beginStream(received));
+      adoption = new Adoption(context, sink, window, received, () -> finishAdoption(received));
     } else {
+      finishAdoption(received);
+    }
+  }
+
+  /** A stream would let the sink serve a backup's values that another sink has yet to replace. */
+  private void finishAdoption(SinkMessage.Hello received) {
+    sink.finishAdoption();
+    streamDeferred = context.state().isAdoptingOverBackup();
+    if (!streamDeferred) {
       beginStream(received);
     }
   }
@@ -255,8 +268,6 @@ final class OutboundSession {
       sink.getRecord().streamPosition =
           Version.max(sink.getRecord().streamPosition, received.position());
     }
-
-    sink.getRecord().awaitingAdoption = false;
     window
         .getScope()
         .commitState(

@@ -45,7 +45,7 @@ import org.slf4j.LoggerFactory;
  */
 final class PartitionReplicator implements LeaderListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionReplicator.class);
-  private static final Duration TICK_INTERVAL = Duration.ofMillis(25);
+  static final Duration TICK_INTERVAL = Duration.ofMillis(25);
   private static final Duration EPOCH_REPORT_INTERVAL = Duration.ofMillis(200);
 
   private final LeaderContext context;
@@ -82,13 +82,13 @@ final class PartitionReplicator implements LeaderListener {
     lostWrites = new LostWriteRequests(context);
     gate = new ClaimGate(context);
     view = new LeaderView(context, () -> role);
-    role = restore.isLoading() || exclusiveAdoption.isPending() ? null : createRole(false);
+    role = restore.isLoading() || exclusiveAdoption.isPending() ? null : createRole();
     leader.scheduleRepeatedly(TICK_INTERVAL, this::runTick);
   }
 
   @Override
   public @Nullable Failure getWriteFailure() {
-    if (!state.hasData()) {
+    if (!state.isReadable()) {
       return Failure.LOADING;
     }
     if (context.getDirective().epoch() > state.epoch || state.epoch == Epochs.NONE) {
@@ -223,7 +223,7 @@ final class PartitionReplicator implements LeaderListener {
         context.commitState(
             () -> {
               if (state.epoch == epoch) {
-                role = createRole(finish.asSource());
+                role = createRole();
               }
               result.complete(true);
             });
@@ -272,6 +272,12 @@ final class PartitionReplicator implements LeaderListener {
               context.getClock(),
               null);
     }
+    LoadingCause loadingCause = LoadingCause.findCause(context, durable);
+    if (loadingCause == LoadingCause.ADOPTING
+        && role instanceof SourceRole source
+        && source.isAwaitingRefusedSink()) {
+      loadingCause = LoadingCause.ADOPTION_REFUSED;
+    }
     boolean writeInProgress =
         applied.role() == Role.SOURCE
             && !context.leader().getState().position().equals(applied.position())
@@ -283,7 +289,7 @@ final class PartitionReplicator implements LeaderListener {
         durable.sourceSite,
         applied.position(),
         durable.hasData(),
-        LoadingCause.findCause(context, durable),
+        loadingCause,
         getWriteFailure() == null || writeInProgress,
         context.getStore().getKeyCount(),
         applied.getQueueBytes() + context.getReplica().getRetainedSnapshot().getRetainedBytes(),
@@ -358,7 +364,7 @@ final class PartitionReplicator implements LeaderListener {
     lostWrites.prepareTable();
     if (exclusiveAdoption.isPending()) {
       stopRole();
-      exclusiveAdoption.startAdoption(() -> role = createRole(false));
+      exclusiveAdoption.startAdoption(() -> role = createRole());
     } else if (directive.epoch() > state.epoch && !restore.isLoading() && !isSourceWithoutData()) {
       changeEpoch(directive.epoch(), directive.sourceSite(), () -> {});
     } else if (role != null) {
@@ -475,7 +481,6 @@ final class PartitionReplicator implements LeaderListener {
       // Reads have seen the staged changes, so they are moved first. The cause of this call recurs.
       return;
     }
-    boolean wasSource = context.leader().getState().role() == Role.SOURCE;
     long clockStepMillis = getClockStepMillis();
     stopRole();
     EpochTransitions.changeEpoch(context, epoch, sourceSite, clockStepMillis);
@@ -488,16 +493,16 @@ final class PartitionReplicator implements LeaderListener {
     context.commitState(
         () -> {
           if (state.epoch == epoch && !restore.isLoading()) {
-            role = createRole(!wasSource);
+            role = createRole();
             reportEpoch();
             onChanged.run();
           }
         });
   }
 
-  private SiteRole createRole(boolean newlyPromoted) {
+  private SiteRole createRole() {
     return context.leader().getState().role() == Role.SOURCE
-        ? new SourceRole(context, newlyPromoted)
+        ? new SourceRole(context)
         : new SinkRole(context);
   }
 

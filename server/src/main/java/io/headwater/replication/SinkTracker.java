@@ -12,6 +12,7 @@ import io.headwater.replication.lostwrites.LostWriteReceiver;
 import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.session.SessionOwner;
+import io.headwater.replication.state.BarrierCause;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.ReplicationStatus;
@@ -62,6 +63,7 @@ final class SinkTracker implements SessionOwner {
   private final FullsyncRequests requests;
   private final SessionContinuity continuity;
   private final LostWriteReceiver lostWriteReceiver;
+  private final AdoptionBarrier barrier;
   private final Deque<TimeMark> marks = new ArrayDeque<>();
   private Watermark completeThrough;
   private @Nullable OutboundSession session;
@@ -81,6 +83,7 @@ final class SinkTracker implements SessionOwner {
     this.record = context.state().source.sinks.computeIfAbsent(name, _ -> createRecord(context));
     this.lostWriteReceiver = new LostWriteReceiver(context, name, record);
     this.link = context.site().links().apply(name);
+    this.barrier = new AdoptionBarrier(context, name, record, link);
     this.requests = new FullsyncRequests(context, record, link);
     this.completeThrough =
         Watermark.convertWallTime(record.completeThroughMillis, context.getClock());
@@ -97,6 +100,7 @@ final class SinkTracker implements SessionOwner {
     SinkRecord record = new SinkRecord();
     record.tombstonesReleased = true;
     ReplicationState state = context.state();
+    record.awaitingAdoption = state.source.barrier != BarrierCause.NONE;
     // The creation time is on the clock of the first source.
     record.completeThroughMillis =
         state.takeover.previousSource.isEmpty() ? state.history.createdMillis() : 0;
@@ -136,7 +140,8 @@ final class SinkTracker implements SessionOwner {
       openTimeout = FIRST_OPEN_TIMEOUT;
     } else if (session != null && session.isUnansweredFor(openTimeout)) {
       closeSession();
-      openTimeout = Collections.min(List.of(openTimeout.multipliedBy(2), MAX_OPEN_TIMEOUT));
+      openTimeout =
+          Collections.min(List.of(openTimeout.multipliedBy(2), barrier.getMaxOpenTimeout()));
     }
     EpochClaim claim = session == null ? context.findClaim() : null;
     if (enabled && context.getNanoTime() - nextOpenNanos >= 0 && claim != null) {
@@ -146,6 +151,7 @@ final class SinkTracker implements SessionOwner {
     if (session != null) {
       session.runTick();
     }
+    barrier.runTick(session != null && session.isAnswering() && !session.isStalled());
     if (isConnected()) {
       lastConnectedNanos = context.getNanoTime();
     } else if (requests.isPending() && context.hasElapsed(REQUEST_TIMEOUT, lastConnectedNanos)) {
@@ -168,6 +174,9 @@ final class SinkTracker implements SessionOwner {
       return;
     }
     openTimeout = FIRST_OPEN_TIMEOUT;
+    if (message instanceof SinkMessage.Offer offer) {
+      barrier.recordOffer(offer);
+    }
     try {
       current.receiveMessage(packet, message);
     } catch (MalformedDataException exception) {
@@ -278,14 +287,19 @@ final class SinkTracker implements SessionOwner {
     };
   }
 
-  /** Returns whether a promotion should wait for this sink's newer records. */
-  boolean isAdoptionReachable() {
-    return record.awaitingAdoption
-        && link.isConnected()
-        && refusal == null
-        && !isPaused()
-        && (context.state().restorePending
-            || !name.equals(context.state().takeover.previousSource));
+  /** Returns whether writes wait for this sink's newer records. */
+  boolean isAwaited() {
+    return !isPaused() && barrier.isAwaitingSink(isRefused());
+  }
+
+  boolean isRefused() {
+    return refusal != null;
+  }
+
+  /** Records that this source has every change that the sink has shown. */
+  void finishAdoption() {
+    record.awaitingAdoption = false;
+    refusal = null;
   }
 
   /** Moves as much of the queue as fits into the session's send buffer. */
@@ -355,6 +369,14 @@ final class SinkTracker implements SessionOwner {
     } else if (session.hasGap()) {
       state = ReplicationStatus.State.FULLSYNC;
       cause = "fullsync is repairing keys that changed after position " + record.completePosition;
+    }
+    if (isAwaited()) {
+      cause = (isConnected() ? "" : cause + "; ") + barrier.describeWait();
+    } else if (isConnected() && context.state().isAdoptingOverBackup()) {
+      cause = "its stream starts once the newer records of the other sinks are adopted";
+    }
+    if (state == ReplicationStatus.State.STREAMING && !cause.isEmpty()) {
+      state = ReplicationStatus.State.FULLSYNC;
     }
     boolean silent = !isConnected() && isReachable();
     var progress =

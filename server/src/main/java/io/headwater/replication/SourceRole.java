@@ -6,6 +6,7 @@ import io.headwater.partition.QueueCursor;
 import io.headwater.partition.TombstonePurger;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.state.BarrierCause;
 import io.headwater.replication.state.ChangeIndex;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
@@ -30,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * kept for them.
  */
 final class SourceRole implements SiteRole {
-  /** How long a promoted partition holds writes back while it pulls from reachable sinks. */
-  private static final Duration ADOPTION_TIMEOUT = Duration.ofSeconds(2);
-
   private static final Duration BUSY_MARK_INTERVAL = Duration.ofMillis(100);
   private static final Duration IDLE_MARK_INTERVAL = Duration.ofMillis(250);
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
@@ -43,22 +41,18 @@ final class SourceRole implements SiteRole {
   private final Map<String, SinkTracker> sinks = new TreeMap<>();
   private final TombstonePurger purger;
   private final ChangeIndex changeIndex;
-  private final long startNanos;
-  private boolean pulling;
   private long lastMarkNanos;
   private Version lastMarkPosition = Version.ZERO;
   private long lastCheckpointNanos;
   private boolean stopped;
 
-  SourceRole(LeaderContext context, boolean newlyPromoted) {
+  SourceRole(LeaderContext context) {
     this.context = context;
     this.purger = PurgedKeys.createPurger(context);
     this.changeIndex = new ChangeIndex(context, this::findNeededIndexStart);
-    this.startNanos = context.getNanoTime();
-    this.lastMarkNanos = startNanos;
-    this.lastCheckpointNanos = startNanos;
+    this.lastMarkNanos = context.getNanoTime();
+    this.lastCheckpointNanos = lastMarkNanos;
     updateSinks();
-    this.pulling = (newlyPromoted || context.state().restorePending) && isAwaitingAdoption();
   }
 
   @Override
@@ -69,11 +63,7 @@ final class SourceRole implements SiteRole {
         sinks.values().stream()
             .map(SinkTracker::getSkippedThrough)
             .reduce(Version.ZERO, Version::max));
-    pulling =
-        pulling
-            && (context.state().restorePending || !context.hasElapsed(ADOPTION_TIMEOUT, startNanos))
-            && sinks.values().stream().anyMatch(SinkTracker::isAdoptionReachable);
-    context.state().restorePending &= pulling;
+    releaseBarrier();
     Version position = context.getAppliedState().position();
     if (context.hasElapsed(
         position.equals(lastMarkPosition) ? IDLE_MARK_INTERVAL : BUSY_MARK_INTERVAL,
@@ -126,7 +116,7 @@ final class SourceRole implements SiteRole {
   }
 
   boolean isAcceptingWrites() {
-    return !pulling && !isDraining();
+    return context.state().source.barrier == BarrierCause.NONE && !isDraining();
   }
 
   boolean isDraining() {
@@ -150,13 +140,21 @@ final class SourceRole implements SiteRole {
     return false;
   }
 
-  private boolean isAwaitingAdoption() {
-    for (SinkRecord record : context.state().source.sinks.values()) {
-      if (record.awaitingAdoption) {
-        return true;
-      }
+  boolean isAwaitingRefusedSink() {
+    return sinks.values().stream().anyMatch(sink -> sink.isAwaited() && sink.isRefused());
+  }
+
+  /** A sink that returns after the release is adopted from while writes continue. */
+  private void releaseBarrier() {
+    ReplicationState state = context.state();
+    // A directive of an earlier epoch may lack a sink.
+    if (state.source.barrier != BarrierCause.NONE
+        && context.getDirective().epoch() >= state.epoch
+        && sinks.values().stream().noneMatch(SinkTracker::isAwaited)) {
+      state.source.barrier = BarrierCause.NONE;
+      state.restorePending = false;
+      context.commitState(() -> {});
     }
-    return false;
   }
 
   @Nullable SinkTracker findSink(String name) {

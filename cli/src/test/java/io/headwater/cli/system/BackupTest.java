@@ -205,6 +205,66 @@ class BackupTest {
   }
 
   @Test
+  void restoredSourceServesNothingUntilItHasAdoptedFromAnUnreachableSink() throws Exception {
+    ExpectedData data = prepareRestoreBesideUnreachableSink();
+    var restore = startTransfer("restore", "--as=source", "--yes");
+    awaitAdoptionBarrier();
+    deployment.runOnSite("kill", SOURCE);
+    assertThat(restore.join().exitCode()).isNotZero();
+    deployment.runOnSite("start", SOURCE);
+    awaitAdoptionBarrier();
+
+    runTransfer(SOURCE, "backup").assertError(1, "adopting newer records");
+    assertThat(deployment.getSiteStatus(SOURCE).at("/sinks/0/cause").asText())
+        .contains("`sink pause site-b`");
+    deployment.runLocal("link", "heal");
+    deployment.assertConvergence(data);
+  }
+
+  @Test
+  void pauseOfAnUnreachableSinkEndsARestore() throws Exception {
+    prepareRestoreBesideUnreachableSink();
+    var restore = startTransfer("restore", "--as=source", "--yes");
+    awaitAdoptionBarrier();
+    assertThat(restore).isNotDone();
+
+    deployment.runAdmin(SOURCE, "sink", "pause", SINK).assertSuccess();
+
+    restore.join().assertSuccess();
+    assertThat(deployment.getSiteStatus(SOURCE).required("accepting_writes").asBoolean()).isTrue();
+  }
+
+  /** Leaves an empty source, and a backup whose keys have expired but are permanent at the sink. */
+  private ExpectedData prepareRestoreBesideUnreachableSink() throws IOException {
+    deployment.start(2, 1, PARTITIONS, "--cut");
+    deployment.runLocal("link", "heal");
+    SiteClient client = deployment.getClient(SOURCE);
+    var data = new ExpectedData(client);
+    List<String> keys = createKeys("key", 20);
+    data.writeKeys(keys, 100);
+    long expiryMillis = System.currentTimeMillis() + 5000;
+    keys.forEach(key -> client.sendCommand("PEXPIREAT", key, Long.toString(expiryMillis)).join());
+    runTransfer(SOURCE, "backup").assertSuccess();
+    data.writeKeys(keys, 100);
+    deployment.assertConvergence(data);
+    deployment.runLocal("link", "cut");
+    recreateSites(SOURCE);
+    awaitCondition().until(() -> System.currentTimeMillis() > expiryMillis);
+    return data;
+  }
+
+  /** Waits until no partition answers clients because it has yet to adopt from a sink. */
+  private void awaitAdoptionBarrier() {
+    awaitCondition()
+        .until(
+            () -> {
+              JsonNode outage = deployment.getSiteStatus(SOURCE).at("/outages/0");
+              return outage.path("cause").asText().contains("newer records are adopted")
+                  && outage.path("partitions").size() == 4;
+            });
+  }
+
+  @Test
   void laterBackupCopiesOnlyNewFilesAfterLeadersHaveMoved() throws Exception {
     startSites(1, 3, true);
     var data = new ExpectedData(deployment.getClient(SOURCE));

@@ -211,7 +211,7 @@ final class PromotionCoordinator {
                 throw new OperationException(
                     UNAVAILABLE,
                     ("only %d of %d partitions accept writes after %d s; the promotion continues,"
-                            + " and repeating this command waits for it")
+                            + " and repeating this command waits for it; `status` shows whether it waits for a sink's newer records")
                         .formatted(
                             promotions.size(), partitionCount, PROMOTION_TIMEOUT.toSeconds()));
               }

@@ -1,12 +1,14 @@
 package io.headwater.link.gateway;
 
 import io.headwater.link.Bottleneck;
+import io.headwater.link.LinkConfig;
 import io.headwater.link.LinkStatistics;
 import io.headwater.link.Packet;
 import io.headwater.link.RoutedPacket;
 import io.headwater.link.RoutedPacket.Route;
 import io.headwater.link.SiteLink;
 import io.headwater.link.pacing.RelayCredit;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,7 @@ final class RoutedLink implements SiteLink {
   private final Route route;
   private final OutboundLink direct;
   private volatile Path path;
+  private volatile long disconnectedTickCount;
   private int relayTickCount;
   private int directTickCount;
 
@@ -49,6 +52,11 @@ final class RoutedLink implements SiteLink {
   @Override
   public boolean isConnected() {
     return path.link.isConnected();
+  }
+
+  @Override
+  public Duration getDowntime() {
+    return LinkConfig.TICK_PERIOD.multipliedBy(isConnected() ? 0 : disconnectedTickCount);
   }
 
   @Override
@@ -130,6 +138,7 @@ final class RoutedLink implements SiteLink {
     directTickCount = direct.isConnected() ? Math.min(directTickCount + 1, RETURN_DELAY_TICKS) : 0;
     selectPath(relay);
     OutboundLink link = path.link;
+    disconnectedTickCount = link.isConnected() ? 0 : disconnectedTickCount + 1;
     RelayCredit credit = link.getRelayCredit(route.destinationSite());
     Bottleneck bottleneck =
         credit != null && credit.isBacklogged() ? Bottleneck.LINK : link.getBottleneck();

@@ -5,6 +5,7 @@ import io.headwater.partition.Replica;
 import io.headwater.partition.ReplicaExport;
 import io.headwater.partition.Role;
 import io.headwater.record.Version;
+import io.headwater.replication.state.BarrierCause;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.storage.Exporter;
@@ -25,6 +26,11 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
   private static BackupSnapshot describeExport(ReplicaExport export, long startMillis) {
     PartitionState partition = export.state();
     ReplicationState state = ReplicationState.decodeState(export.replicationState());
+    if (state.source.barrier != BarrierCause.NONE) {
+      export.exporter().close();
+      throw new RequestRefusedException(
+          "it is adopting newer records from its sinks; wait, or back up another site");
+    }
     // A restore drops the tables, so no visible change may be waiting in one.
     if (state.coverage.hasGap()
         || !state.hasData()

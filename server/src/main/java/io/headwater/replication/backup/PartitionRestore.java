@@ -11,6 +11,7 @@ import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.History;
+import io.headwater.replication.state.BarrierCause;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.RequestRefusedException;
@@ -67,6 +68,7 @@ public final class PartitionRestore {
     state.takeover.previousSource = "";
     state.takeover.forgetOwnEpochs();
     state.source.sinks.clear();
+    state.source.barrier = BarrierCause.NONE;
     setPosition(Version.ZERO);
   }
 
@@ -132,6 +134,7 @@ public final class PartitionRestore {
     if (finish.asSource()) {
       String site = context.getConfig().siteName();
       state.sink.completeThroughMillis = backup.completeThroughMillis();
+      state.source.barrier = BarrierCause.RESTORE;
       EpochTransitions.changeEpoch(context, finish.ownEpoch(), site, /* clockStepMillis= */ 0);
     }
   }

@@ -14,7 +14,11 @@ public enum LoadingCause {
   FIRST_FULLSYNC("waiting for the first fullsync from the source"),
   REPLICAS_LOST("most replicas have lost their data; waiting to catch up with the source"),
   REJOINING("waiting for a fullsync to replace the data that the source lacks"),
-  RESTORING("a restore is loading a backup");
+  RESTORING("a restore is loading a backup"),
+  ADOPTING(
+      "restored data is served once every sink's newer records are adopted; see each sink's cause"),
+  ADOPTION_REFUSED(
+      "restored data is not served because a sink's newer records cannot be adopted; see each sink's cause");
 
   private final String description;
 
@@ -29,6 +33,9 @@ public enum LoadingCause {
   /** Returns null if the partition, whose applied state is {@code durable}, answers clients. */
   public static @Nullable LoadingCause findCause(LeaderContext context, ReplicationState durable) {
     SiteDirective directive = context.getDirective();
+    if (durable.hasData() && durable.isAdoptingOverBackup()) {
+      return ADOPTING;
+    }
     if (durable.hasData()) {
       return context.getAppliedState().role() == Role.REJOINING ? REJOINING : null;
     }

@@ -12,7 +12,8 @@ import java.util.Map;
 
 /**
  * The durable replication state of one partition. Its leader changes the fields and then commits
- * the encoding, which is one version byte, the result of {@link #hasData} and the fields in order.
+ * the encoding, which is one version byte, the result of {@link #isReadable} and the fields in
+ * order.
  */
 public final class ReplicationState {
   private static final int FORMAT_VERSION = 3;
@@ -57,8 +58,8 @@ public final class ReplicationState {
   public long restoreId;
 
   /**
-   * Whether restored data has yet to be compared with other sites. A source then holds writes until
-   * it has adopted from all reachable sinks; a sink has served no read, so it offers nothing.
+   * Whether restored data has yet to be compared with other sites. A source then answers no client
+   * until its {@link SourceState#barrier} ends; a sink has served no read, so it offers nothing.
    */
   public boolean restorePending;
 
@@ -124,13 +125,16 @@ public final class ReplicationState {
     }
     if (formatVersion > 2) {
       state.takeover.readAdoptionFields(reader);
+      state.source.barrier = reader.readEnum(BarrierCause.values());
+    } else if (state.restorePending && state.takeover.isOwnEpoch(state.epoch)) {
+      state.source.barrier = BarrierCause.RESTORE;
     }
     return state;
   }
 
   byte[] encodeState() {
     ByteWriter writer = new ByteWriter(256).writeByte(FORMAT_VERSION);
-    writer.writeBoolean(hasData()).writeBoolean(entriesLost);
+    writer.writeBoolean(isReadable()).writeBoolean(entriesLost);
     history.writeTo(writer.writeLong(epoch).writeString(sourceSite));
     coverage.writeTo(writer);
     inheritedHorizon.writeTo(writer.writeBoolean(seeded).writeVarint(sink.completeThroughMillis));
@@ -163,6 +167,7 @@ public final class ReplicationState {
         takeover.offerHorizons.entrySet(),
         (offer, output) -> offer.getValue().writeTo(output.writeString(offer.getKey())));
     takeover.writeAdoptionFields(writer);
+    writer.writeEnum(source.barrier);
     return writer.toByteArray();
   }
 
@@ -195,6 +200,15 @@ public final class ReplicationState {
       }
     }
     return false;
+  }
+
+  /** Returns whether this is a source whose data comes from a backup and may be behind a sink. */
+  public boolean isAdoptingOverBackup() {
+    return restorePending && source.barrier != BarrierCause.NONE;
+  }
+
+  public boolean isReadable() {
+    return hasData() && !isAdoptingOverBackup();
   }
 
   /** Returns whether nothing shows that the partition lacks data that clients have seen. */

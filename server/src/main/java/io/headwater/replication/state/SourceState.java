@@ -11,6 +11,8 @@ public final class SourceState {
   /** Its sinks by name. */
   public final Map<String, SinkRecord> sinks = new TreeMap<>();
 
+  public BarrierCause barrier = BarrierCause.NONE;
+
   /** What its change index covers. */
   public IndexExtent changeIndex = IndexExtent.EMPTY;
 

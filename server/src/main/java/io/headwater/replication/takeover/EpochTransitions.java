@@ -6,6 +6,7 @@ import io.headwater.record.Epochs;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.MissedRemovals;
+import io.headwater.replication.state.BarrierCause;
 import io.headwater.replication.state.ChangeIndex;
 import io.headwater.replication.state.IndexExtent;
 import io.headwater.replication.state.LeaderContext;
@@ -81,7 +82,8 @@ public final class EpochTransitions {
     PartitionState partition = context.leader().getState();
     long nowMillis = context.getClock().getWallTimeMillis();
     boolean takesOver = partition.role() != Role.SOURCE && !state.history.isEmpty();
-    if (state.history.isEmpty()) {
+    boolean created = state.history.isEmpty();
+    if (created) {
       state.agreementMillis = nowMillis;
     }
     state.history =
@@ -89,6 +91,12 @@ public final class EpochTransitions {
             epoch, state.coverage.getCompletePosition(partition.position()), nowMillis);
     state.coverage.closeGap(LeafRange.ALL);
     state.seeded = true;
+    // An epoch that keeps its identifier is a raised one, and no sink has followed another since.
+    boolean raisesEpoch =
+        partition.role() == Role.SOURCE && Epochs.hasSameIdentifier(epoch, state.epoch);
+    if (state.source.barrier == BarrierCause.NONE && !created && !raisesEpoch) {
+      state.source.barrier = BarrierCause.PROMOTION;
+    }
     if (partition.role() != Role.SOURCE) {
       state.incidents.closeCurrentIncident();
       state.takeover.unexportedEpochs.addAll(state.takeover.ownEpochs);
@@ -157,6 +165,7 @@ public final class EpochTransitions {
     state.source.sinks.keySet().forEach(sink -> new OfferTable(context, sink).clearRows());
     state.entriesLost |= state.source.isBehindSink();
     state.source.sinks.clear();
+    state.source.barrier = BarrierCause.NONE;
     MissedRemovals.releaseRows(context);
     state.takeover.unreachedSites.clear();
     state.takeover.previousSource = "";

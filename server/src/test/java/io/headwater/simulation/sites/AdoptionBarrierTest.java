@@ -1,0 +1,110 @@
+package io.headwater.simulation.sites;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.simulation.sites.ClientOperation.Kind;
+import org.junit.jupiter.api.Test;
+
+/** Site B is promoted with a key that has expired there, and that site C shows as permanent. */
+final class AdoptionBarrierTest {
+  private ScriptedSites sites;
+  private KeyHistory key;
+  private int permanentWrite;
+
+  @Test
+  void expiresNoKeyWhileAReachableSinkIsSlowToAnswer() {
+    startPromotion(1);
+    sites.runForSeconds(4);
+
+    assertThat(sites.getStatus(sites.siteB).acceptingWrites()).isFalse();
+    assertThat(sites.getSinkProgress(sites.siteB, sites.siteC).cause())
+        .contains("`sink pause site-c`");
+    assertKeyIsAdopted();
+  }
+
+  @Test
+  void expiresNoKeyAfterALeaderChange() {
+    startPromotion(3);
+    SiteNode leader = sites.findLeader(sites.siteB);
+    leader.killProcess();
+    sites.findLeader(sites.siteB);
+    sites.runForSeconds(1);
+
+    assertKeyIsAdopted();
+  }
+
+  @Test
+  void expiresNoKeyAfterARestart() {
+    startPromotion(1);
+    SiteNode leader = sites.findLeader(sites.siteB);
+    leader.killProcess();
+    leader.startProcess();
+    sites.runForSeconds(2);
+
+    assertKeyIsAdopted();
+  }
+
+  @Test
+  void expiresNoKeyAfterAReconnection() {
+    startPromotion(1);
+    sites.isolateSite(sites.siteC);
+    sites.runForSeconds(1);
+    sites.deployment.healLink(sites.siteB, sites.siteC);
+
+    assertKeyIsAdopted();
+  }
+
+  @Test
+  void acceptsWritesAlthoughEverySessionEndsBeforeItsOffer() {
+    startPromotion(1);
+    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SinkMessage.Offer;
+
+    for (int index = 0; index < 20; index++) {
+      sites.isolateSite(sites.siteC);
+      sites.runForSeconds(0.5);
+      sites.deployment.healLink(sites.siteB, sites.siteC);
+      sites.runForSeconds(1);
+    }
+
+    assertThat(sites.getStatus(sites.siteB).acceptingWrites()).isTrue();
+    sites.checkConvergence();
+  }
+
+  @Test
+  void pauseOfTheSinkEndsTheWait() {
+    startPromotion(1);
+
+    var _ =
+        sites.deployment.operator.submitCommand(
+            sites.siteB, site -> site.setSinkPaused(sites.siteC.name, true));
+    sites.runForSeconds(1);
+
+    assertThat(sites.getStatus(sites.siteB).acceptingWrites()).isTrue();
+  }
+
+  /** Returns once B has entered its epoch. C receives no {@code Open} until the filter changes. */
+  private void startPromotion(int nodeCount) {
+    sites = ScriptedSites.startSites(nodeCount);
+    key = sites.getKey(0);
+    sites.runOperation(sites.siteA, Kind.EXPIRE, key);
+    sites.waitUntil(
+        () -> sites.getLog(sites.siteB).position.equals(sites.getLog(sites.siteA).position));
+    sites.deployment.cutLink(sites.siteA, sites.siteB);
+    permanentWrite = sites.writeKey(sites.siteA, key);
+    sites.runForSeconds(3);
+    sites.isolateSite(sites.siteA);
+    sites.runForSeconds(2);
+    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SourceMessage.Open;
+    var _ = sites.deployment.operator.forcePromotion(sites.siteB, 0);
+    sites.waitUntilEpochEntered(sites.siteB, 2);
+  }
+
+  private void assertKeyIsAdopted() {
+    sites.deployment.packets.filter = (_, _, _, _) -> false;
+    sites.writeKey(sites.siteB, sites.getKey(1));
+    assertThat(sites.readKey(sites.siteB, key)).isEqualTo(permanentWrite);
+    sites.checkConvergence();
+  }
+}
