@@ -1,8 +1,10 @@
 package io.headwater.command;
 
 import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.ReplayableWrite;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -67,13 +69,32 @@ final class Call extends Arguments {
   void setExpiry(byte[] record, long expiryMillis) {
     if (expiryMillis <= keyspace.getTimeMillis()) {
       keyspace.deleteRecord(getKey());
-    } else if (expiryMillis != Records.getExpiryMillis(record)) {
-      int offset = Records.getPayloadOffset(record);
-      keyspace.putRecord(
+    } else {
+      boolean changed = expiryMillis != Records.getExpiryMillis(record);
+      keyspace.putReplayableWrite(
           getKey(),
-          Records.createRecord(
-              Records.getType(record), expiryMillis, record, offset, record.length - offset));
+          changed ? replaceExpiry(record, expiryMillis) : record,
+          ReplayableWrite.createExpiryWrite(expiryMillis, changed));
     }
+  }
+
+  static byte[] replaceExpiry(byte[] record, long expiryMillis) {
+    int offset = Records.getPayloadOffset(record);
+    return Records.createRecord(
+        Records.getType(record), expiryMillis, record, offset, record.length - offset);
+  }
+
+  /** Notes that this command has found its effect on the first key already present. */
+  void confirmWrite() {
+    confirmWrite(getKey(), getBytes(0), getRemaining(2));
+  }
+
+  /** Like {@link #confirmWrite()}, for the command {@code name key arguments}. */
+  void confirmWrite(Key key, byte[] name, List<byte[]> arguments) {
+    List<byte[]> command = new ArrayList<>(List.of(name));
+    command.addAll(arguments);
+    keyspace.putReplayableWrite(
+        key, keyspace.getRecord(key), ReplayableWrite.createCommandWrite(command));
   }
 
   /** Fails unless the arguments from {@code firstIndex} on form pairs. */

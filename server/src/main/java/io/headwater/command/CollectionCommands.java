@@ -56,7 +56,7 @@ final class CollectionCommands {
    */
   static int removeSelectedEntries(Call call, PackedCollection collection, BitSet indexes) {
     if (indexes.isEmpty()) {
-      call.keyspace.recordMissedRemoval(call.getKey());
+      call.confirmWrite();
     }
     return removeEntries(call, collection, indexes);
   }

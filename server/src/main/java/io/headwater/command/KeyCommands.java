@@ -71,7 +71,7 @@ final class KeyCommands {
     byte[] record = call.keyspace.getRecord(call.getKey());
     if (record == null) {
       if (expiryMillis <= call.keyspace.getTimeMillis()) {
-        call.keyspace.recordMissedRemoval(call.getKey());
+        call.confirmWrite();
       }
       call.reply.writeFlag(false);
       return;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The keyspace of a task without keys: an empty transaction, or a command with an invalid key
  * count, which fails before it accesses anything.
  */
-final class NoKeyspace implements Keyspace {
+class NoKeyspace implements Keyspace {
   @Override
   public byte @Nullable [] getRecord(Key key) {
     throw CommandException.createSyntaxError();

@@ -4,6 +4,7 @@ import static io.headwater.command.ValueType.SET;
 
 import io.headwater.command.Command.KeyPositions;
 import io.headwater.record.Key;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -69,6 +70,8 @@ final class SetCommands {
     CollectionBuilder updated = CollectionBuilder.mergeEntries(set, changes);
     if (updated.getCount() > set.getCount()) {
       call.putCollection(key, updated);
+    } else {
+      call.confirmWrite(key, "sadd".getBytes(StandardCharsets.US_ASCII), members);
     }
     return updated.getCount() - set.getCount();
   }

@@ -119,6 +119,8 @@ final class SortedSetCommands {
     if (changedCount > 0) {
       call.putCollection(
           call.getKey(), mergeScores(set, toBitSet(indexes.values()), scores.entrySet()));
+    } else if (!options.contains("incr")) {
+      call.confirmWrite();
     }
     if (!options.contains("incr")) {
       call.reply.writeInteger(

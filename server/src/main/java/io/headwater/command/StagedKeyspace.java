@@ -2,9 +2,11 @@ package io.headwater.command;
 
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.ReplayableWrite;
 import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -19,6 +21,7 @@ public final class StagedKeyspace implements Keyspace {
   private final Keyspace parent;
   private @Nullable Map<Key, byte[]> changes;
   private @Nullable Set<Key> writtenAndDeletedKeys;
+  private @Nullable Map<Key, ReplayableWrite> replayableWrites;
   private long changedBytes;
 
   public StagedKeyspace(Keyspace parent) {
@@ -37,7 +40,12 @@ public final class StagedKeyspace implements Keyspace {
   public void commitChanges() {
     if (changes != null) {
       for (Map.Entry<Key, byte[]> change : changes.entrySet()) {
-        if (change.getValue().length > 0) {
+        ReplayableWrite write =
+            replayableWrites == null ? null : replayableWrites.get(change.getKey());
+        if (write != null) {
+          parent.putReplayableWrite(
+              change.getKey(), change.getValue().length > 0 ? change.getValue() : null, write);
+        } else if (change.getValue().length > 0) {
           parent.putRecord(change.getKey(), change.getValue());
         } else if (writtenAndDeletedKeys != null
             && writtenAndDeletedKeys.contains(change.getKey())) {
@@ -53,6 +61,7 @@ public final class StagedKeyspace implements Keyspace {
   void discardChanges() {
     changes = null;
     writtenAndDeletedKeys = null;
+    replayableWrites = null;
     changedBytes = 0;
   }
 
@@ -78,6 +87,8 @@ public final class StagedKeyspace implements Keyspace {
     if (changes == null) {
       changes = LinkedHashMap.newLinkedHashMap(1);
     }
+    ReplayableWrite replaced = replayableWrites == null ? null : replayableWrites.remove(key);
+    changedBytes -= replaced == null ? 0 : replaced.countBytes();
     byte[] previous = changes.put(key, record);
     changedBytes += record.length + (previous == null ? key.getBytes().length : -previous.length);
     if (changes.size() > KeyValueService.MAX_OPERATION_KEYS) {
@@ -109,8 +120,18 @@ public final class StagedKeyspace implements Keyspace {
   }
 
   @Override
-  public void recordMissedRemoval(Key key) {
-    parent.recordMissedRemoval(key);
+  public void putReplayableWrite(Key key, byte @Nullable [] record, ReplayableWrite write) {
+    if (replayableWrites == null) {
+      replayableWrites = new HashMap<>();
+    }
+    ReplayableWrite earlier = replayableWrites.get(key);
+    boolean valueWritten = earlier == null && changes != null && changes.containsKey(key);
+    putRecord(key, record == null ? DELETED : record);
+    if (!valueWritten) {
+      ReplayableWrite merged = earlier == null ? write : earlier.appendWrite(write);
+      replayableWrites.put(key, merged);
+      changedBytes += merged.countBytes();
+    }
   }
 
   /** Returns the parent's token, which ignores staged changes. */

@@ -82,6 +82,8 @@ final class StringCommands {
     } else if (accepted) {
       long expiryMillis = keepsExpiry ? getExpiryMillis(previous) : options.expiryMillis;
       putString(call, call.getKey(), call.getBytes(2), expiryMillis);
+    } else if (previous == null && options.expiryMillis <= call.keyspace.getTimeMillis()) {
+      call.confirmWrite();
     }
     if (options.returnsPrevious) {
       writeValue(call, previous);
@@ -134,6 +136,8 @@ final class StringCommands {
     writeValue(call, record);
     if (record != null && !options.expiryOption.isEmpty()) {
       call.setExpiry(record, options.expiryMillis);
+    } else if (options.expiryMillis <= call.keyspace.getTimeMillis()) {
+      call.confirmWrite();
     }
   }
 
@@ -142,7 +146,7 @@ final class StringCommands {
     if (equal) {
       call.keyspace.deleteRecord(call.getKey());
     } else {
-      call.keyspace.recordMissedRemoval(call.getKey());
+      call.confirmWrite();
     }
     call.reply.writeFlag(equal);
   }

@@ -47,10 +47,16 @@ public interface Keyspace {
   }
 
   /**
-   * Notes that a write would have removed data of {@code key}, had it been there. A lost write may
-   * contain that data.
+   * Notes a write that leaves the value of {@code key} unchanged. Another site may hold a value on
+   * which it has an effect.
+   *
+   * @param record the key's record after {@code write}, or null if it is absent
    */
-  default void recordMissedRemoval(Key key) {}
+  default void putReplayableWrite(Key key, byte @Nullable [] record, ReplayableWrite write) {
+    if (record != null && write.changesRecord()) {
+      putRecord(key, record);
+    }
+  }
 
   /**
    * Visits at least {@code minimumCount} keys, if there are that many, from {@code cursor} on. Only

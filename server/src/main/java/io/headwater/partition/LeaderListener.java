@@ -1,7 +1,9 @@
 package io.headwater.partition;
 
 import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.ReplayableWrite;
 import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a {@link Leader} takes writes, and follows its progress for one Raft term. */
@@ -9,11 +11,22 @@ public interface LeaderListener {
   /** Returns why writes are refused now, or null if they are accepted. */
   @Nullable Failure getWriteFailure();
 
-  /** Returns whether the delete of a missing key must leave a tombstone. */
+  /**
+   * Returns whether a write that changes no byte, such as the delete of a missing key, must give
+   * its key a new version.
+   */
   boolean isEveryDeleteRecorded();
 
-  /** A write of the entry that is being collected found nothing to remove from {@code key}. */
+  /**
+   * A write of the entry that is being collected has left {@code key} and its version unchanged.
+   */
   void onMissedRemoval(Key key);
+
+  /**
+   * {@code write} is evaluated, and the key had {@code previous} before it. Called only while
+   * {@link #isEveryDeleteRecorded}.
+   */
+  void onReplayableWrite(Key key, @Nullable KeyMetadata previous, ReplayableWrite write);
 
   void onEntriesApplied();
 

@@ -3,16 +3,15 @@ package io.headwater.partition;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.ReplayableWrite;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -29,7 +28,9 @@ final class WriteKeyspace implements Keyspace {
   private final long timeMillis;
   private final boolean timeSliced;
   private final Map<Key, byte @Nullable []> stagedRecords = new LinkedHashMap<>();
-  private final List<Key> missedRemovals = new ArrayList<>();
+
+  /** The keys of {@link #stagedRecords} whose value no command has written. */
+  private final Map<Key, ReplayableWrite> replayableWrites = new HashMap<>();
 
   /** These get a tombstone even without a stored record, so that {@code WATCH} sees the change. */
   private final Set<Key> writtenAndDeletedKeys = new HashSet<>();
@@ -38,6 +39,8 @@ final class WriteKeyspace implements Keyspace {
   private final Map<Key, Integer> expiredKeyIndexes = new HashMap<>();
 
   private @Nullable Map<Key, byte @Nullable []> deltas;
+  private @Nullable Key lastAccessedKey;
+  private boolean accessesSeveralKeys;
   private int expiringRecordCount;
   private UnappliedChanges.@Nullable PendingEntry entry;
 
@@ -50,6 +53,7 @@ final class WriteKeyspace implements Keyspace {
 
   @Override
   public byte @Nullable [] getRecord(Key key) {
+    recordAccess(key);
     if (stagedRecords.containsKey(key)) {
       return stagedRecords.get(key);
     }
@@ -59,6 +63,7 @@ final class WriteKeyspace implements Keyspace {
 
   @Override
   public boolean hasRecord(Key key) {
+    recordAccess(key);
     if (stagedRecords.containsKey(key)) {
       return stagedRecords.get(key) != null;
     }
@@ -83,6 +88,7 @@ final class WriteKeyspace implements Keyspace {
 
   @Override
   public boolean hasChangedSince(Key key, Version token) {
+    recordAccess(key);
     KeyMetadata metadata = states.getKeyMetadata(key);
     if (metadata != null) {
       // The token of a sink that has purged the tombstone is a later position.
@@ -109,18 +115,16 @@ final class WriteKeyspace implements Keyspace {
       deleteRecord(key);
     } else {
       expiringRecordCount += expiryMillis == Records.NO_EXPIRY ? 0 : 1;
-      stagedRecords.put(key, record);
+      stageRecord(key, record);
     }
   }
 
   @Override
   public void deleteRecord(Key key) {
-    if (stagedRecords.put(key, null) != null) {
+    if (stagedRecords.get(key) != null) {
       writtenAndDeletedKeys.add(key);
     }
-    if (!hasStoredRecord(key)) {
-      recordMissedRemoval(key);
-    }
+    stageRecord(key, null);
   }
 
   @Override
@@ -130,8 +134,17 @@ final class WriteKeyspace implements Keyspace {
   }
 
   @Override
-  public void recordMissedRemoval(Key key) {
-    missedRemovals.add(key);
+  public void putReplayableWrite(Key key, byte @Nullable [] record, ReplayableWrite write) {
+    ReplayableWrite earlier = replayableWrites.get(key);
+    boolean valueWritten = earlier == null && stagedRecords.containsKey(key);
+    if (record != null && write.changesRecord()) {
+      putRecord(key, record);
+    } else {
+      stageRecord(key, record);
+    }
+    if (!valueWritten) {
+      replayableWrites.put(key, earlier == null ? write : earlier.appendWrite(write));
+    }
   }
 
   @Override
@@ -167,12 +180,15 @@ final class WriteKeyspace implements Keyspace {
     return stagedRecords.size();
   }
 
-  /** Returns the size of the staged keys and records. */
+  /** Returns the size of the staged keys, records and replayable commands. */
   long countBytes() {
     long byteCount = 0;
     for (Map.Entry<Key, byte @Nullable []> staged : stagedRecords.entrySet()) {
       byte[] record = staged.getValue();
       byteCount += staged.getKey().getBytes().length + (record == null ? 0 : record.length);
+    }
+    for (ReplayableWrite write : replayableWrites.values()) {
+      byteCount += write.countBytes();
     }
     return byteCount;
   }
@@ -184,7 +200,8 @@ final class WriteKeyspace implements Keyspace {
       return Failure.TOO_LARGE;
     }
     return leader.getReplica().getContext().diskFull().getAsBoolean()
-            && stagedRecords.values().stream().anyMatch(Objects::nonNull)
+            && stagedRecords.entrySet().stream()
+                .anyMatch(staged -> staged.getValue() != null && changesRecord(staged.getKey()))
         ? Failure.DISK_FULL
         : null;
   }
@@ -199,25 +216,49 @@ final class WriteKeyspace implements Keyspace {
   /** Adds the staged changes to the leader's entry. */
   void writeChanges(LeaderListener listener, boolean atomic) {
     entry = leader.getPendingEntry();
-    missedRemovals.forEach(listener::onMissedRemoval);
-    if (!listener.isEveryDeleteRecorded()) {
-      stagedRecords
-          .entrySet()
-          .removeIf(
-              staged ->
-                  staged.getValue() == null
-                      && !hasStoredRecord(staged.getKey())
-                      && !writtenAndDeletedKeys.contains(staged.getKey()));
-    }
-    boolean transactional = atomic && stagedRecords.size() > 1;
+    boolean everyWriteRecorded = listener.isEveryDeleteRecorded();
+    // A change can depend on a key that the operation has only read, or has left unchanged.
+    boolean transactional = atomic && accessesSeveralKeys;
     stagedRecords.forEach(
-        (key, record) ->
+        (key, record) -> {
+          ReplayableWrite write = replayableWrites.get(key);
+          KeyMetadata previous = write == null ? null : leader.getKeyMetadata(key);
+          boolean writtenInEpoch = previous != null && previous.origin().epoch() == getEpoch();
+          if (changesRecord(key) || (everyWriteRecorded && (write == null || !writtenInEpoch))) {
             leader.writeRecord(
                 key,
                 record,
                 deltas != null ? deltas.get(key) : leader.encodeDelta(key, record),
                 null,
-                transactional));
+                transactional);
+          } else {
+            listener.onMissedRemoval(key);
+          }
+          if (write != null && everyWriteRecorded) {
+            listener.onReplayableWrite(key, previous, write);
+          }
+        });
+  }
+
+  private void stageRecord(Key key, byte @Nullable [] record) {
+    recordAccess(key);
+    replayableWrites.remove(key);
+    stagedRecords.put(key, record);
+  }
+
+  private void recordAccess(Key key) {
+    accessesSeveralKeys |= lastAccessedKey != null && !lastAccessedKey.equals(key);
+    lastAccessedKey = key;
+  }
+
+  /** Returns whether the staged {@code key} needs a new version even if no other site writes. */
+  private boolean changesRecord(Key key) {
+    ReplayableWrite write = replayableWrites.get(key);
+    return write != null
+        ? write.changesRecord()
+        : stagedRecords.get(key) != null
+            || hasStoredRecord(key)
+            || writtenAndDeletedKeys.contains(key);
   }
 
   /** The delete is committed before the answer, so a slower clock cannot revive the key. */

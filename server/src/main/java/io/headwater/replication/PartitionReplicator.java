@@ -2,6 +2,7 @@ package io.headwater.replication;
 
 import io.headwater.binary.MalformedDataException;
 import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.ReplayableWrite;
 import io.headwater.link.Packet;
 import io.headwater.partition.Leader;
 import io.headwater.partition.LeaderListener;
@@ -10,6 +11,7 @@ import io.headwater.partition.Role;
 import io.headwater.partition.StagedChangePublisher;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
 import io.headwater.replication.backup.PartitionRestore;
 import io.headwater.replication.backup.RestoreStep;
 import io.headwater.replication.lostwrites.LostWriteExporter;
@@ -31,6 +33,7 @@ import io.headwater.replication.takeover.ClaimGate;
 import io.headwater.replication.takeover.EpochTransitions;
 import io.headwater.replication.takeover.ExclusiveAdoption;
 import io.headwater.replication.takeover.LossWindows;
+import io.headwater.replication.takeover.ReplayableWrites;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,6 +114,11 @@ final class PartitionReplicator implements LeaderListener {
     if (role instanceof SourceRole) {
       MissedRemovals.recordRemoval(context, key);
     }
+  }
+
+  @Override
+  public void onReplayableWrite(Key key, @Nullable KeyMetadata previous, ReplayableWrite write) {
+    ReplayableWrites.recordWrite(context, key, previous, write);
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.headwater.command.Arguments;
 import io.headwater.command.CommandTable;
 import io.headwater.command.Invocation;
 import io.headwater.command.ReplyWriter;
+import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.partition.Replica;
 import io.headwater.record.Key;
@@ -75,6 +76,16 @@ final class TakeoverScript {
    * Runs data commands, whose arguments are separated by spaces, and returns the last RESP2 reply.
    */
   String runTransaction(String site, String... commands) {
+    var reply = new ReplyWriter(false);
+    assertThat(tryTransaction(site, reply, commands)).isNull();
+    return new String(reply.toByteArray(), UTF_8)
+        .replaceAll("\\$\\d+\r\n", "")
+        .replace("\r\n", " ")
+        .strip();
+  }
+
+  /** Returns null if the transaction has succeeded. */
+  Failure tryTransaction(String site, ReplyWriter reply, String... commands) {
     List<Invocation> invocations = new ArrayList<>();
     for (String command : commands) {
       var arguments =
@@ -84,22 +95,14 @@ final class TakeoverScript {
                   .toArray(byte[][]::new));
       invocations.add(new Invocation(COMMANDS.resolveCommand(arguments), arguments));
     }
-    var reply = new ReplyWriter(false);
-    assertThat(
-            deployment.awaitResult(
-                deployment.submitOperation(
-                    getNode(site),
-                    List.of(commands[0].split(" ", -1)[1]),
-                    invocations.stream().anyMatch(Invocation::isWrite),
-                    keyspace ->
-                        invocations.forEach(
-                            invocation ->
-                                invocation.evaluateTask(keyspace, reply).commitChanges()))))
-        .isNull();
-    return new String(reply.toByteArray(), UTF_8)
-        .replaceAll("\\$\\d+\r\n", "")
-        .replace("\r\n", " ")
-        .strip();
+    return deployment.awaitResult(
+        deployment.submitOperation(
+            getNode(site),
+            List.of(commands[0].split(" ", -1)[1]),
+            invocations.stream().anyMatch(Invocation::isWrite),
+            keyspace ->
+                invocations.forEach(
+                    invocation -> invocation.evaluateTask(keyspace, reply).commitChanges())));
   }
 
   /** Returns the values of one atomic read, or an empty list if the site refuses it. */

@@ -11,9 +11,8 @@ import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.storage.Table;
 
 /**
- * At the source, the keys from which a client removed something that was not there, such as a
- * {@code DEL} of an absent key. A lost write of such a key is a conflict. Writing the key instead
- * would override adoption, and return a sink to an older record.
+ * At the source, the keys of writes that changed neither a byte nor the version, such as a {@code
+ * DEL} of an absent key or an {@code SADD} of a member. A lost write of such a key is a conflict.
  *
  * <p>A row of {@link Table#MISSED_REMOVALS} has only a key: the low bits of a key's hash. That
  * bounds the table, and a collision causes at most a needless conflict.

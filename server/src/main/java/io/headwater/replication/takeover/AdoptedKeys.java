@@ -27,7 +27,8 @@ public final class AdoptedKeys {
       boolean transactional) {
     ReplicationState state = context.state();
     new AdoptionConflicts(context, rule).addIfOverwritten(change, origin);
-    context.leader().writeRecord(change.key(), change.record(), origin, transactional);
+    ReplayableWrites.writeAdoptedRecord(
+        context, change.key(), change.record(), origin, transactional);
 
     ByteWriter value = new ByteWriter();
     origin.writeTo(value);

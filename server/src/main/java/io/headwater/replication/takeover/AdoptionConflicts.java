@@ -7,6 +7,7 @@ import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.UnresolvedWriteTable;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.UnresolvedWrite;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,11 +51,10 @@ final class AdoptionConflicts {
 
   /** Lists the source's state of a key if the adopted {@code change} was made without it. */
   void addIfOverwritten(OfferedChange change, Version origin) {
-    KeyState local = context.leader().getKeyState(change.key());
-    if (local != null
-        && !isAbsentAtBothSites(change)
-        && rule.isConcurrentChange(local.metadata(), origin)) {
-      addSingleKey(change.key(), local.metadata().origin(), local.record());
+    KeyMetadata local = ReplayableWrites.findBaseMetadata(context, change.key());
+    if (local != null && !isAbsentAtBothSites(change) && rule.isConcurrentChange(local, origin)) {
+      KeyState replaced = Objects.requireNonNull(context.leader().getKeyState(change.key()));
+      addSingleKey(change.key(), local.origin(), replaced.record());
     }
   }
 
@@ -62,7 +62,7 @@ final class AdoptionConflicts {
    * Returns an upper bound for the bytes that {@link #addIfOverwritten} lists for {@code change}.
    */
   int estimateOverwrittenBytes(OfferedChange change) {
-    KeyMetadata local = context.leader().getKeyMetadata(change.key());
+    KeyMetadata local = ReplayableWrites.findBaseMetadata(context, change.key());
     return local != null && rule.isConcurrentChange(local, change.origin())
         ? local.recordBytes()
         : 0;

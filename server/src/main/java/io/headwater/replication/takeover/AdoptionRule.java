@@ -2,7 +2,6 @@ package io.headwater.replication.takeover;
 
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
-import io.headwater.record.KeyState;
 import io.headwater.record.Version;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.OfferBasis;
@@ -52,8 +51,7 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
   }
 
   Decision decideChange(LeaderContext context, OfferedChange change) {
-    KeyState state = context.leader().getKeyState(change.key());
-    KeyMetadata local = state == null ? null : state.metadata();
+    KeyMetadata local = ReplayableWrites.findBaseMetadata(context, change.key());
     Version origin = change.origin();
     // A lost write can have a higher epoch than a change that the source's sinks have followed.
     if (change.lost() && local != null && basis.isUnknownToLostWrites(local.origin())) {

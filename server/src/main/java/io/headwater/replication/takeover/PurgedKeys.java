@@ -71,20 +71,30 @@ public final class PurgedKeys {
         .orElse(new Purge(key.getHash(), Version.max(start, row.evictedThrough), false));
   }
 
-  private static void recordPurge(LeaderContext context, Key key, KeyMetadata tombstone) {
+  /**
+   * Returns whether an offer may need this table and that of {@link ReplayableWrites}. Empties both
+   * whenever that changes.
+   */
+  static boolean updateRecording(LeaderContext context) {
     TakeoverState takeover = context.state().takeover;
     boolean recording = context.state().isAwaitingOffer();
     if (recording != (takeover.purgedKeysStart != null)) {
       takeover.purgedKeysStart = recording ? context.leader().getState().purgedThrough() : null;
       ALL_ROWS.deleteRows(context.leader(), Table.PURGED_KEYS);
+      ReplayableWrites.deleteAllRows(context);
       context.addStateToEntry();
     }
-    if (!recording) {
+    return recording;
+  }
+
+  private static void recordPurge(LeaderContext context, Key key, KeyMetadata tombstone) {
+    if (!updateRecording(context)) {
       return;
     }
+    ReplayableWrites.deleteRow(context, key);
     boolean ownDelete =
         tombstone.origin().equals(tombstone.version())
-            && takeover.isOwnEpoch(tombstone.origin().epoch());
+            && context.state().takeover.isOwnEpoch(tombstone.origin().epoch());
     Row row = readRow(context, key);
     List<Purge> purges = new ArrayList<>(row.purges);
     purges.removeIf(purge -> purge.keyHash == key.getHash());
