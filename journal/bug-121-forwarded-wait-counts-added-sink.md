@@ -1,6 +1,8 @@
-# Bug 121: `WAIT` at a forwarding sink counts an added sink that lacks the write
+# Bug 121: `WAIT` at a forwarding sink counted an added sink that lacked the write
 
 - **Found by** an independent model that tested clients.
-- **Cause, from reading.** `LeaderView.countConfirmedSinks` returns the current number of sites for a position that the earlier sinks confirmed.
-- **Fix.** None yet.
-- **Test.** `known-issues/clients/forwarded_wait_counts_added_sink.py`, an expected failure.
+- **Symptom.** `WAIT 2` returned 2 while the added sink was cut off.
+- **Cause.** The source told a sink what "all sinks" had confirmed, and the sink applied that to the sinks that it knew later.
+- **Fix.** Each mark of the stream carries a hash of the sinks that it covers. A sink counts the others only if that matches its own list.
+- **Test.** `ForwardedWritesTest.sinkDoesNotCountASinkThatWasAddedAfterTheConfirmation`
+- **Cost.** 4 bytes per mark.

@@ -46,6 +46,7 @@ import io.headwater.cluster.status.RemoteKeyCounts;
 import io.headwater.cluster.status.StatusCollector;
 import io.headwater.command.PartitionScan;
 import io.headwater.config.Address;
+import io.headwater.forwarding.Confirmation;
 import io.headwater.forwarding.ConfirmationQuery;
 import io.headwater.keyspace.Topology;
 import io.headwater.raft.Consensus;
@@ -83,8 +84,8 @@ public final class ControlPlane {
   private static final long MAX_QUEUED_MESSAGE_BYTES = 32 << 20;
   private static final int MESSAGE_OVERHEAD_BYTES = 128;
 
-  private static final Procedure<ConfirmationQuery, Integer> AWAIT_CONFIRMATIONS =
-      new Procedure<>("await_confirmations", ConfirmationQuery.class, Integer.class);
+  private static final Procedure<ConfirmationQuery, Confirmation> AWAIT_CONFIRMATIONS =
+      new Procedure<>("await_confirmations", ConfirmationQuery.class, Confirmation.class);
 
   private final ControlContext context;
   private final Consensus consensus;
@@ -244,12 +245,13 @@ public final class ControlPlane {
 
   /** Lets other nodes of the site reach {@code handler}. Call it before {@link #start}. */
   public void serveConfirmationQueries(
-      BiFunction<Integer, ConfirmationQuery, CompletableFuture<Integer>> handler) {
+      BiFunction<Integer, ConfirmationQuery, CompletableFuture<Confirmation>> handler) {
     server.registerProcedure(AWAIT_CONFIRMATIONS, handler);
   }
 
   /** Sends {@code query} to the handler of the node that leads {@code partition}. */
-  public CompletableFuture<Integer> sendConfirmationQuery(int partition, ConfirmationQuery query) {
+  public CompletableFuture<Confirmation> sendConfirmationQuery(
+      int partition, ConfirmationQuery query) {
     Duration timeout = ConfirmationQuery.MAX_TIMEOUT.plusMillis(query.timeoutMillis());
     return context
         .runOperation(

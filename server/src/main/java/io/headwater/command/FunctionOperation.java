@@ -4,6 +4,7 @@ import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
 import io.headwater.record.Key;
+import io.headwater.record.Version;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -12,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 /** An operation that scans or deletes keys of any slots, and so is no transaction. */
 final class FunctionOperation<T> implements Operation {
   final CompletableFuture<T> result = new CompletableFuture<>();
+
+  /** Set before the result of a write completes. */
+  @Nullable Version position;
+
   private final List<Key> deletedKeys;
   private final Function<Keyspace, T> function;
   private final Function<Failure, Exception> exceptionFactory;
@@ -44,6 +49,11 @@ final class FunctionOperation<T> implements Operation {
   @Override
   public void execute(Keyspace keyspace) {
     value = function.apply(keyspace);
+  }
+
+  @Override
+  public void setPosition(Version evaluatedPosition) {
+    position = evaluatedPosition;
   }
 
   @Override

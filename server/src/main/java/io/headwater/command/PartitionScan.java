@@ -5,9 +5,9 @@ import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
+import io.headwater.record.Version;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
@@ -36,8 +36,17 @@ public record PartitionScan(
 
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
-  /** The result; {@code nextCursor} is 0 at the end of the partition. */
-  public record Page(List<byte[]> keys, long nextCursor) {}
+  /**
+   * The result.
+   *
+   * @param nextCursor 0 at the end of the partition
+   * @param position includes the deletes of the page; null if it made no write
+   */
+  public record Page(List<byte[]> keys, long nextCursor, @Nullable Version position) {
+    public Page(List<byte[]> keys, long nextCursor) {
+      this(keys, nextCursor, null);
+    }
+  }
 
   /** Runs a scan on the node that leads its partition. Thread-safe. */
   @FunctionalInterface
@@ -66,26 +75,30 @@ public record PartitionScan(
     service.submitReads(partition, false, List.of(read));
     return read.result.thenCompose(
         page -> {
-          if (!deletesKeys || page.keys.isEmpty()) {
+          // The last page writes in any case, because a sink may lack earlier deletes.
+          if (!deletesKeys || (page.keys.isEmpty() && page.nextCursor != 0)) {
             return CompletableFuture.completedFuture(page);
           }
           List<Key> keys = page.keys.stream().map(Key::new).toList();
           var deletion =
-              new FunctionOperation<Optional<Page>>(
+              new FunctionOperation<Boolean>(
                   keys,
                   keyspace -> {
                     if (!mayDelete.getAsBoolean()) {
-                      return Optional.empty();
+                      return false;
                     }
                     keys.forEach(keyspace::deleteRecord);
-                    return Optional.of(new Page(List.of(), page.nextCursor));
+                    return true;
                   },
                   exceptionFactory);
           service.submitWrites(partition, List.of(deletion));
           return deletion.result.thenApply(
-              result ->
-                  result.orElseThrow(
-                      () -> new CompletionException(exceptionFactory.apply(Failure.UNAVAILABLE))));
+              deleted -> {
+                if (!deleted) {
+                  throw new CompletionException(exceptionFactory.apply(Failure.UNAVAILABLE));
+                }
+                return new Page(List.of(), page.nextCursor, deletion.position);
+              });
         });
   }
 

@@ -4,13 +4,10 @@ import io.headwater.record.Version;
 import java.time.Duration;
 
 /**
- * Asks a partition's leader how many sinks hold {@code position}. It answers once there are {@code
+ * Asks a partition's leader which sinks hold {@code position}. It answers once there are {@code
  * requiredCount}, or after {@code timeoutMillis}.
  */
 public record ConfirmationQuery(Version position, int requiredCount, long timeoutMillis) {
-  /** The answer if a promotion has started an epoch without {@code position}. */
-  public static final int LOST = -1;
-
   /** The limit on {@code timeoutMillis}, so that the queries of a closed connection end soon. */
   public static final Duration MAX_TIMEOUT = Duration.ofMillis(500);
 }

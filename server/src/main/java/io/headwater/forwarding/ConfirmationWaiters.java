@@ -4,12 +4,13 @@ import io.headwater.replication.LeaderView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The {@link ConfirmationQuery}s that wait at a partition's leader. */
 final class ConfirmationWaiters {
   private record Waiter(
-      ConfirmationQuery query, long startNanos, CompletableFuture<Integer> result) {}
+      ConfirmationQuery query, long startNanos, CompletableFuture<Confirmation> result) {}
 
   private final ForwardingContext context;
   private final LeaderView view;
@@ -22,7 +23,7 @@ final class ConfirmationWaiters {
     this.replies = replies;
   }
 
-  void addWaiter(ConfirmationQuery query, CompletableFuture<Integer> result) {
+  void addWaiter(ConfirmationQuery query, CompletableFuture<Confirmation> result) {
     var waiter = new Waiter(query, context.clock().getNanoTime(), result);
     if (!tryAnswerWaiter(waiter)) {
       waiters.add(waiter);
@@ -40,12 +41,12 @@ final class ConfirmationWaiters {
 
   private boolean tryAnswerWaiter(Waiter waiter) {
     ConfirmationQuery query = waiter.query;
-    int sinkCount = view.countConfirmedSinks(query.position());
+    Set<String> sinkNames = view.listConfirmedSinks(query.position());
     if (view.isLost(query.position())) {
-      waiter.result.complete(ConfirmationQuery.LOST);
-    } else if (sinkCount >= query.requiredCount()
+      waiter.result.complete(Confirmation.LOST);
+    } else if (sinkNames.size() >= query.requiredCount()
         || context.hasElapsed(Duration.ofMillis(query.timeoutMillis()), waiter.startNanos)) {
-      waiter.result.complete(sinkCount);
+      waiter.result.complete(new Confirmation(sinkNames, false));
     }
     return waiter.result.isDone();
   }

@@ -3,7 +3,7 @@ package io.headwater.forwarding;
 import io.headwater.command.Arguments;
 import io.headwater.command.Task;
 import io.headwater.keyspace.KeyValueService;
-import io.headwater.record.Version;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -22,19 +22,13 @@ public interface CrossSiteService {
   void forwardBatch(int partition, ForwardedBatch batch);
 
   /**
-   * Returns a position that includes every write of {@code partition} that has succeeded on this
-   * node.
+   * Completes with the sinks that hold the position of {@code query}. Fails if the partition's
+   * leader does not answer.
    */
-  Version getPosition(int partition);
+  CompletableFuture<Confirmation> awaitConfirmations(int partition, ConfirmationQuery query);
 
-  /**
-   * Completes with the number of sinks that hold the position of {@code query}, or with {@link
-   * ConfirmationQuery#LOST}. Fails if the partition's leader does not answer.
-   */
-  CompletableFuture<Integer> awaitConfirmations(int partition, ConfirmationQuery query);
-
-  /** Returns the number of sinks of the deployment. */
-  int getSinkCount();
+  /** Returns the sinks of the deployment. */
+  Set<String> getSinkNames();
 
   SourceInfo getSourceInfo();
 }

@@ -7,15 +7,16 @@ import io.headwater.keyspace.Failure;
 import io.headwater.link.Packet;
 import io.headwater.link.SiteLink;
 import io.headwater.record.Epochs;
-import io.headwater.record.Version;
 import io.headwater.replication.LeaderView;
 import io.headwater.replication.ReplicatedPartition;
 import io.headwater.replication.ReplicationControl;
+import io.headwater.replication.state.SinkSets;
 import io.headwater.replication.state.SiteDirective;
 import io.headwater.runtime.HeapBudget;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiFunction;
@@ -35,7 +36,7 @@ public final class NodeForwarder implements CrossSiteService {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeForwarder.class);
 
   private final ForwardingContext context;
-  private final BiFunction<Integer, ConfirmationQuery, CompletableFuture<Integer>> remoteQuery;
+  private final BiFunction<Integer, ConfirmationQuery, CompletableFuture<Confirmation>> remoteQuery;
   private final AtomicReferenceArray<@Nullable PartitionForwarder> forwarders;
   private final List<HeapBudget.Account> requestAccounts;
   private volatile @Nullable Function<Arguments, Task> taskFactory;
@@ -43,7 +44,7 @@ public final class NodeForwarder implements CrossSiteService {
   /** {@code remoteQuery} calls {@link #queryLocalLeader} on the node that leads a partition. */
   public NodeForwarder(
       ForwardingContext context,
-      BiFunction<Integer, ConfirmationQuery, CompletableFuture<Integer>> remoteQuery) {
+      BiFunction<Integer, ConfirmationQuery, CompletableFuture<Confirmation>> remoteQuery) {
     this.context = context;
     this.remoteQuery = remoteQuery;
     forwarders = new AtomicReferenceArray<>(context.partitionCount());
@@ -78,20 +79,15 @@ public final class NodeForwarder implements CrossSiteService {
   }
 
   @Override
-  public Version getPosition(int partition) {
-    LeaderView view = findLeaderView(partition);
-    return view == null ? Version.ZERO : view.getLeader().getState().position();
-  }
-
-  @Override
-  public CompletableFuture<Integer> awaitConfirmations(int partition, ConfirmationQuery query) {
+  public CompletableFuture<Confirmation> awaitConfirmations(
+      int partition, ConfirmationQuery query) {
     return queryLocalLeader(partition, query)
         .exceptionallyCompose(_ -> remoteQuery.apply(partition, query));
   }
 
   /** Like {@link #awaitConfirmations}, but fails unless this node leads {@code partition}. */
-  public CompletableFuture<Integer> queryLocalLeader(int partition, ConfirmationQuery query) {
-    var result = new CompletableFuture<Integer>();
+  public CompletableFuture<Confirmation> queryLocalLeader(int partition, ConfirmationQuery query) {
+    var result = new CompletableFuture<Confirmation>();
     runOnLeader(
         partition,
         forwarder -> forwarder.waiters.addWaiter(query, result),
@@ -100,8 +96,8 @@ public final class NodeForwarder implements CrossSiteService {
   }
 
   @Override
-  public int getSinkCount() {
-    return context.directive().get().remoteSites().size();
+  public Set<String> getSinkNames() {
+    return SinkSets.listSinks(context.directive().get(), context.siteName());
   }
 
   @Override

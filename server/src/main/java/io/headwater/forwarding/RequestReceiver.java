@@ -216,8 +216,12 @@ final class RequestReceiver {
     }
 
     @Override
+    public void setPosition(Version evaluatedPosition) {
+      position = evaluatedPosition;
+    }
+
+    @Override
     public void onSuccess() {
-      position = view.getLeader().getState().position();
       replica.getScheduler().execute(() -> finishOperation(this));
     }
 

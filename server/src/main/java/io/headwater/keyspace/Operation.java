@@ -1,6 +1,7 @@
 package io.headwater.keyspace;
 
 import io.headwater.record.Key;
+import io.headwater.record.Version;
 import java.time.Duration;
 import java.util.List;
 
@@ -17,6 +18,12 @@ public interface Operation {
 
   /** Computes the result and keeps it. May run several times; only the last run counts. */
   void execute(Keyspace keyspace);
+
+  /**
+   * Precedes {@link #onSuccess} of a write. {@code position} includes the operation's changes and
+   * all that it has read, and is committed together with them.
+   */
+  default void setPosition(Version position) {}
 
   /** The last run took effect and its result may be sent. Called on any thread; must not block. */
   void onSuccess();

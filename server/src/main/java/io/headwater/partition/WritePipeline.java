@@ -199,6 +199,7 @@ final class WritePipeline {
         waitingOperations.remove().onFailure(failure);
       } else if (memory.tryReserve(keyspace.getChangeCount(), keyspace.countBytes())) {
         keyspace.writeChanges(listener, operation.isAtomic());
+        operation.setPosition(leader.getState().position());
         expirer.addExpiringRecords(keyspace.getExpiringRecordCount());
         accepted.add(waitingOperations.remove());
         acceptedCount++;

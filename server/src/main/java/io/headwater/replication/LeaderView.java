@@ -7,6 +7,7 @@ import io.headwater.record.Version;
 import io.headwater.replication.protocol.History;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.SinkSets;
 import io.headwater.replication.state.Watermark;
 import io.headwater.replication.stream.StreamSender;
 import java.util.Arrays;
@@ -145,25 +146,27 @@ public final class LeaderView {
         && getAppliedState().coverage.getCompletePosition(key.getLeaf(), position).equals(position);
   }
 
-  /** Returns how many sinks are known to hold every change through {@code position}. */
-  public int countConfirmedSinks(Version position) {
+  /** Returns the sinks that are known to hold every change through {@code position}. */
+  public Set<String> listConfirmedSinks(Version position) {
     if (!hasReached(position)) {
-      return 0;
+      return Set.of();
     }
     return switch (role.get()) {
-      case null -> 0;
-      case SourceRole _ -> {
-        // A sink may have followed another site since it confirmed a position of an earlier epoch.
-        Version required = Version.max(position, new Version(context.state().epoch, 0));
-        yield (int)
-            context.state().source.sinks.values().stream()
-                .filter(sink -> !required.isAfter(sink.completePosition))
-                .count();
+      case null -> Set.of();
+      // A sink may have followed another site since it confirmed a position of an earlier epoch.
+      case SourceRole _ ->
+          SinkSets.listCompleteSinks(
+              context.state().source, Version.max(position, new Version(context.state().epoch, 0)));
+      case SinkRole sink -> {
+        String localSite = context.getConfig().siteName();
+        Set<String> sinkNames = SinkSets.listSinks(context.getDirective(), localSite);
+        if (sink.isConfirmedBy(sinkNames, position)) {
+          yield sinkNames;
+        }
+        yield getAppliedState().coverage.getCompletePosition(position).equals(position)
+            ? Set.of(localSite)
+            : Set.of();
       }
-      case SinkRole sink when !position.isAfter(sink.getConfirmedByAllSinks()) ->
-          context.getDirective().remoteSites().size();
-      case SinkRole _ ->
-          getAppliedState().coverage.getCompletePosition(position).equals(position) ? 1 : 0;
     };
   }
 

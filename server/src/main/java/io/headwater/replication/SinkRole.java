@@ -11,6 +11,7 @@ import io.headwater.replication.session.StreamLiveness;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.ReplicationStatus;
+import io.headwater.replication.state.SinkSets;
 import io.headwater.replication.state.SiteDirective;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.Watermark;
@@ -19,6 +20,7 @@ import io.headwater.replication.takeover.PurgedKeys;
 import io.headwater.runtime.Clock;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
   private @Nullable InboundSession session;
   private Watermark completeThrough;
   private Version confirmedByAllSinks = Version.ZERO;
+  private int confirmingSinksHash;
   private long lastAnnounceNanos;
   private long lastPacketNanos;
   private boolean resetSent;
@@ -195,13 +198,20 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
     return context.hasElapsed(SinkTracker.SILENCE_TIMEOUT, lastPacketNanos);
   }
 
-  Version getConfirmedByAllSinks() {
-    return confirmedByAllSinks;
+  /** Returns whether the source's last mark states that {@code sinkNames} hold {@code position}. */
+  boolean isConfirmedBy(Set<String> sinkNames, Version position) {
+    return confirmingSinksHash == SinkSets.computeHash(sinkNames)
+        && !position.isAfter(confirmedByAllSinks);
   }
 
   @Override
   public void setConfirmedByAllSinks(Version position) {
     confirmedByAllSinks = position;
+  }
+
+  @Override
+  public void setConfirmingSinks(int sinkSetHash) {
+    confirmingSinksHash = sinkSetHash;
   }
 
   ReplicationStatus.Progress getProgress(ReplicationState durable) {

@@ -46,6 +46,7 @@ final class RequestBatch implements Operation, TaskBatch {
 
   private final List<Key> keys;
   private final boolean containsScript;
+  private @Nullable Version proposedPosition;
   private volatile @Nullable RequestBatch predecessor;
 
   /** Whether a run executed all tasks and no failure is known. A successor runs only then. */
@@ -161,8 +162,13 @@ final class RequestBatch implements Operation, TaskBatch {
   }
 
   @Override
+  public void setPosition(Version evaluatedPosition) {
+    proposedPosition = evaluatedPosition;
+  }
+
+  @Override
   public void onSuccess() {
-    completeBatch(ordered ? queue.connection.server.crossSite.getPosition(partition) : null);
+    completeBatch(ordered ? proposedPosition : null);
   }
 
   /**

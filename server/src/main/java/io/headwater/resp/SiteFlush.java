@@ -74,6 +74,8 @@ final class SiteFlush {
                         "ERR the flush is incomplete: partition "
                             + partition
                             + " accepts no writes; repeat the command";
+                  } else if (page.position() != null) {
+                    connection.writtenPositions.recordWrite(partition, page.position());
                   }
                   if (error == null && page.nextCursor() != 0) {
                     deletePage(partition, page.nextCursor());

@@ -69,6 +69,12 @@ final class TransactionState {
     }
 
     @Override
+    public boolean readsRecords() {
+      // An operation on large records runs beside others, and could not predict a delete's version.
+      return false;
+    }
+
+    @Override
     public void runTask(Keyspace keyspace, ReplyWriter reply) {
       result.clear();
       keys.forEach(key -> result.add(WatchedKey.readFrom(keyspace, key)));

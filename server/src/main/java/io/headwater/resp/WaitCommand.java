@@ -3,11 +3,14 @@ package io.headwater.resp;
 import io.headwater.command.Arguments;
 import io.headwater.command.Command;
 import io.headwater.command.CommandException;
+import io.headwater.forwarding.Confirmation;
 import io.headwater.forwarding.ConfirmationQuery;
 import io.headwater.resp.WrittenPositions.PartitionPosition;
 import java.util.HashMap;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -23,11 +26,12 @@ final class WaitCommand {
   private final int requiredCount;
   private final long timeoutMillis;
 
-  /** The highest number of sinks that is known to hold each position. */
-  private final Map<PartitionPosition, Integer> sinkCounts = new HashMap<>();
+  /** The sinks that are known to hold each position. */
+  private final Map<PartitionPosition, Set<String>> sinksByPosition = new HashMap<>();
 
   private long startNanos;
   private int pendingQueryCount;
+  private boolean lost;
 
   private WaitCommand(Session session, Arguments arguments, Request request) {
     this.connection = session.connection;
@@ -54,11 +58,15 @@ final class WaitCommand {
 
   private void startWait() {
     startNanos = System.nanoTime();
-    connection.writtenPositions.listPositions().forEach(written -> sinkCounts.put(written, 0));
-    queryLeaders(List.copyOf(sinkCounts.keySet()));
+    connection
+        .writtenPositions
+        .listPositions()
+        .forEach(written -> sinksByPosition.put(written, new HashSet<>()));
+    queryLeaders();
   }
 
-  private void queryLeaders(List<PartitionPosition> positions) {
+  private void queryLeaders() {
+    Set<PartitionPosition> positions = sinksByPosition.keySet();
     if (positions.isEmpty()) {
       finishWait();
       return;
@@ -74,42 +82,40 @@ final class WaitCommand {
               .awaitConfirmations(
                   written.partition(),
                   new ConfirmationQuery(written.position(), requiredCount, queryMillis))
-              .exceptionally(_ -> 0)
+              .exceptionally(_ -> Confirmation.NONE)
               .thenAcceptAsync(
-                  sinkCount -> receiveCount(written, sinkCount), connection.channel.eventLoop());
+                  confirmation -> receiveConfirmation(written, confirmation),
+                  connection.channel.eventLoop());
     }
   }
 
-  private void receiveCount(PartitionPosition written, int sinkCount) {
-    sinkCounts.merge(
-        written,
-        sinkCount,
-        (known, _) -> sinkCount == ConfirmationQuery.LOST ? sinkCount : Math.max(known, sinkCount));
-    // A loss is reported once, so that a pooled connection remains usable.
-    if (sinkCount == ConfirmationQuery.LOST
-        || sinkCount >= connection.server.crossSite.getSinkCount()) {
+  private void receiveConfirmation(PartitionPosition written, Confirmation confirmation) {
+    Objects.requireNonNull(sinksByPosition.get(written)).addAll(confirmation.sinkNames());
+    if (confirmation.lost()) {
+      // A loss is reported once, so that a pooled connection remains usable.
+      lost = true;
       connection.writtenPositions.removePosition(written);
+    } else if (confirmation.sinkNames().containsAll(connection.server.crossSite.getSinkNames())) {
+      connection.writtenPositions.removeIfSuperseded(written);
     }
     if (--pendingQueryCount > 0 || !connection.isOpen()) {
       return;
     }
-    List<PartitionPosition> unconfirmed =
-        sinkCounts.entrySet().stream()
-            .filter(entry -> entry.getValue() < requiredCount)
-            .map(Map.Entry::getKey)
-            .toList();
-    if (unconfirmed.isEmpty()
-        || sinkCounts.containsValue(ConfirmationQuery.LOST)
-        || getRemainingMillis() <= 0) {
+    if (lost || countSinks() >= requiredCount || getRemainingMillis() <= 0) {
       finishWait();
     } else if (connection.isEnding()) {
       // The commands behind this one must not run before its condition holds.
       connection.closeAfterReplies();
       finishWait();
     } else {
-      connection.dispatcher.scheduleTask(
-          () -> queryLeaders(unconfirmed), Dispatcher.RETRY_INTERVAL_MILLIS);
+      connection.dispatcher.scheduleTask(this::queryLeaders, Dispatcher.RETRY_INTERVAL_MILLIS);
     }
+  }
+
+  private int countSinks() {
+    Set<String> sinkNames = new HashSet<>(connection.server.crossSite.getSinkNames());
+    sinksByPosition.values().forEach(sinkNames::retainAll);
+    return sinkNames.size();
   }
 
   private long getRemainingMillis() {
@@ -117,12 +123,10 @@ final class WaitCommand {
   }
 
   private void finishWait() {
-    if (sinkCounts.containsValue(ConfirmationQuery.LOST)) {
+    if (lost) {
       request.reply.setError(LOST_ERROR);
     } else {
-      request.reply.writeInteger(
-          sinkCounts.values().stream()
-              .reduce(connection.server.crossSite.getSinkCount(), Math::min));
+      request.reply.writeInteger(countSinks());
     }
     connection.finishRequest(request);
   }

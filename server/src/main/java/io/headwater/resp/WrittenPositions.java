@@ -31,6 +31,11 @@ final class WrittenPositions {
     return positions;
   }
 
+  /** Keeps the last position of a partition, because a sink that is added later lacks it. */
+  void removeIfSuperseded(PartitionPosition written) {
+    earlierEpochPositions.remove(written);
+  }
+
   void removePosition(PartitionPosition written) {
     earlierEpochPositions.remove(written);
     lastPositions.remove(written.partition, written.position);

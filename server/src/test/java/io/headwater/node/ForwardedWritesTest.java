@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.command.Transaction;
 import io.headwater.command.WatchedKey;
+import io.headwater.config.Address;
+import io.headwater.forwarding.Confirmation;
 import io.headwater.forwarding.ConfirmationQuery;
 import io.headwater.forwarding.CrossSiteService;
 import io.headwater.forwarding.SourceInfo;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.KeyValueService;
+import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.Operation;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.replication.state.ReplicationStatus;
@@ -28,6 +32,7 @@ import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -324,13 +329,84 @@ class ForwardedWritesTest {
 
     sites.cutSite("a");
     sites.writeKey("a-1", "lost");
-    Version lostPosition = getService("a").getPosition(0);
+    Version lostPosition =
+        findLeader("a").findPartition(0).findLeaderView().getLeader().getState().position();
     assertThat(countConfirmations("a-1", lostPosition)).isZero();
     sites.awaitResult(sites.getOperations("b-1").promoteSite(false, 0));
     sites.network.healAll();
     sites.waitUntilStreaming("b-1");
-    assertThat(countConfirmations("a-1", lostPosition)).isEqualTo(ConfirmationQuery.LOST);
+    assertThat(awaitConfirmation("a-1", lostPosition)).isEqualTo(Confirmation.LOST);
     assertThat(countConfirmations("b-1", batch.position)).isEqualTo(2);
+  }
+
+  @Test
+  void sinkDoesNotCountASinkThatWasAddedAfterTheConfirmation() {
+    startSites(10, 1);
+    sites.cutSite("c");
+    sites.awaitResult(sites.getOperations("a-1").getMembership().removeSink("c"));
+    var batch = new ForwardedCommands("INCR n");
+    sites.awaitResult(submitBatch("b", batch));
+    sites.simulator.runFor(Duration.ofSeconds(3));
+    sites.awaitResult(
+        sites
+            .getOperations("a-1")
+            .getMembership()
+            .addSink("c", List.of(Address.parse(sites.configs.addresses().apply("c-1/link")))));
+    sites.simulator.runFor(Duration.ofSeconds(6));
+
+    assertThat(getService("b").getSinkNames()).containsOnly("b", "c");
+    assertThat(awaitConfirmation("b-1", batch.position).sinkNames()).containsOnly("b");
+  }
+
+  @Test
+  void positionOfAWriteExcludesTheLaterWritesInFlight() {
+    startSites(10, 3);
+    List<Version> positions = new ArrayList<>();
+    Version start = findLeader("a").findPartition(0).getReplica().getAppliedState().position();
+    for (int index = 0; index < 200; index++) {
+      findLeader("a").submitWrites(0, List.of(new PositionRecorder(positions)));
+    }
+    sites.simulator.runUntil(() -> positions.size() == 200, CoreDeployment.TIMEOUT);
+
+    assertThat(positions)
+        .containsExactlyElementsOf(
+            Stream.iterate(start.getNext(), Version::getNext).limit(200).toList());
+  }
+
+  /** Writes one key, and adds its position to {@code positions} on success. */
+  private static final class PositionRecorder implements Operation {
+    private final Key key = new Key(new byte[1]);
+    private final List<Version> positions;
+    private Version position;
+
+    PositionRecorder(List<Version> positions) {
+      this.positions = positions;
+    }
+
+    @Override
+    public List<Key> getKeys() {
+      return List.of(key);
+    }
+
+    @Override
+    public void execute(Keyspace keyspace) {
+      keyspace.putRecord(key, new byte[2]);
+    }
+
+    @Override
+    public void setPosition(Version evaluatedPosition) {
+      position = evaluatedPosition;
+    }
+
+    @Override
+    public void onSuccess() {
+      positions.add(position);
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+      throw new AssertionError(failure);
+    }
   }
 
   /** Each write appends its own token, so the final value shows how often each one ran. */
@@ -475,6 +551,12 @@ class ForwardedWritesTest {
   }
 
   private int countConfirmations(String node, Version position) {
+    Confirmation confirmation = awaitConfirmation(node, position);
+    assertThat(confirmation.lost()).isFalse();
+    return confirmation.sinkNames().size();
+  }
+
+  private Confirmation awaitConfirmation(String node, Version position) {
     return sites.awaitResult(
         sites
             .getCore(node)

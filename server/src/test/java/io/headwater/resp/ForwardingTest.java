@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.headwater.config.ClientLimits;
-import io.headwater.forwarding.ConfirmationQuery;
+import io.headwater.forwarding.Confirmation;
 import io.headwater.forwarding.CrossSiteService;
 import io.headwater.forwarding.ForwardedBatch;
 import io.headwater.keyspace.Failure;
 import io.headwater.record.Version;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,24 +130,54 @@ class ForwardingTest {
   @Test
   void waitCountsTheSinksThatHoldEveryWriteOfTheConnection() throws IOException {
     server.setLeaders(false, _ -> 0);
-    source.sinkCounter = position -> (int) position.sequence();
+    source.confirmer =
+        position -> position.sequence() == 1 ? confirmSinks("b") : confirmSinks("b", "c");
     client.callCommand("SET a 1");
-    source.position = new Version(1, 2);
+    server.service.position = new Version(1, 2);
     assertThat(client.callCommands("SET b 1", "WAIT 1 0", "WAIT 2 50"))
         .containsExactly("+OK", ":1", ":1");
     assertThat(server.connectClient().callCommands("WAIT 2 0")).containsExactly(":2");
 
     client.sendCommands("WAIT 2 0");
-    source.sinkCounter = _ -> 2;
+    source.confirmer = _ -> confirmSinks("b", "c");
     assertThat(client.readReplies(1)).containsExactly(":2");
+  }
+
+  @Test
+  void waitCountsNoSinkThatLacksTheWriteOfOnePartition() throws IOException {
+    server.setLeaders(false, _ -> 0);
+    source.confirmer = position -> confirmSinks(position.sequence() == 1 ? "b" : "c");
+    client.callCommand("SET a 1");
+    server.service.position = new Version(1, 2);
+    assertThat(client.callCommands("SET b 1", "WAIT 1 50")).endsWith(":0");
+  }
+
+  @Test
+  void waitCountsNoSinkThatWasAddedAfterAConfirmation() throws IOException {
+    server.setLeaders(false, _ -> 0);
+    source.confirmer = _ -> confirmSinks("b", "c");
+    assertThat(client.callCommands("SET a 1", "WAIT 2 0")).endsWith(":2");
+    source.sinkNames = Set.of("b", "c", "d");
+    assertThat(client.callCommands("WAIT 3 50")).endsWith(":2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SET a 1", "GET a"})
+  void waitCoversAFlushEvenIfItDeletesNothing(String otherCommand) throws IOException {
+    server.setLeaders(false, _ -> 0);
+    server.connectClient().callCommand(otherCommand);
+    assertThat(client.callCommands("FLUSHALL", "WAIT 1 50")).containsExactly("+OK", ":0");
+    source.confirmer = _ -> confirmSinks("b");
+    assertThat(client.callCommands("WAIT 1 0")).containsExactly(":1");
   }
 
   @Test
   void waitReportsALostWriteOnceAlthoughALaterWriteIsConfirmed() throws IOException {
     server.setLeaders(false, _ -> 0);
-    source.sinkCounter = position -> position.epoch() == 1 ? ConfirmationQuery.LOST : 2;
+    source.confirmer =
+        position -> position.epoch() == 1 ? Confirmation.LOST : confirmSinks("b", "c");
     client.callCommand("SET a 1");
-    source.position = new Version(2, 1);
+    server.service.position = new Version(2, 1);
     assertThat(client.callCommands("SET a 2", "WAIT 1 0", "WAIT 1 0"))
         .containsExactly("+OK", "-" + WaitCommand.LOST_ERROR, ":2");
   }
@@ -186,5 +217,9 @@ class ForwardingTest {
       batch.getTasks().getReply(index).writeStatus("source");
     }
     batch.onSuccess(executedCount, requiredReplyBytes, new Version(1, 1));
+  }
+
+  private static Confirmation confirmSinks(String... sinkNames) {
+    return new Confirmation(Set.of(sinkNames), false);
   }
 }

@@ -34,6 +34,7 @@ final class MemoryService implements KeyValueService {
   final AtomicInteger submitCallCount = new AtomicInteger();
   final AtomicLong timeMillis = new AtomicLong(System.currentTimeMillis());
   volatile boolean holding;
+  volatile Version position = new Version(1, 1);
 
   private final Map<Integer, MemoryKeyspace> keyspaces = new HashMap<>();
   private long sequence;
@@ -147,6 +148,9 @@ final class MemoryService implements KeyValueService {
     StagedKeyspace changes = new StagedKeyspace(openKeyspace(submission));
     submission.operation.execute(changes);
     changes.commitChanges();
+    if (submission.write) {
+      submission.operation.setPosition(position);
+    }
     submission.operation.onSuccess();
   }
 

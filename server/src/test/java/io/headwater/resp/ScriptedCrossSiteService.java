@@ -4,6 +4,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.headwater.command.Arguments;
 import io.headwater.command.Task;
+import io.headwater.forwarding.Confirmation;
 import io.headwater.forwarding.ConfirmationQuery;
 import io.headwater.forwarding.CrossSiteService;
 import io.headwater.forwarding.ForwardedBatch;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
@@ -20,8 +22,8 @@ import java.util.function.Function;
 /** A {@link CrossSiteService} whose calls a test answers. */
 final class ScriptedCrossSiteService implements CrossSiteService {
   final Queue<ForwardedBatch> batches = new ConcurrentLinkedQueue<>();
-  volatile Version position = new Version(1, 1);
-  volatile Function<Version, Integer> sinkCounter = _ -> 0;
+  volatile Set<String> sinkNames = Set.of("b", "c");
+  volatile Function<Version, Confirmation> confirmer = _ -> Confirmation.NONE;
 
   @Override
   public void acceptForwardedBatches(Function<Arguments, Task> taskFactory) {}
@@ -32,18 +34,14 @@ final class ScriptedCrossSiteService implements CrossSiteService {
   }
 
   @Override
-  public Version getPosition(int partition) {
-    return position;
+  public CompletableFuture<Confirmation> awaitConfirmations(
+      int partition, ConfirmationQuery query) {
+    return CompletableFuture.completedFuture(confirmer.apply(query.position()));
   }
 
   @Override
-  public CompletableFuture<Integer> awaitConfirmations(int partition, ConfirmationQuery query) {
-    return CompletableFuture.completedFuture(sinkCounter.apply(query.position()));
-  }
-
-  @Override
-  public int getSinkCount() {
-    return 2;
+  public Set<String> getSinkNames() {
+    return sinkNames;
   }
 
   @Override

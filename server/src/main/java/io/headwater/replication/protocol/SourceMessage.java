@@ -82,7 +82,9 @@ public sealed interface SourceMessage extends Message {
           reader.readVarint(),
           reader.readBoolean() ? OptionalInt.of(reader.readInt()) : OptionalInt.empty(),
           reader.readNullable(
-              input -> new Mark(input.readVarint(), input.readVarint(), input.readVarint())),
+              input ->
+                  new Mark(
+                      input.readVarint(), input.readVarint(), input.readInt(), input.readVarint())),
           reader.getRemaining() > 0 && reader.readBoolean());
     }
 
@@ -96,6 +98,7 @@ public sealed interface SourceMessage extends Message {
               output
                   .writeVarint(value.probeMillis)
                   .writeVarint(value.confirmedDistance)
+                  .writeInt(value.confirmingSinksHash)
                   .writeVarint(value.agreementAgeMillis));
       if (throttled) {
         writer.writeBoolean(true);
@@ -109,9 +112,12 @@ public sealed interface SourceMessage extends Message {
    *
    * @param confirmedDistance how many changes earlier all sinks were complete, plus one; 0 if
    *     unknown
+   * @param confirmingSinksHash identifies those sinks by {@code SinkSets.computeHash}, because the
+   *     receiver may already know a newer one; that of the empty set if the distance is unknown
    * @param agreementAgeMillis how long ago all sites were complete and followed this source
    */
-  record Mark(long probeMillis, long confirmedDistance, long agreementAgeMillis) {}
+  record Mark(
+      long probeMillis, long confirmedDistance, int confirmingSinksHash, long agreementAgeMillis) {}
 
   /** Moves the stream to {@code position} without its changes, which opens a gap in every leaf. */
   record Skip(Version position) implements SourceMessage {

@@ -30,6 +30,9 @@ public final class StreamReceiver {
     void setCompleteThrough(Watermark time);
 
     void setConfirmedByAllSinks(Version position);
+
+    /** See {@link SourceMessage.Mark#confirmingSinksHash}. */
+    void setConfirmingSinks(int sinkSetHash);
   }
 
   private final LeaderContext context;
@@ -96,6 +99,7 @@ public final class StreamReceiver {
 
   private void evaluateMark(SourceMessage.Mark mark) {
     Version position = context.leader().getState().position();
+    listener.setConfirmingSinks(mark.confirmingSinksHash());
     if (mark.confirmedDistance() > 0) {
       // Every site has confirmed a position of this epoch.
       state.takeover.unfencedSources.clear();

@@ -14,6 +14,7 @@ import io.headwater.replication.protocol.Statements;
 import io.headwater.replication.session.SendWindow;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.SinkRecord;
+import io.headwater.replication.state.SinkSets;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -295,11 +297,12 @@ public final class StreamSender {
       return null;
     }
     Version confirmed = Version.min(context.getAppliedState().confirmedPosition(), sentPosition);
+    boolean known = confirmed.epoch() == sentPosition.epoch();
     return new SourceMessage.Mark(
         reached.probeMillis,
-        confirmed.epoch() == sentPosition.epoch()
-            ? sentPosition.sequence() - confirmed.sequence() + 1
-            : 0,
+        known ? sentPosition.sequence() - confirmed.sequence() + 1 : 0,
+        SinkSets.computeHash(
+            known ? SinkSets.listCompleteSinks(context.state().source, confirmed) : Set.of()),
         Math.max(0, context.getClock().getWallTimeMillis() - context.state().agreementMillis));
   }
 }

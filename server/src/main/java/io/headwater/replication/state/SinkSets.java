@@ -1,0 +1,32 @@
+package io.headwater.replication.state;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.headwater.record.Version;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The sets of sink names that {@code WAIT} compares. */
+public final class SinkSets {
+  private SinkSets() {}
+
+  /** Returns all sites but the source. {@code localSite} is the site of {@code directive}. */
+  public static Set<String> listSinks(SiteDirective directive, String localSite) {
+    return directive.remoteSites().stream()
+        .map(site -> site.name().equals(directive.sourceSite()) ? localSite : site.name())
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Returns the sinks that have confirmed every change through {@code position}. */
+  public static Set<String> listCompleteSinks(SourceState source, Version position) {
+    return source.sinks.entrySet().stream()
+        .filter(sink -> !position.isAfter(sink.getValue().completePosition))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Returns a hash that does not depend on the order of {@code sinkNames}. */
+  public static int computeHash(Set<String> sinkNames) {
+    return sinkNames.stream().mapToInt(Hashing.xxh3_64()::hashCharsToInt).sum();
+  }
+}
