@@ -233,13 +233,21 @@ final class OutboundSession {
     // A sink in no stream has its position from a backup, and has shown nothing that could be lost.
     boolean restored =
         received.runId() == 0 && !received.position().isAfter(context.getAppliedState().position());
-    boolean aheadOfSource =
+    boolean unknownPosition =
         !restored
             && state.takeover.isOwnEpoch(received.position().epoch())
             && !sink.getRecord().isKnownPosition(received.runId(), received.position());
+    // Earlier releases kept no record of a removed sink, so its absence is no evidence of a loss.
+    boolean aheadOfSource =
+        unknownPosition
+            && received.position().isAfter(state.source.getAdditionPosition(sink.getName()));
     sink.setAheadOfSource(aheadOfSource);
-    if (aheadOfSource) {
-
+    if (unknownPosition && !aheadOfSource) {
+      sink.refuseSession(
+          "this source has no record of its stream through position "
+              + received.position()
+              + ", from before `sink add`; back it up if it may hold the only copy of a write, and then run `sink reset`");
+    } else if (aheadOfSource) {
       sink.refuseSession(
           "it holds writes through position "
               + received.position()

@@ -80,7 +80,8 @@ final class SinkTracker implements SessionOwner {
     this.context = context;
     this.name = name;
     this.source = source;
-    this.record = context.state().source.sinks.computeIfAbsent(name, _ -> createRecord(context));
+    SinkRecord known = context.state().source.sinks.get(name);
+    this.record = known != null ? known : createRecord(context, name);
     this.lostWriteReceiver = new LostWriteReceiver(context, name, record);
     this.link = context.site().links().apply(name);
     this.barrier = new AdoptionBarrier(context, name, record, link);
@@ -96,10 +97,17 @@ final class SinkTracker implements SessionOwner {
     }
   }
 
-  private static SinkRecord createRecord(LeaderContext context) {
-    SinkRecord record = new SinkRecord();
-    record.tombstonesReleased = true;
+  private static SinkRecord createRecord(LeaderContext context, String name) {
     ReplicationState state = context.state();
+    boolean unwritten =
+        state.restorePending
+            || (state.source.barrier != BarrierCause.NONE && state.takeover.ownEpochs.size() == 1);
+    SinkRecord record =
+        state.source.addSink(
+            name, unwritten ? Version.ZERO : context.leader().getState().position());
+    state.source.additionRevision =
+        Math.max(state.source.additionRevision, context.getDirective().revision());
+    record.tombstonesReleased = true;
     record.awaitingAdoption = state.source.barrier != BarrierCause.NONE;
     // The creation time is on the clock of the first source.
     record.completeThroughMillis =
@@ -299,6 +307,7 @@ final class SinkTracker implements SessionOwner {
   /** Records that this source has every change that the sink has shown. */
   void finishAdoption() {
     record.awaitingAdoption = false;
+    context.state().source.completeAddition(name);
     refusal = null;
   }
 

@@ -14,6 +14,7 @@ import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.state.SinkRecord;
 import io.headwater.replication.state.SiteDirective;
+import io.headwater.replication.state.SourceState;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.Watermark;
 import io.headwater.replication.stream.CatchUpPolicy;
@@ -147,9 +148,8 @@ final class SourceRole implements SiteRole {
   /** A sink that returns after the release is adopted from while writes continue. */
   private void releaseBarrier() {
     ReplicationState state = context.state();
-    // A directive of an earlier epoch may lack a sink.
     if (state.source.barrier != BarrierCause.NONE
-        && context.getDirective().epoch() >= state.epoch
+        && isCurrent(context.getDirective())
         && sinks.values().stream().noneMatch(SinkTracker::isAwaited)) {
       state.source.barrier = BarrierCause.NONE;
       state.restorePending = false;
@@ -218,25 +218,25 @@ final class SourceRole implements SiteRole {
     for (SiteDirective.RemoteSite site : directive.remoteSites()) {
       sinks.computeIfAbsent(site.name(), name -> new SinkTracker(context, name, this));
     }
-    if (context.state().source.sinks.size() > directive.remoteSites().size()
-        && directive.epoch() >= context.state().epoch) {
-      context
-          .state()
-          .source
-          .sinks
-          .keySet()
-          .removeIf(name -> directive.findRemoteSite(name) == null);
-      sinks
-          .entrySet()
-          .removeIf(
-              sink -> {
-                boolean removed = directive.findRemoteSite(sink.getKey()) == null;
-                if (removed) {
-                  sink.getValue().stopTracking("the sink was removed");
-                }
-                return removed;
-              });
+    SourceState source = context.state().source;
+    if (source.sinks.size() <= directive.remoteSites().size() || !isCurrent(directive)) {
+      return;
     }
+    for (String name : List.copyOf(source.sinks.keySet())) {
+      if (directive.findRemoteSite(name) == null) {
+        SinkTracker sink = sinks.remove(name);
+        if (sink != null) {
+          sink.stopTracking("the sink was removed");
+        }
+        source.removeSink(name, context.leader().getState().position());
+      }
+    }
+  }
+
+  /** Returns whether {@code directive} lacks no sink that has been added. */
+  private boolean isCurrent(SiteDirective directive) {
+    return directive.epoch() >= context.state().epoch
+        && directive.revision() >= context.state().source.additionRevision;
   }
 
   /**

@@ -67,8 +67,7 @@ public final class PartitionRestore {
     state.sink.runId = 0;
     state.takeover.previousSource = "";
     state.takeover.forgetOwnEpochs();
-    state.source.sinks.clear();
-    state.source.barrier = BarrierCause.NONE;
+    state.source.clearSinks();
     setPosition(Version.ZERO);
   }
 

@@ -126,6 +126,7 @@ public final class ReplicationState {
     if (formatVersion > 2) {
       state.takeover.readAdoptionFields(reader);
       state.source.barrier = reader.readEnum(BarrierCause.values());
+      state.source.readMembershipFields(reader, formatVersion);
     } else if (state.restorePending && state.takeover.isOwnEpoch(state.epoch)) {
       state.source.barrier = BarrierCause.RESTORE;
     }
@@ -168,6 +169,7 @@ public final class ReplicationState {
         (offer, output) -> offer.getValue().writeTo(output.writeString(offer.getKey())));
     takeover.writeAdoptionFields(writer);
     writer.writeEnum(source.barrier);
+    source.writeMembershipFields(writer);
     return writer.toByteArray();
   }
 

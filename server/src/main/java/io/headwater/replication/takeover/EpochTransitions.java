@@ -164,8 +164,7 @@ public final class EpochTransitions {
     }
     state.source.sinks.keySet().forEach(sink -> new OfferTable(context, sink).clearRows());
     state.entriesLost |= state.source.isBehindSink();
-    state.source.sinks.clear();
-    state.source.barrier = BarrierCause.NONE;
+    state.source.clearSinks();
     MissedRemovals.releaseRows(context);
     state.takeover.unreachedSites.clear();
     state.takeover.previousSource = "";

@@ -3,6 +3,7 @@ package io.headwater.simulation.sites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.SiteStatus;
+import io.headwater.config.Address;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +48,62 @@ final class SinkMembershipTest {
     sites.runForSeconds(15);
 
     assertThat(listSinks(sites.siteB)).containsExactly(sites.siteA.name);
+  }
+
+  @Test
+  void sinkThatIsAddedAgainConvergesWhileTheSourceServes() {
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(1);
+    removeSink(sites.siteA, sites.siteC);
+    sites.deleteKey(sites.siteA, sites.getKey(0));
+    sites.writeKey(sites.siteA, sites.getKey(1));
+    SiteNode leader = sites.findLeader(sites.siteA);
+    leader.killProcess();
+    leader.startProcess();
+    sites.runForSeconds(3);
+
+    addSink(sites.siteA, sites.siteC);
+
+    assertThat(sites.getStatus(sites.siteA).acceptingWrites()).isTrue();
+    sites.checkConvergence();
+  }
+
+  @Test
+  void sinkThatIsAddedAgainStillRevealsARollbackOfTheSource() {
+    SiteNode source = sites.findLeader(sites.siteA);
+    removeSink(sites.siteA, sites.siteB);
+    removeSink(sites.siteA, sites.siteC);
+    sites.deployment.history.recording = false;
+    source.killProcess();
+    SiteNode.DataDirectory earlierData = source.copyData();
+    source.startProcess();
+    sites.runForSeconds(3);
+    addSink(sites.siteA, sites.siteC);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(1);
+    source.killProcess();
+    source.restoreData(earlierData);
+    source.startProcess();
+    sites.runForSeconds(3);
+
+    addSink(sites.siteA, sites.siteC);
+
+    assertThat(sites.getSinkProgress(sites.siteA, sites.siteC).cause())
+        .contains("that this source has lost");
+    assertThat(sites.getStatus(sites.siteA).acceptingWrites()).isFalse();
+  }
+
+  private void addSink(Site source, Site sink) {
+    List<Address> addresses =
+        sink.nodes.stream().map(node -> node.getClusterNode().addresses().link()).toList();
+    Operator operator = sites.deployment.operator;
+    var _ =
+        operator
+            .awaitResult(
+                operator.submitCommand(
+                    source, site -> site.getMembership().addSink(sink.name, addresses)))
+            .orElseThrow();
+    sites.runForSeconds(8);
   }
 
   private void removeSink(Site source, Site sink) {
