@@ -93,6 +93,27 @@ final class SinkMembershipTest {
     assertThat(sites.getStatus(sites.siteA).acceptingWrites()).isFalse();
   }
 
+  @Test
+  void sinkThatIsAddedAgainRevivesNoDeletedKey() {
+    KeyHistory key = sites.getKey(0);
+    sites.isolateSite(sites.siteB);
+    sites.writeKey(sites.siteA, key);
+    sites.runForSeconds(1);
+    sites.isolateAllSites();
+    sites.promoteSite(sites.siteB, 0);
+    sites.deployment.healLink(sites.siteA, sites.siteB);
+    sites.runForSeconds(8);
+    removeSink(sites.siteB, sites.siteC);
+    sites.deleteKey(sites.siteB, key);
+
+    sites.deployment.healLink(sites.siteB, sites.siteC);
+    addSink(sites.siteB, sites.siteC);
+
+    assertThat(sites.readKey(sites.siteB, key)).isEqualTo(-1);
+    assertThat(sites.getSinkProgress(sites.siteB, sites.siteC).cause())
+        .contains("saved as conflicts");
+  }
+
   private void addSink(Site source, Site sink) {
     List<Address> addresses =
         sink.nodes.stream().map(node -> node.getClusterNode().addresses().link()).toList();
