@@ -120,7 +120,7 @@ public final class AdminServer implements AutoCloseable {
 
   private void acceptConnection(Channel channel) {
     authentication.secureChannel(channel);
-    var bodyFilter = new RequestBodyFilter(authentication);
+    var bodyFilter = new RequestBodyFilter(authentication::findRefusal);
     channel
         .pipeline()
         .addLast(
@@ -133,13 +133,14 @@ public final class AdminServer implements AutoCloseable {
   }
 
   private CompletableFuture<AdminResponse> handleRequest(
-      FullHttpRequest request, @Nullable AdminResponse refusal) {
+      FullHttpRequest request, RequestBodyFilter bodyFilter) {
     if (!request.decoderResult().isSuccess()) {
       return rejectRequest(HttpResponseStatus.BAD_REQUEST, "malformed HTTP request");
     }
     var uri = new QueryStringDecoder(request.uri());
     String path = uri.rawPath();
     // This check is first, because other errors describe the API.
+    AdminResponse refusal = bodyFilter.findRefusal(request, path);
     if (refusal != null) {
       return CompletableFuture.completedFuture(refusal);
     }
@@ -183,7 +184,7 @@ public final class AdminServer implements AutoCloseable {
       runningRequestCount++;
       boolean reusable = HttpUtil.isKeepAlive(request) && AdminApi.isTransferStep(request.uri());
       var _ =
-          handleRequest(request, bodyFilter.getRefusal())
+          handleRequest(request, bodyFilter)
               .thenAcceptAsync(
                   response -> sendResponse(context, response, reusable), context.executor());
     }

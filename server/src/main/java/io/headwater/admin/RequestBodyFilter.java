@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.ReferenceCountUtil;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,17 +19,21 @@ import org.jspecify.annotations.Nullable;
  * password. Other bodies are copied, because a decoded chunk retains its whole input buffer.
  */
 final class RequestBodyFilter extends MessageToMessageDecoder<HttpObject> {
-  private final AdminAuthentication authentication;
+  private final BiFunction<HttpRequest, String, @Nullable AdminResponse> authenticator;
   private @Nullable AdminResponse refusal;
   private boolean discardingBody;
 
-  RequestBodyFilter(AdminAuthentication authentication) {
-    this.authentication = authentication;
+  /** {@code authenticator} is {@link AdminAuthentication#findRefusal}. */
+  RequestBodyFilter(BiFunction<HttpRequest, String, @Nullable AdminResponse> authenticator) {
+    this.authenticator = authenticator;
   }
 
-  /** Returns the response that refuses the latest request, or null if it is permitted. */
-  @Nullable AdminResponse getRefusal() {
-    return refusal;
+  /**
+   * Returns the response that refuses the completed {@code request}, or null if it is permitted.
+   * Its user may have been removed while the body arrived.
+   */
+  @Nullable AdminResponse findRefusal(HttpRequest request, String path) {
+    return refusal != null ? refusal : authenticator.apply(request, path);
   }
 
   @Override
@@ -37,7 +42,7 @@ final class RequestBodyFilter extends MessageToMessageDecoder<HttpObject> {
       output.add(ReferenceCountUtil.retain(message));
     } else if (message instanceof HttpRequest request) {
       String path = new QueryStringDecoder(request.uri()).rawPath();
-      refusal = authentication.findRefusal(request, path);
+      refusal = authenticator.apply(request, path);
       discardingBody = refusal != null || AdminApi.isHealthCheck(path);
       output.add(request);
     } else if (!discardingBody && message instanceof HttpContent chunk) {

@@ -105,6 +105,10 @@ final class ClusterCommands {
     String failureFlag = layout.isIsolated() ? ",fail?" : ",fail";
     for (Node node : layout.topology.nodes()) {
       boolean reachable = layout.isReachable(node);
+      // Libraries send KEYS to every primary, even a failed one without slots.
+      if (!reachable && !layout.isIsolated() && layout.getRangesOf(node).isEmpty()) {
+        continue;
+      }
       text.append(
           "%s %s:%d@0 %smaster%s - 0 0 %d %s"
               .formatted(

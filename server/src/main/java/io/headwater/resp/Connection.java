@@ -234,8 +234,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Finishes {@code request} with {@code action}, once all earlier requests have taken effect. */
   void runInOrder(Request request, Runnable action) {
-    startInOrder(
-        request,
+    Runnable finishingAction =
         () -> {
           try {
             action.run();
@@ -243,10 +242,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
             request.reply.setError(error.getMessage());
           }
           finishRequest(request);
-        });
+        };
+    if (undeliveredMessageCount == 0) {
+      startInOrder(request, finishingAction);
+    } else {
+      runAlone(request, finishingAction);
+    }
   }
 
-  /** Like {@link #runInOrder}, for an {@code action} that finishes {@code request} itself. */
+  /**
+   * Like {@link #runInOrder}, for an {@code action} that finishes {@code request} itself. It may
+   * overlap the delivery of earlier messages.
+   */
   void startInOrder(Request request, Runnable action) {
     // A subscriber's earlier replies must also have been written, because messages follow them.
     if (queuesBySlot.isEmpty()
@@ -284,14 +291,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Passes the number of receivers to {@code onDelivered}, and parses no request until then. */
+  /** Passes the number of receivers to {@code onDelivered}, on the event loop. */
   void publishMessage(Publication publication, IntConsumer onDelivered) {
     CompletableFuture<Integer> delivery = server.broker.publishMessage(publication);
     if (delivery.isDone()) {
       onDelivered.accept(delivery.join());
       return;
     }
-    long byteCount = (long) publication.channel().getBytes().length + publication.payload().length;
+    long byteCount = publication.countBytes();
     memory.chargeBytes(byteCount);
     undeliveredMessageCount++;
     delivery.whenCompleteAsync(
@@ -429,7 +436,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private boolean canAcceptRequest() {
     return barrier == null
-        && undeliveredMessageCount == 0
+        && undeliveredMessageCount < server.limits.maxPendingRequests()
         && pendingRequests.size() < server.limits.maxPendingRequests()
         && admissionShare.hasRoom()
         && (isIdle() || memory.hasRoom(Request.REPLY_ALLOWANCE_BYTES));

@@ -39,6 +39,7 @@ final class Dispatcher {
   private final AtomicBoolean turnScheduled = new AtomicBoolean();
   private final ArrayDeque<SlotQueue> readyQueues = new ArrayDeque<>();
   private final ArrayDeque<Connection> changedConnections = new ArrayDeque<>();
+  private final List<Connection> waitingSubscribers = new ArrayList<>();
   private final List<SlotQueue> heldQueues = new ArrayList<>();
   private final Int2ObjectOpenHashMap<List<RequestBatch>> writes = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<List<RequestBatch>> reads = new Int2ObjectOpenHashMap<>();
@@ -78,6 +79,22 @@ final class Dispatcher {
       connection.changed = true;
       changedConnections.add(connection);
       ensureTurn();
+    }
+  }
+
+  /**
+   * Lets {@code subscriber} write its messages after the loop has read its sockets. Netty runs
+   * tasks for up to a second without that, and another thread can queue messages without a pause.
+   */
+  void scheduleMessages(Connection subscriber) {
+    waitingSubscribers.add(subscriber);
+    if (waitingSubscribers.size() == 1) {
+      scheduleTask(
+          () -> {
+            waitingSubscribers.forEach(this::markChanged);
+            waitingSubscribers.clear();
+          },
+          0);
     }
   }
 

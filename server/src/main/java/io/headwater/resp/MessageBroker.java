@@ -34,6 +34,9 @@ final class MessageBroker implements AutoCloseable {
 
   private static final int MESSAGE_OVERHEAD_BYTES = 128;
 
+  /** The {@link WorkMeter} cost of encoding a message and writing it to one socket. */
+  private static final int RECEIVER_UNITS = 8 << 10;
+
   @FunctionalInterface
   private interface SubscriberVisitor {
     void visitSubscriber(Subscriptions subscriber, SubscriptionKind kind, Key name);
@@ -42,18 +45,24 @@ final class MessageBroker implements AutoCloseable {
   private final PeerNetwork peers;
   private final Supplier<Topology> topologies;
   private final Executor deliveryExecutor;
+  private final FanOutPacer pacer;
   private final Map<SubscriptionKind, Map<Key, Set<Subscriptions>>> subscribersByKind =
       new EnumMap<>(SubscriptionKind.class);
   private final AtomicLong receivedBytes = new AtomicLong();
 
-  /** Delivers a message whose matching would delay an event loop, and those that follow it. */
-  private final ExecutorService matchingExecutor =
+  /** Delivers a message that would delay an event loop, and those that follow it. */
+  private final ExecutorService costlyMessageExecutor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("publish").daemon().factory());
 
   private final AtomicInteger queuedMessageCount = new AtomicInteger();
 
   /** {@code deliveryExecutor} delivers the messages of other nodes, and must keep their order. */
-  MessageBroker(PeerNetwork peers, Supplier<Topology> topologies, Executor deliveryExecutor) {
+  MessageBroker(
+      PeerNetwork peers,
+      Supplier<Topology> topologies,
+      Executor deliveryExecutor,
+      FanOutPacer pacer) {
+    this.pacer = pacer;
     this.peers = peers;
     this.topologies = topologies;
     this.deliveryExecutor = deliveryExecutor;
@@ -106,7 +115,7 @@ final class MessageBroker implements AutoCloseable {
 
   @Override
   public void close() {
-    matchingExecutor.shutdownNow();
+    costlyMessageExecutor.shutdownNow();
   }
 
   private void receiveMessage(byte[] message) {
@@ -131,19 +140,29 @@ final class MessageBroker implements AutoCloseable {
     if (patterns != null) {
       return CompletableFuture.completedFuture(visitReceivers(publication, patterns, delivery));
     }
+    SubscriberVisitor pacedDelivery =
+        (subscriber, kind, name) -> {
+          pacer.paceBytes(publication.countBytes());
+          delivery.visitSubscriber(subscriber, kind, name);
+        };
     queuedMessageCount.incrementAndGet();
     return CompletableFuture.supplyAsync(
-            () -> visitReceivers(publication, findPatterns(publication), delivery),
-            matchingExecutor)
+            () -> visitReceivers(publication, findPatterns(publication), pacedDelivery),
+            costlyMessageExecutor)
         .whenComplete((_, _) -> queuedMessageCount.decrementAndGet());
   }
 
-  /** Returns null if the matching is too costly for an event loop. */
+  /** Returns null if the matching and delivery are too costly for an event loop. */
   private @Nullable List<Key> tryFindPatterns(Publication publication) {
     List<Key> patterns = new ArrayList<>();
     try {
       WorkMeter.runWithLimit(
-          WorkMeter.EVENT_LOOP_UNITS, () -> patterns.addAll(findPatterns(publication)));
+          WorkMeter.EVENT_LOOP_UNITS,
+          () -> {
+            patterns.addAll(findPatterns(publication));
+            long units = RECEIVER_UNITS + publication.countBytes();
+            visitReceivers(publication, patterns, (_, _, _) -> WorkMeter.chargeWork(units));
+          });
       return patterns;
     } catch (TimeSliceException _) {
       return null;

@@ -35,6 +35,10 @@ record Publication(boolean sharded, Key channel, byte[] payload) {
         reader.readBoolean(), new Key(reader.readSizedBytes()), reader.readSizedBytes());
   }
 
+  long countBytes() {
+    return (long) channel.getBytes().length + payload.length;
+  }
+
   /** Returns the message for other nodes: a flag byte, and the sized channel and payload. */
   byte[] encodeMessage() {
     return new ByteWriter()

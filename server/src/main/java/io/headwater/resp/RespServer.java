@@ -77,7 +77,11 @@ public final class RespServer implements AutoCloseable {
       Supplier<Topology> topology) {
     EventExecutor deliveryLoop = eventLoops.next();
     var broker =
-        new MessageBroker(peers, topology, task -> Dispatcher.executeTask(deliveryLoop, task));
+        new MessageBroker(
+            peers,
+            topology,
+            task -> Dispatcher.executeTask(deliveryLoop, task),
+            new FanOutPacer(metrics.memoryBytes::get, limits.totalMemoryBytes()));
     return new RespServer(
         address,
         eventLoops,

@@ -103,7 +103,7 @@ final class Subscriptions {
     if (messages == null) {
       messages = new ReplyWriter(session.resp3);
       backlog = messages;
-      connection.dispatcher.executeTask(() -> connection.dispatcher.markChanged(connection));
+      connection.dispatcher.executeTask(() -> connection.dispatcher.scheduleMessages(connection));
     }
     messages.writePushHeader(kind == SubscriptionKind.PATTERN ? 4 : 3);
     messages.writeBulk(kind.messageType);

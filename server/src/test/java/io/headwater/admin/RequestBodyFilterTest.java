@@ -8,7 +8,10 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -19,7 +22,7 @@ class RequestBodyFilterTest {
     var channel =
         new EmbeddedChannel(
             new HttpServerCodec(),
-            new RequestBodyFilter(new AdminAuthentication(null)),
+            new RequestBodyFilter(new AdminAuthentication(null)::findRefusal),
             new HttpObjectAggregator(1000));
     channel.writeInbound(
         encodeText("POST " + path + " HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"));
@@ -31,6 +34,21 @@ class RequestBodyFilterTest {
     channel.writeInbound(encodeText("0\r\n\r\n"));
     FullHttpRequest request = channel.readInbound();
     assertThat(request.content().toString(US_ASCII)).isEqualTo(expectedBody);
+    request.release();
+  }
+
+  @Test
+  void refusesARequestWhoseUserWasRemovedWhileItsBodyArrived() {
+    var refusal = new AtomicReference<AdminResponse>();
+    var filter = new RequestBodyFilter((_, _) -> refusal.get());
+    var channel = new EmbeddedChannel(new HttpServerCodec(), filter, new HttpObjectAggregator(10));
+    channel.writeInbound(encodeText("POST /v1/node/add HTTP/1.1\r\nContent-Length: 2\r\n\r\n"));
+    refusal.set(AdminResponse.createError(HttpResponseStatus.UNAUTHORIZED, "removed"));
+
+    channel.writeInbound(encodeText("{}"));
+
+    FullHttpRequest request = channel.readInbound();
+    assertThat(filter.findRefusal(request, request.uri())).isSameAs(refusal.get());
     request.release();
   }
 

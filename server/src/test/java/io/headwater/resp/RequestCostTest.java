@@ -143,6 +143,31 @@ class RequestCostTest {
   }
 
   @Test
+  void messageWhoseCopiesExceedTheClientMemoryReachesAllSubscribersOffTheEventLoop()
+      throws IOException {
+    var timeout = Duration.ofSeconds(60);
+    var limits =
+        new ClientLimits(500, 1 << 20, 100, 50, 1 << 20, 2 << 20, timeout, timeout, false, timeout);
+    String payload = "p".repeat(16 << 10);
+    List<Thread> earlierThreads = findThreads("publish");
+    try (var smallServer = new TestServer(limits)) {
+      List<WireClient> subscribers = new ArrayList<>();
+      while (subscribers.size() < 400) {
+        subscribers.add(smallServer.connectClient());
+        subscribers.getLast().callCommand("SUBSCRIBE news");
+      }
+
+      assertThat(smallServer.connectClient().callWithArguments("PUBLISH", "news", payload))
+          .isEqualTo(":400");
+
+      for (WireClient subscriber : subscribers) {
+        assertThat(subscriber.readReply().getElement(2).text()).isEqualTo(payload);
+      }
+      assertThat(findThreads("publish")).anyMatch(thread -> !earlierThreads.contains(thread));
+    }
+  }
+
+  @Test
   void queryReplyBeyondTheClientMemoryIsRefused() throws IOException {
     var timeout = Duration.ofSeconds(60);
     var limits =

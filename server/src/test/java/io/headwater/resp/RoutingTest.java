@@ -200,6 +200,15 @@ class RoutingTest {
   }
 
   @Test
+  void failedNodeWithoutSlotsIsNotListedAsAPrimary() throws IOException {
+    server.setLeaders(false, _ -> 0, 1);
+
+    assertThat(client.callCommand("CLUSTER NODES").text().lines())
+        .hasSize(2)
+        .noneMatch(line -> line.contains("fail"));
+  }
+
+  @Test
   void isolatedNodeClaimsNoSlot() throws IOException {
     server.setLeaders(false, _ -> TestServer.NO_LEADER, 1, 2);
 

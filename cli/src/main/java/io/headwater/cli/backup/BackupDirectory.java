@@ -85,6 +85,12 @@ public final class BackupDirectory implements AutoCloseable {
     try {
       if (Files.exists(directory.identityFile)) {
         directory.acquireLock(access);
+      } else if (Files.isDirectory(directory.manifestsDirectory)
+          && Files.isDirectory(path.resolve(PartitionFiles.PARENT_NAME))) {
+        directory.acquireLock(access);
+        if (access == Access.ADD) {
+          directory.writeIdentity();
+        }
       } else if (access == Access.ADD) {
         directory.createIdentity();
       } else if (access == Access.DELETE) {
@@ -261,6 +267,10 @@ public final class BackupDirectory implements AutoCloseable {
               + Manifest.FORMAT_VERSION);
     }
     acquireLock(Access.ADD);
+    writeIdentity();
+  }
+
+  private void writeIdentity() throws IOException {
     Path partial = Files.writeString(path.resolve(PARTIAL_NAME), UUID.randomUUID() + "\n");
     RocksFiles.syncPath(partial);
     RocksFiles.renameDurably(partial, identityFile);

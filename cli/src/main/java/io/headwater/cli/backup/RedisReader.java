@@ -58,6 +58,9 @@ final class RedisReader {
   /** An upper bound of Redis's memory per element beyond twice the element's bytes. */
   private static final long ELEMENT_OVERHEAD_BYTES = 256;
 
+  /** What an entry adds in a reply: its framing, and the digits of numbers stored in binary. */
+  private static final long REPLY_BYTES_PER_ENTRY = 40;
+
   /** The estimate for a server that does not permit {@code MEMORY USAGE}. */
   private static final long DEFAULT_ELEMENT_BYTES = 1024;
 
@@ -195,7 +198,7 @@ final class RedisReader {
       long usage = usages.get(index).join();
       if (usage > 0) {
         minBytes = Math.max(length, (usage - length * ELEMENT_OVERHEAD_BYTES) / 2);
-        entry.estimatedBytes = usage;
+        entry.estimatedBytes = usage + length * REPLY_BYTES_PER_ENTRY;
       }
       if (checkSize(entry, minBytes) && checkFreeMemory(entry)) {
         accepted.add(entry);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpServer;
+import io.headwater.cli.backup.BackupDirectory;
 import io.headwater.cli.backup.Manifest;
 import io.headwater.client.AdminClient;
 import io.headwater.cluster.model.Json;
@@ -499,6 +500,25 @@ class BackupTest {
                 .required("key_count")
                 .asInt())
         .isEqualTo(100);
+  }
+
+  @Test
+  void directoryWithoutIdentityFileAcceptsDeletionsAndBackups() throws Exception {
+    startSites(1, 1, false);
+    runTransfer(SOURCE, "backup").assertSuccess();
+    runTransfer(SOURCE, "backup").assertSuccess();
+    Files.delete(getBackupDirectory().resolve("identity"));
+
+    try (var directory =
+        BackupDirectory.openDirectory(getBackupDirectory(), BackupDirectory.Access.DELETE)) {
+      directory.deleteBackups(List.of(1));
+    }
+    runTransfer(SOURCE, "backup").assertSuccess();
+
+    try (var directory =
+        BackupDirectory.openDirectory(getBackupDirectory(), BackupDirectory.Access.READ)) {
+      assertThat(directory.listNumbers()).containsExactly(2, 3);
+    }
   }
 
   @Test

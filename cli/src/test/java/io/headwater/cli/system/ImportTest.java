@@ -213,6 +213,19 @@ class ImportTest {
   }
 
   @Test
+  void listWhoseReplyExceedsTheOriginsFreeMemoryIsSkipped() throws IOException {
+    String address = startValkey("--maxmemory", "12mb", "--maxmemory-policy", "allkeys-lru");
+    deployment.start(1, 1);
+    SiteClient valkey = deployment.registerResource(new SiteClient(List.of(address)));
+    runCommand(valkey, "EVAL", "for i = 1, 1e6 do redis.call('rpush', 'list', 1000) end", "0");
+
+    CommandResult result = runImport(address);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.parseOutput().toString()).contains("low memory");
+  }
+
+  @Test
   void restartOrEvictionAtTheOriginFailsTheImport() throws IOException {
     deployment.start(1, 1);
 
