@@ -37,6 +37,7 @@ import io.headwater.runtime.HeapBudget;
 import io.headwater.storage.StoreStatus;
 import io.headwater.transport.PeerMesh;
 import io.headwater.transport.PeerNetwork;
+import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +58,8 @@ public final class NodeCore implements KeyValueService {
   private static final int HEAP_BUDGET_DIVISOR = 20;
 
   private final LongAdder operationCount = new LongAdder();
+  private static final Duration RECLAIM_PERIOD = Duration.ofSeconds(3);
+
   private final NodeConfig config;
   private final NodeResources resources;
   private final PeerMesh mesh;
@@ -175,6 +178,7 @@ public final class NodeCore implements KeyValueService {
     mesh.listen(config.node().listenAddresses().peer().toString());
     links.listen(config.node().listenAddresses().link().toString());
     controlPlane.start();
+    resources.controlScheduler().scheduleRepeatedly(RECLAIM_PERIOD, this::reclaimSpace);
   }
 
   @Override
@@ -313,6 +317,12 @@ public final class NodeCore implements KeyValueService {
   private @Nullable String findWriteFailure() {
     String storeFailure = resources.store().getStatus().writeFailure();
     return storeFailure != null ? storeFailure : stallMonitor.getStall();
+  }
+
+  private void reclaimSpace() {
+    if (raftHost.isDiskFull()) {
+      resources.store().reclaimSpace(raftHost.getFreeBytes());
+    }
   }
 
   private boolean shouldRefuseWrites() {

@@ -37,6 +37,11 @@ record StoreSnapshotReader(Export export, Consumer<String> damageListener)
   }
 
   @Override
+  public long getByteCount() {
+    return export.fileBytes();
+  }
+
+  @Override
   public byte @Nullable [] readChunk() {
     try {
       return export.exporter().readChunk();

@@ -157,7 +157,9 @@ final class Follower implements Role {
     if (offer.sentCount() == 0 && needsSnapshot(offer)) {
       abortInstall();
       // Without a reply the sender repeats its offer. After a refusal it would flush for a new one.
-      if (replica.context.incomingSnapshotPermits.tryAcquire()) {
+      HostContext context = replica.context;
+      long availableBytes = context.freeBytes - context.config.minFreeBytes();
+      if (context.incomingSnapshots.tryAcquirePermit(offer.byteCount(), availableBytes)) {
         beginInstall(offer);
       }
       return;

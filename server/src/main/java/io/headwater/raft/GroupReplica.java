@@ -90,6 +90,7 @@ final class GroupReplica {
             : context.createId();
     commitIndex = log.getBaseIndex();
     reloadMembership();
+    log.setUnreadableEntryListener(this::handleUnreadableEntry);
     machine.start();
     voter.start();
     publishStatus();
@@ -278,6 +279,18 @@ final class GroupReplica {
     }
     machine.invalidate();
     markChanged();
+  }
+
+  /**
+   * A snapshot takes the state machine past an unapplied entry that the log cannot read. While no
+   * other replica can supply one, the state stays valid and the read is repeated.
+   */
+  private void handleUnreadableEntry() {
+    if (role instanceof Leader leader) {
+      leader.startHandover(RaftGroup.NO_LEADER);
+    } else if (voter.hasLiveLeader() && machine.isValid()) {
+      invalidateState("its log cannot read an entry that it has not applied");
+    }
   }
 
   /** Empties a replica whose committed entries the group lost, which an override can cause. */

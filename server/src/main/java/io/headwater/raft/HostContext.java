@@ -15,7 +15,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.random.RandomGenerator;
 
 /**
@@ -50,10 +49,9 @@ final class HostContext {
   final WriteAheadLog log;
   final RequestQueue requests;
 
-  /** Released on any thread, when a snapshot reader has been closed. */
-  final Semaphore outgoingSnapshotPermits = new Semaphore(MAX_SNAPSHOT_TRANSFERS);
+  final OutgoingSnapshots outgoingSnapshots = new OutgoingSnapshots();
 
-  final Semaphore incomingSnapshotPermits = new Semaphore(MAX_SNAPSHOT_TRANSFERS);
+  final IncomingSnapshots incomingSnapshots = new IncomingSnapshots();
 
   /** Bounds the {@link #getExcessBytes} of the batches that wait for all state machines. */
   final HeapBudget applyBudget;
@@ -71,6 +69,9 @@ final class HostContext {
 
   /** See {@link RaftHost#prepareStop}. */
   volatile boolean stopping;
+
+  /** See {@link RaftHost#getFreeBytes}. */
+  volatile long freeBytes;
 
   /** The limit on all outgoing snapshots together. */
   volatile double snapshotBytesPerSecond = Double.POSITIVE_INFINITY;

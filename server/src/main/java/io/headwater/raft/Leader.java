@@ -354,23 +354,35 @@ final class Leader implements Role {
     if (snapshotSender != null) {
       FollowerProgress receiver = findFollower(snapshotSender.followerNodeId);
       snapshotSender.handleTick();
-      if (receiver == null || snapshotSender.isClosed()) {
+      if (receiver == null
+          || snapshotSender.isClosed()
+          || (snapshotSender.isStalled() && !findUnstalledReceivers().isEmpty())) {
         snapshotSender.close();
         snapshotSender = null;
         nextSnapshotTick = tickCount + Ticks.SNAPSHOT_RETRY;
       }
       return;
     }
-    // Starting at a random follower keeps one that refuses snapshots from starving the others.
-    List<FollowerProgress> receivers =
-        followers.stream().filter(FollowerProgress::needsSnapshot).toList();
-    if (!receivers.isEmpty()
-        && tickCount >= nextSnapshotTick
-        && replica.context.outgoingSnapshotPermits.tryAcquire()) {
-      FollowerProgress receiver = receivers.get(replica.context.random.nextInt(receivers.size()));
+    List<FollowerProgress> receivers = findUnstalledReceivers();
+    if (receivers.isEmpty()) {
+      receivers = followers.stream().filter(FollowerProgress::needsSnapshot).toList();
+    }
+    if (receivers.isEmpty() || tickCount < nextSnapshotTick) {
+      return;
+    }
+    // A random follower keeps one that refuses snapshots from starving the others.
+    FollowerProgress receiver = receivers.get(replica.context.random.nextInt(receivers.size()));
+    if (replica.context.outgoingSnapshots.tryAcquirePermit(receiver.nodeId)) {
       snapshotSender = new SnapshotSender(replica, receiver.nodeId, receiver.isBehindLog());
       snapshotSender.start();
     }
+  }
+
+  private List<FollowerProgress> findUnstalledReceivers() {
+    return followers.stream()
+        .filter(FollowerProgress::needsSnapshot)
+        .filter(follower -> !replica.context.outgoingSnapshots.isNodeStalled(follower.nodeId))
+        .toList();
   }
 
   void handleSnapshotAck(SnapshotAck ack) {

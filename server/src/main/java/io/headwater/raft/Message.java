@@ -86,6 +86,7 @@ sealed interface Message {
    * Starts a snapshot transfer; repeated to poll its progress.
    *
    * @param behindLog whether the follower lacks entries that the leader has compacted
+   * @param byteCount see {@link StateMachine.SnapshotReader#getByteCount}
    * @param sentCount the number of chunks sent before this message
    */
   record SnapshotOffer(
@@ -93,6 +94,7 @@ sealed interface Message {
       LogPosition position,
       @Nullable LogEntry configuration,
       boolean behindLog,
+      long byteCount,
       long sentCount)
       implements Message {}
 

@@ -28,7 +28,7 @@ import io.headwater.wal.StopToken;
  * in order. Integers are varints.
  */
 final class MessageCodec {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   private static final int VOTE_REQUEST = 1;
   private static final int VOTE_RESPONSE = 2;
@@ -104,7 +104,8 @@ final class MessageCodec {
         writer.writeByte(SNAPSHOT_OFFER).writeVarint(offer.transferId());
         writePosition(writer, offer.position());
         writer.writeNullable(offer.configuration(), LogEntry::writeTo);
-        writer.writeBoolean(offer.behindLog()).writeVarint(offer.sentCount());
+        writer.writeBoolean(offer.behindLog());
+        writer.writeVarint(offer.byteCount()).writeVarint(offer.sentCount());
       }
       case SnapshotChunk chunk -> {
         writer.writeByte(SNAPSHOT_CHUNK).writeVarint(chunk.transferId());
@@ -179,6 +180,7 @@ final class MessageCodec {
               readPosition(reader),
               reader.readNullable(LogEntry::readFrom),
               reader.readBoolean(),
+              reader.readVarint(),
               reader.readVarint());
       case SNAPSHOT_CHUNK ->
           new SnapshotChunk(

@@ -29,7 +29,6 @@ public final class RaftHost implements Consensus {
   private final Int2ObjectLinkedOpenHashMap<GroupReplica> replicas =
       new Int2ObjectLinkedOpenHashMap<>();
   private final CompletableFuture<Boolean> closeResult = new CompletableFuture<>();
-  private volatile long freeBytes;
   private volatile long maxRetainedBytes;
   private long tickCount;
   private boolean closed;
@@ -49,7 +48,7 @@ public final class RaftHost implements Consensus {
       RandomGenerator random) {
     context = new HostContext(config, environment, snapshotExecutor, network, random);
     disk = environment.disk();
-    freeBytes = disk.getFreeBytes();
+    context.freeBytes = disk.getFreeBytes();
     network.setReceiver(
         Channel.RAFT,
         new PeerNetwork.Receiver() {
@@ -149,12 +148,12 @@ public final class RaftHost implements Consensus {
 
   /** Returns whether new writes should be refused for lack of disk space. Does not block. */
   public boolean isDiskFull() {
-    return freeBytes < context.config.minFreeBytes() || context.log.isBlockedByFullDisk();
+    return context.freeBytes < context.config.minFreeBytes() || context.log.isBlockedByFullDisk();
   }
 
   /** Returns the free space of the log's disk, measured twice a second. Does not block. */
   public long getFreeBytes() {
-    return freeBytes;
+    return context.freeBytes;
   }
 
   /** Returns the number of group commits since the start. */
@@ -210,7 +209,7 @@ public final class RaftHost implements Consensus {
   }
 
   private void waitForSnapshotReaders() {
-    if (context.outgoingSnapshotPermits.availablePermits() == HostContext.MAX_SNAPSHOT_TRANSFERS) {
+    if (context.outgoingSnapshots.areAllReadersClosed()) {
       closeResult.complete(true);
     } else {
       context.scheduler.schedule(Ticks.PERIOD, this::waitForSnapshotReaders);
@@ -242,11 +241,12 @@ public final class RaftHost implements Consensus {
     }
     context.updateBacklogLimit(unappliedBytes, replicas.size());
     // Entries for other nodes must never be the reason for which this node refuses writes.
-    context.log.trimArchive(freeBytes / 2 < context.config.minFreeBytes() ? 0 : maxRetainedBytes);
+    context.log.trimArchive(
+        context.freeBytes / 2 < context.config.minFreeBytes() ? 0 : maxRetainedBytes);
     context.log.compactLog();
     context.scheduleOutput();
     if (tickCount % Ticks.FREE_SPACE_INTERVAL == 0) {
-      context.ioExecutor.execute(() -> freeBytes = disk.getFreeBytes());
+      context.ioExecutor.execute(() -> context.freeBytes = disk.getFreeBytes());
     }
     context.scheduler.schedule(Ticks.PERIOD, this::handleTick);
   }

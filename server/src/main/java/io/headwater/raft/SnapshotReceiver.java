@@ -11,6 +11,7 @@ final class SnapshotReceiver {
   private final GroupReplica replica;
   private final int leaderNodeId;
   private final LogPosition position;
+  private final long byteCount;
 
   /** Null until the machine has begun the installation. */
   private byte @Nullable [] resumeToken;
@@ -26,6 +27,7 @@ final class SnapshotReceiver {
     this.leaderNodeId = leaderNodeId;
     this.transferId = offer.transferId();
     this.position = offer.position();
+    this.byteCount = offer.byteCount();
   }
 
   void beginInstall() {
@@ -67,7 +69,7 @@ final class SnapshotReceiver {
   void close() {
     if (permitHeld) {
       permitHeld = false;
-      replica.context.incomingSnapshotPermits.release();
+      replica.context.incomingSnapshots.releasePermit(byteCount);
     }
   }
 

@@ -30,8 +30,10 @@ final class SnapshotSender {
   private @Nullable SnapshotReader reader;
   private @Nullable LogPosition position;
   private @Nullable LogEntry configuration;
+  private long byteCount;
   private long sentCount;
   private int silentTicks;
+  private long ticksWithoutProgress;
   private boolean readerBusy = true;
 
   /** Null until the receiver is ready for chunks. */
@@ -50,6 +52,7 @@ final class SnapshotSender {
   }
 
   void start() {
+    context.outgoingSnapshots.addSender(this);
     replica.machine.runOnMachine(
         machine -> {
           var _ =
@@ -71,6 +74,7 @@ final class SnapshotSender {
       closed = true;
     } else {
       position = openedPosition;
+      byteCount = opened.getByteCount();
       configuration = replica.log.getConfigurationAt(openedPosition.index());
       sendOffer();
     }
@@ -78,7 +82,14 @@ final class SnapshotSender {
   }
 
   void handleTick() {
+    boolean awaitingReceiver =
+        position != null && !closed && (resumeToken == null || !uninstalledChunks.isEmpty());
+    ticksWithoutProgress = awaitingReceiver ? ticksWithoutProgress + 1 : 0;
+    if (isStalled()) {
+      context.outgoingSnapshots.noteStall(followerNodeId);
+    }
     if (position != null && ++silentTicks > Ticks.SNAPSHOT_TIMEOUT) {
+      context.outgoingSnapshots.noteStall(followerNodeId);
       close();
     } else if (silentTicks % Ticks.SNAPSHOT_POLL_INTERVAL == 0) {
       sendOffer();
@@ -89,7 +100,7 @@ final class SnapshotSender {
     if (position != null && !closed) {
       replica.sendMessage(
           followerNodeId,
-          new SnapshotOffer(transferId, position, configuration, behindLog, sentCount));
+          new SnapshotOffer(transferId, position, configuration, behindLog, byteCount, sentCount));
     }
   }
 
@@ -105,7 +116,10 @@ final class SnapshotSender {
     if (resumeToken == null) {
       resumeToken = ack.resumeToken();
     }
-    uninstalledChunks.removeIf(chunk -> chunk.sequence() < ack.installedCount());
+    if (uninstalledChunks.removeIf(chunk -> chunk.sequence() < ack.installedCount())) {
+      ticksWithoutProgress = 0;
+      context.outgoingSnapshots.noteProgress(followerNodeId);
+    }
     for (SnapshotChunk chunk : uninstalledChunks) {
       if (ack.chunksLost() && chunk.sequence() >= ack.receivedCount()) {
         replica.sendMessage(followerNodeId, chunk);
@@ -183,6 +197,11 @@ final class SnapshotSender {
     }
   }
 
+  /** A receiver answers polls on its consensus scheduler, so an answer is no proof of progress. */
+  boolean isStalled() {
+    return ticksWithoutProgress > Ticks.SNAPSHOT_STALL_TIMEOUT;
+  }
+
   boolean isClosed() {
     return closed;
   }
@@ -203,7 +222,7 @@ final class SnapshotSender {
           if (source != null) {
             source.close();
           }
-          context.outgoingSnapshotPermits.release();
+          context.outgoingSnapshots.releasePermit();
         });
   }
 }

@@ -22,6 +22,13 @@ public interface StateMachine {
     LogPosition getPosition();
 
     /**
+     * Returns the disk space that the receiver needs, or 0 if that is negligible. Does not block.
+     */
+    default long getByteCount() {
+      return 0;
+    }
+
+    /**
      * Precedes the first {@link #readChunk}, with the receiver's result of {@link #beginInstall}.
      */
     default void resumeFrom(byte[] resumeToken) {}

@@ -46,6 +46,10 @@ final class Ticks {
   static final int SNAPSHOT_POLL_INTERVAL = 6;
   static final int SNAPSHOT_RETRY = 4;
   static final int SNAPSHOT_TIMEOUT = 100;
+
+  /** A transfer whose receiver has installed nothing for this long yields to other receivers. */
+  static final int SNAPSHOT_STALL_TIMEOUT = 200;
+
   static final int FREE_SPACE_INTERVAL = 10;
 
   /** Two clean stops within this time are taken for a stop of the whole site. */

@@ -33,6 +33,14 @@ public interface Engine extends EngineView {
     return null;
   }
 
+  /** Returns the size of the data files. Never blocks. */
+  default long getFileBytes() {
+    return 0;
+  }
+
+  /** Frees the space of the overwritten and deleted rows, in the background. */
+  default void requestCompaction() {}
+
   /** Deletes all rows and files, durably. Open snapshots and cursors keep their contents. */
   void clear();
 

@@ -40,6 +40,11 @@ public final class EngineNodeStore implements NodeStore {
   }
 
   @Override
+  public void reclaimSpace(long freeBytes) {
+    partitions.values().forEach(partition -> partition.reclaimSpace(freeBytes));
+  }
+
+  @Override
   public StoreStatus getStatus() {
     return engines.getStatus();
   }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,8 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   /** The approximate size of a tombstone's metadata row and index row, without their keys. */
   private static final int TOMBSTONE_OVERHEAD_BYTES = 64;
 
+  private static final int MAX_REWRITTEN_BYTES_PER_DELETED_BYTE = 100;
+
   private final Engine engine;
   private final byte[] stateKey;
   private final HashTree tree = new HashTree();
@@ -48,6 +51,10 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
    */
   private @Nullable DifferenceImporter differenceImporter;
 
+  /** The size of the keys and records deleted since {@link #reclaimSpace} last compacted. */
+  private final AtomicLong deletedBytes = new AtomicLong();
+
+  private boolean spaceReclaimed;
   private volatile long keyCount;
   private volatile long tombstoneBytes;
 
@@ -91,6 +98,22 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     }
     if (getHeader() == null) {
       clear();
+    }
+  }
+
+  /**
+   * See {@link NodeStore#reclaimSpace}. The first call compacts in any case, because deletes before
+   * the start are not counted. One thread calls this.
+   */
+  void reclaimSpace(long freeBytes) {
+    long byteCount = deletedBytes.get();
+    long fileBytes = engine.getFileBytes();
+    boolean due = !spaceReclaimed || byteCount > fileBytes / MAX_REWRITTEN_BYTES_PER_DELETED_BYTE;
+    // A compaction writes the remaining rows before it deletes the old files.
+    if (due && fileBytes - byteCount < freeBytes) {
+      spaceReclaimed = true;
+      deletedBytes.addAndGet(-byteCount);
+      flush(engine::requestCompaction);
     }
   }
 
@@ -309,7 +332,10 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   private Export describeExport(EngineView copy, DatabaseExporter files) {
     DifferenceExporter.CopyState state = readCopyState(copy);
     return new Export(
-        state.header(), state.tree(), new DifferenceExporter(files, rowKeys, this::readCopyState));
+        state.header(),
+        state.tree(),
+        engine.getFileBytes(),
+        new DifferenceExporter(files, rowKeys, this::readCopyState));
   }
 
   private List<Mutation> createInstallMutations(EngineView copy, byte[] header) {
@@ -356,6 +382,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     private QueueRange queueRange = getQueueRange();
     private long keyCountChange;
     private long tombstoneBytesChange;
+    private long batchDeletedBytes;
 
     @Override
     public void changeKey(
@@ -364,6 +391,9 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
       updates.add(new KeyRows.Update(key, previous, next));
       countKey(key, previous, -1);
       countKey(key, metadata, 1);
+      if (previous != null && (metadata == null || metadata.isTombstone())) {
+        batchDeletedBytes += (long) key.getBytes().length + previous.recordBytes();
+      }
       steps.add(
           () -> {
             buffer.changeKey(key, previous, next, delta);
@@ -430,6 +460,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
         keyRows.commitUpdates(updates, () -> buffer.publishBatch(nextHeader, queueRange));
         keyCount += keyCountChange;
         tombstoneBytes += tombstoneBytesChange;
+        deletedBytes.addAndGet(batchDeletedBytes);
         checkpointer.onBatchPublished();
       }
       checkpointer.enforceBounds(updates.size());

@@ -7,5 +7,6 @@ import io.headwater.hashtree.TreeSummary;
  *
  * @param header that of the last batch in the copy
  * @param tree the totals of all leaves of the copy
+ * @param fileBytes the approximate size of the copy's files
  */
-public record Export(byte[] header, TreeSummary tree, DatabaseExporter exporter) {}
+public record Export(byte[] header, TreeSummary tree, long fileBytes, DatabaseExporter exporter) {}

@@ -1,11 +1,14 @@
 package io.headwater.wal;
 
 import io.headwater.wal.EntryReader.Address;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One group's part of the log. Changes are visible at once and durable later, in order; see {@link
@@ -15,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class GroupLog {
   public static final int NO_VOTE = -1;
   public static final int NO_INCARNATION = 0;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupLog.class);
+  private static final Duration READ_RETRY_DELAY = Duration.ofSeconds(1);
 
   private final WriteAheadLog log;
   private final int groupId;
@@ -27,6 +33,7 @@ public final class GroupLog {
   private long flushedIndex;
   private boolean flushing;
   private Runnable flushRequester = () -> {};
+  private Runnable unreadableEntryListener = () -> {};
 
   GroupLog(WriteAheadLog log, int groupId, EntryIndex entryIndex) {
     this.log = log;
@@ -195,7 +202,8 @@ public final class GroupLog {
 
   /**
    * Reads entries that are not cached, without blocking. {@code callback} gets those that are still
-   * in the log by then, which may be none. A corrupt entry stops the node.
+   * in the log by then, which may be none. If the first is corrupt or unreadable, it gets none,
+   * after a delay.
    */
   public void readEntries(
       long firstIndex, long lastIndex, long maxBytes, Consumer<List<LogEntry>> callback) {
@@ -251,6 +259,11 @@ public final class GroupLog {
   /** Sets the action that flushes the state machine and later calls {@link #markFlushed}. */
   public void setFlushRequester(Runnable requester) {
     flushRequester = requester;
+  }
+
+  /** Sets the action that runs after each failed read of an entry that has not been applied. */
+  public void setUnreadableEntryListener(Runnable listener) {
+    unreadableEntryListener = listener;
   }
 
   /** Ends a flush, and allows the entries up to {@code index} to be dropped. */
@@ -369,20 +382,34 @@ public final class GroupLog {
     if (log.isClosed()) {
       return;
     }
-    if (entries.size() < addresses.size() && isCurrent(addresses.get(entries.size()))) {
-      Address address = addresses.get(entries.size());
-      throw new IllegalStateException(
-          "entry %d of group %d is corrupt in log segment %s; restart the node to repair the log"
-              .formatted(
-                  address.index(),
-                  groupId,
-                  SegmentFormat.toFileName(SegmentFormat.getSegment(address.location()))));
+    if (entries.isEmpty() && !addresses.isEmpty() && isCurrent(addresses.getFirst())) {
+      handleUnreadableEntry(addresses.getFirst());
+      log.getEnvironment()
+          .consensusScheduler()
+          .schedule(READ_RETRY_DELAY, () -> finishRead(List.of(), List.of(), callback));
+      return;
     }
     int currentCount = 0;
     while (currentCount < entries.size() && isCurrent(addresses.get(currentCount))) {
       currentCount++;
     }
     callback.accept(entries.subList(0, currentCount));
+  }
+
+  /** The entry stays in the log, because the error may be transient and votes depend on it. */
+  private void handleUnreadableEntry(Address address) {
+    LOGGER.error(
+        "Entry {} of group {} is corrupt or unreadable in log segment {}",
+        address.index(),
+        groupId,
+        SegmentFormat.toFileName(SegmentFormat.getSegment(address.location())));
+    // A restart loses the rest of the segment, which no flushed state machine needs.
+    log.getGroups().forEach(GroupLog::requestFlush);
+    if (address.index() <= appliedIndex) {
+      retainedLog.markUnreadable(address.index());
+    } else {
+      unreadableEntryListener.run();
+    }
   }
 
   private boolean isCurrent(Address address) {

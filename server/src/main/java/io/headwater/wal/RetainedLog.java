@@ -23,6 +23,7 @@ public final class RetainedLog {
 
   private long replicatedIndex;
   private long plannedIndex;
+  private long unreadableIndex;
 
   RetainedLog(GroupLog log, LogArchive archive) {
     this.log = log;
@@ -40,9 +41,11 @@ public final class RetainedLog {
 
   /** Returns the index before the first retained entry. */
   public long getBaseIndex() {
-    return continuesInLog()
-        ? Math.min(log.getBaseIndex(), findBlock(0).range().previousIndex())
-        : log.getBaseIndex();
+    return Math.max(
+        unreadableIndex,
+        continuesInLog()
+            ? Math.min(log.getBaseIndex(), findBlock(0).range().previousIndex())
+            : log.getBaseIndex());
   }
 
   /** See {@link GroupLog#getTermAt}. */
@@ -91,7 +94,9 @@ public final class RetainedLog {
   void planBlocks(int segment, int blockBytes, List<PendingBlock> output) {
     long lastIndex =
         Math.min(log.getEntryIndex().getLastIndexInSegment(segment), log.getAppliedIndex());
-    long index = Math.max(Math.max(plannedIndex, replicatedIndex), log.getBaseIndex());
+    long index =
+        Math.max(
+            Math.max(plannedIndex, replicatedIndex), Math.max(unreadableIndex, log.getBaseIndex()));
     while (index < lastIndex) {
       long previousIndex = index;
       long term = log.getTermAt(index + 1);
@@ -136,9 +141,15 @@ public final class RetainedLog {
     return Integer.MAX_VALUE;
   }
 
+  /** Ends the retention through the applied entry {@code index}, which a snapshot replaces. */
+  void markUnreadable(long index) {
+    unreadableIndex = Math.max(unreadableIndex, index);
+  }
+
   void discardBlocks() {
     blocks.clear();
     plannedIndex = 0;
+    unreadableIndex = 0;
   }
 
   /** Raft's log matching makes this one comparison prove that all blocks belong to this log. */

@@ -20,6 +20,7 @@ final class HashingMachine implements StateMachine {
 
   Duration chunkInstallDuration = Duration.ZERO;
   int maxBatchEntryCount;
+  long snapshotBytes;
 
   private final int nodeId;
   private final HistoryChecker checker;
@@ -96,6 +97,11 @@ final class HashingMachine implements StateMachine {
           @Override
           public LogPosition getPosition() {
             return copy.position();
+          }
+
+          @Override
+          public long getByteCount() {
+            return snapshotBytes;
           }
 
           @Override

@@ -29,6 +29,7 @@ public final class SimulatedDisk implements Disk {
 
   private boolean full;
   private boolean syncFailing;
+  private boolean readFailing;
   private Runnable syncHook = () -> {};
 
   /** Keeps a random subset of the unsynced sectors and a prefix of the directory changes. */
@@ -77,6 +78,10 @@ public final class SimulatedDisk implements Disk {
    */
   public void setSyncFailing(boolean syncFailing) {
     this.syncFailing = syncFailing;
+  }
+
+  public void setReadFailing(boolean readFailing) {
+    this.readFailing = readFailing;
   }
 
   /** Runs {@code hook} before each sync of a file; it can throw to crash between write and sync. */
@@ -201,6 +206,9 @@ public final class SimulatedDisk implements Disk {
 
         @Override
         public boolean read(long position, byte[] target) {
+          if (disk.readFailing) {
+            throw new UncheckedIOException(new IOException("simulated read failure"));
+          }
           if (position + target.length > cached.size) {
             return false;
           }

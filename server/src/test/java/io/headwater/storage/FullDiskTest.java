@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.headwater.storage.rocks.TestStores;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -84,10 +85,48 @@ final class FullDiskTest {
           .atMost(Duration.ofMinutes(1))
           .until(() -> nodeStore.getStatus().writeFailure() == null);
     }
-    try (NodeStore nodeStore = new EngineNodeStore(TestStores.openEngines(storeDirectory))) {
-      verifyRecords(nodeStore.openPartition(0), KEY_COUNT + 1);
-    }
+    verifyRecoveryAfterStartWithFullDisk(storeDirectory, fillerFile);
+    verifyFailedImportFreesItsSpace(storeDirectory, fillerFile);
     assertThat(fatalError).isNotDone();
+  }
+
+  private static void verifyRecoveryAfterStartWithFullDisk(Path storeDirectory, Path fillerFile)
+      throws Exception {
+    assertThatThrownBy(() -> Files.write(fillerFile, new byte[FILE_SYSTEM_MIB << 20]))
+        .isInstanceOf(IOException.class);
+    try (NodeStore nodeStore = new EngineNodeStore(TestStores.openEngines(storeDirectory))) {
+      PartitionStore store = nodeStore.openPartition(0);
+      await().atMost(Duration.ofMinutes(1)).until(() -> nodeStore.getStatus().diskFull());
+      verifyRecords(store, KEY_COUNT + 1);
+
+      Files.delete(fillerFile);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> nodeStore.getStatus().writeFailure() == null);
+      writeRecord(store, createKey(0), KEY_COUNT + 3, createRecord(0, PAYLOAD_BYTES));
+      waitForFlush(store);
+      verifyRecords(store, KEY_COUNT + 1);
+    }
+  }
+
+  private static void verifyFailedImportFreesItsSpace(Path storeDirectory, Path fillerFile)
+      throws Exception {
+    try (NodeStore nodeStore = new EngineNodeStore(TestStores.openEngines(storeDirectory))) {
+      PartitionStore store = nodeStore.openPartition(1);
+      TestStores.writeRecords(store, 4, 1 << 20);
+      Export export = store.openExport().get();
+      assertThat(export.fileBytes()).isGreaterThan(4 << 20);
+      List<byte[]> chunks = TestStores.readChunks(export, new byte[0]);
+      var _ = store.beginImport();
+      long freeBytes = storeDirectory.toFile().getUsableSpace();
+      Files.write(fillerFile, new byte[(int) freeBytes - (2 << 20)]);
+
+      assertThatThrownBy(() -> chunks.forEach(chunk -> store.importChunk(chunk).join()))
+          .hasCauseInstanceOf(UncheckedIOException.class);
+
+      assertThat(storeDirectory.resolve("1/import")).doesNotExist();
+      Files.delete(fillerFile);
+    }
   }
 
   private static void verifyRecords(PartitionView view, int keyCount) {

@@ -198,14 +198,22 @@ class WriteAheadLogTest {
   }
 
   @Test
-  void corruptionFoundByReadStopsTheProcess() {
+  void readOfACorruptEntryReturnsNothingAndIsReported() {
     appendEntries(group, 20);
     group.releaseEntries(20);
     disk.corruptByte(SegmentFormat.toFileName(1), 1000);
 
-    var failure = assertThrows(AssertionError.class, () -> assertPayloads(group, 1, 20));
+    var failureCount = new AtomicInteger();
+    group.setUnreadableEntryListener(failureCount::incrementAndGet);
+    List<Integer> entryCounts = new ArrayList<>();
 
-    assertTrue(failure.getMessage().contains("is corrupt in log segment"), failure.getMessage());
+    group.readEntries(1, 20, Long.MAX_VALUE, entries -> entryCounts.add(entries.size()));
+    group.readEntries(8, 20, Long.MAX_VALUE, entries -> entryCounts.add(entries.size()));
+    simulator.runFor(Duration.ofSeconds(2));
+
+    assertEquals(List.of(7, 0), entryCounts);
+    assertEquals(1, failureCount.get());
+    assertEquals(20, group.getLastIndex());
   }
 
   @Test

@@ -43,6 +43,7 @@ final class RocksDatabase implements Snapshot {
   private static final int RECORD_READS_PER_FILL = 16;
 
   private final Path directory;
+  private final boolean readOnly;
   private final RocksOptions.DatabaseOptions options;
   private final ParallelReader parallelReader;
   private final RocksDB database;
@@ -75,12 +76,13 @@ final class RocksDatabase implements Snapshot {
       RocksOptions.Mode mode,
       ParallelReader parallelReader) {
     this.directory = directory;
+    readOnly = mode == RocksOptions.Mode.READ_ONLY;
     this.parallelReader = parallelReader;
     options = sharedOptions.createDatabaseOptions();
     List<ColumnFamilyDescriptor> families = sharedOptions.getDescriptors(mode);
     try {
       database =
-          mode == RocksOptions.Mode.READ_ONLY
+          readOnly
               ? RocksDB.openReadOnly(options.options(), directory.toString(), families, handles)
               : RocksDB.open(options.options(), directory.toString(), families, handles);
     } catch (RocksDBException exception) {
@@ -188,8 +190,18 @@ final class RocksDatabase implements Snapshot {
     }
   }
 
+  /** See {@link RocksSpaceReclaimer#requestCompaction}. */
+  void requestCompaction() {
+    spaceReclaimer.requestCompaction(callDatabase(database::getLatestSequenceNumber));
+  }
+
   /** See {@link RocksSpaceReclaimer}. */
   void reclaimSpace() {
+    callDatabase(
+        () -> {
+          spaceReclaimer.compactIfRequested(database, handles);
+          return true;
+        });
     for (Family family : List.of(Family.RECORDS, Family.METADATA)) {
       callDatabase(
           () -> {
@@ -203,11 +215,16 @@ final class RocksDatabase implements Snapshot {
   void linkFiles(Path target) {
     callDatabase(
         () -> {
-          database.disableFileDeletions();
+          // A read-only database deletes no file, and refuses both calls.
+          if (!readOnly) {
+            database.disableFileDeletions();
+          }
           try {
             RocksFiles.runOnDirectory(target, () -> RocksFiles.linkDatabase(directory, target));
           } finally {
-            database.enableFileDeletions();
+            if (!readOnly) {
+              database.enableFileDeletions();
+            }
           }
           return true;
         });

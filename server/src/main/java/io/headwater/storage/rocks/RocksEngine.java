@@ -193,6 +193,22 @@ final class RocksEngine implements Engine {
   }
 
   @Override
+  public long getFileBytes() {
+    return readDatabase(RocksDatabase::getFileBytes, 0L);
+  }
+
+  @Override
+  public void requestCompaction() {
+    var _ =
+        readDatabase(
+            current -> {
+              current.requestCompaction();
+              return true;
+            },
+            false);
+  }
+
+  @Override
   public void clear() {
     provider.retryWrite(() -> tryClear(/* retainCopy= */ false));
   }
@@ -228,7 +244,19 @@ final class RocksEngine implements Engine {
   public CompletableFuture<Void> importChunk(byte[] chunk) {
     RocksImporter current = Objects.requireNonNull(importer);
     return CompletableFuture.runAsync(
-        () -> current.writeChunk(chunk), provider.getImportExecutor());
+        () -> writeChunk(current, chunk), provider.getImportExecutor());
+  }
+
+  /** The files of an import that has filled the disk would block the log and all other imports. */
+  private void writeChunk(RocksImporter target, byte[] chunk) {
+    try {
+      target.writeChunk(chunk);
+    } catch (UncheckedIOException exception) {
+      if (RocksErrors.isDiskFull(exception)) {
+        directory.deleteSubdirectory(RocksDirectory.IMPORT_NAME);
+      }
+      throw exception;
+    }
   }
 
   @Override

@@ -2,7 +2,9 @@ package io.headwater.storage.rocks;
 
 import io.headwater.storage.Family;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.RocksDB;
@@ -13,6 +15,7 @@ import org.rocksdb.RocksDBException;
  * flushes, which may never come after a mass deletion.
  */
 final class RocksSpaceReclaimer implements AutoCloseable {
+  private static final long NO_REQUEST = -1;
   private static final long MIN_DELETION_COUNT = 100;
 
   /** Bounds the rows that are rewritten per deletion. */
@@ -28,7 +31,29 @@ final class RocksSpaceReclaimer implements AutoCloseable {
    */
   private final Map<Family, Long> checkedVersions = new EnumMap<>(Family.class);
 
+  private final AtomicLong requestedSequence = new AtomicLong(NO_REQUEST);
   private long oldestSnapshotSequence;
+
+  /** Asks for a compaction that drops the rows that are obsolete at {@code sequence}. */
+  void requestCompaction(long sequence) {
+    requestedSequence.set(sequence);
+  }
+
+  /** Runs a requested compaction, once no snapshot needs the obsolete rows. Blocks meanwhile. */
+  synchronized void compactIfRequested(RocksDB database, List<ColumnFamilyHandle> handles)
+      throws RocksDBException {
+    long sequence = requestedSequence.get();
+    if (sequence == NO_REQUEST) {
+      return;
+    }
+    long snapshotSequence = database.getLongProperty("rocksdb.oldest-snapshot-sequence");
+    if ((snapshotSequence == 0 || snapshotSequence >= sequence)
+        && requestedSequence.compareAndSet(sequence, NO_REQUEST)) {
+      for (ColumnFamilyHandle handle : handles) {
+        database.compactRange(handle, null, null, options);
+      }
+    }
+  }
 
   /** Compacts {@code family} whole if many of its entries are deletions. Blocks meanwhile. */
   synchronized void compactIfSparse(RocksDB database, Family family, ColumnFamilyHandle handle)

@@ -47,6 +47,33 @@ class CompactionTest {
   }
 
   @Test
+  void reclaimsTheSpaceOfOneUnflushedDeleteAfterItsSnapshotIsClosed(@TempDir Path directory)
+      throws Exception {
+    int largePayloadBytes = 2 << 20;
+    RocksEngineProvider engines = TestStores.openEngines(directory);
+    try (NodeStore nodeStore = new EngineNodeStore(engines)) {
+      PartitionStore store = nodeStore.openPartition(0);
+      TestStores.writeRecords(store, 1000, 100);
+      TestStores.writeRecord(
+          store, createKey(0), 1001, TestStores.createRecord(0, largePayloadBytes));
+      waitForFlush(store);
+      nodeStore.reclaimSpace(Long.MAX_VALUE);
+      waitForFlush(store);
+      try (PartitionSnapshot _ = store.openSnapshot()) {
+        TestStores.writeRecord(store, createKey(0), 1002, null);
+        nodeStore.reclaimSpace(largePayloadBytes / 2);
+        ((RocksEngine) engines.openEngine(0)).reclaimSpace();
+      }
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () -> engines.getPropertySum("rocksdb.live-sst-files-size") < largePayloadBytes / 2);
+      assertThat(store.getKeyCount()).isEqualTo(999);
+    }
+  }
+
+  @Test
   void writeRateFollowsAWriterThatUsesOnlyMostOfIt() {
     long rate = RocksWriteRate.MIN_BYTES_PER_SECOND;
     for (int step = 0; step < 10; step++) {

@@ -1,0 +1,87 @@
+package io.headwater.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class SnapshotAdmissionTest {
+  private static final Duration HUNG_INSTALL_DURATION = Duration.ofDays(1);
+
+  @Test
+  void stalledReceiverDoesNotBlockAnotherFollowerOfItsGroup() {
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 5, 1);
+    stallSnapshot(site.getNode(1), 0);
+    site.simulator.runFor(Duration.ofSeconds(2));
+
+    requestSnapshot(site.getNode(2), 0);
+
+    waitUntilUsable(site, site.getNode(2), 0);
+  }
+
+  @Test
+  void stalledReceiverDoesNotBlockTheSnapshotsOfOtherGroups() {
+    int groupCount = 30;
+    int lastGroupId = groupCount - 1;
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, groupCount);
+    for (int groupId = 0; groupId < groupCount; groupId++) {
+      SimulatedNode leader = site.waitForLeader(groupId);
+      if (leader.nodeId != 0) {
+        leader.groups.get(groupId).transferLeadership(0);
+      }
+    }
+    site.simulator.runFor(Duration.ofSeconds(2));
+    assertThat(site.getNode(0).machines).allMatch(machine -> machine.getLeaderTerm() > 0);
+    for (int groupId = 0; groupId < lastGroupId; groupId++) {
+      stallSnapshot(site.getNode(1), groupId);
+    }
+    site.simulator.runFor(Duration.ofSeconds(2));
+
+    requestSnapshot(site.getNode(2), lastGroupId);
+
+    waitUntilUsable(site, site.getNode(2), lastGroupId);
+  }
+
+  @Test
+  void receiverInstallsOnlyTheSnapshotsThatFitIntoItsFreeSpaceTogether() {
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 8);
+    SimulatedNode receiver = site.getNode(2);
+    for (SimulatedNode node : site.nodes) {
+      node.machines.forEach(
+          machine -> machine.snapshotBytes = receiver.host.getFreeBytes() * 2 / 5);
+    }
+    for (int groupId = 0; groupId < 8; groupId++) {
+      receiver.machines.get(groupId).chunkInstallDuration = Duration.ofSeconds(1);
+      requestSnapshot(receiver, groupId);
+    }
+
+    var maxTransferCount = new AtomicLong();
+    site.simulator.runUntil(
+        () -> {
+          long transferCount =
+              receiver.machines.stream()
+                  .filter(machine -> machine.getInstallCount() > 0 && !machine.isUsable())
+                  .count();
+          maxTransferCount.accumulateAndGet(transferCount, Math::max);
+          return receiver.machines.stream().allMatch(HashingMachine::isUsable);
+        },
+        SimulatedSite.TIMEOUT);
+
+    assertThat(maxTransferCount).hasValue(2);
+  }
+
+  private static void stallSnapshot(SimulatedNode node, int groupId) {
+    node.machines.get(groupId).chunkInstallDuration = HUNG_INSTALL_DURATION;
+    requestSnapshot(node, groupId);
+  }
+
+  private static void requestSnapshot(SimulatedNode node, int groupId) {
+    node.machines.get(groupId).markDamaged();
+    node.groups.get(groupId).requestSnapshot();
+  }
+
+  private static void waitUntilUsable(SimulatedSite site, SimulatedNode node, int groupId) {
+    site.simulator.runUntil(node.machines.get(groupId)::isUsable, SimulatedSite.TIMEOUT);
+  }
+}
