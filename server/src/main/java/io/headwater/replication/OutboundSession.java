@@ -209,6 +209,9 @@ final class OutboundSession {
       context.site().epochListener().onEpochObserved(epoch, context.getConfig().siteName());
     }
     sink.refuseSession(refuse.cause());
+    if (refuse.abstains()) {
+      sink.recordAbstention();
+    }
   }
 
   private void receiveHello(SinkMessage.Hello received) {

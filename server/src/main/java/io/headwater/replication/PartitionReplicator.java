@@ -315,6 +315,7 @@ final class PartitionReplicator implements LeaderListener {
         getStatus(),
         role == null ? List.of() : role.listPeers(),
         state.takeover.holdsOwnWrites(context.leader().getState().position()),
+        durable.restorePending && durable.seeded && context.getAppliedState().role() != Role.SOURCE,
         LossWindows.forecastPromotion(context, durable, getClockStepMillis()));
   }
 
@@ -394,6 +395,7 @@ final class PartitionReplicator implements LeaderListener {
 
   private void reportEpoch() {
     if (state.epoch > context.getDirective().epoch()
+        && !gate.isEpochFromBackup()
         && context.hasElapsed(EPOCH_REPORT_INTERVAL, lastEpochReportNanos)) {
       lastEpochReportNanos = context.getNanoTime();
       context.site().epochListener().onEpochObserved(state.epoch, state.sourceSite);
@@ -440,6 +442,14 @@ final class PartitionReplicator implements LeaderListener {
           new SinkMessage.Refuse(
               "it holds the data of another deployment, perhaps the only copy; compare the key counts of both sites and see the runbook \"Lost data\"",
               state.epoch));
+    } else if (epoch < state.epoch && gate.isEpochFromBackup()) {
+      sendReply(
+          remoteSite,
+          packet,
+          new SinkMessage.Refuse(
+              "it was seeded from a backup of epoch %s, which this source has not followed; if this is the current source, seed it from one of its backups, or run `sink reset`"
+                  .formatted(Epochs.formatEpoch(state.epoch)),
+              state.epoch));
     } else if (!foreign && epoch < state.epoch) {
       EpochClaim claim = context.findClaim();
       sendReply(
@@ -453,6 +463,9 @@ final class PartitionReplicator implements LeaderListener {
           remoteSite,
           packet,
           new SinkMessage.Refuse("its reset needs a higher epoch", state.epoch));
+    } else if (!open.claim().isFollowed()
+        && (gate.lacksEpoch() || (foreign && unwritten && open.resetId() == 0))) {
+      sendReply(remoteSite, packet, ClaimGate.ABSTENTION);
     } else {
       acceptOpen(remoteSite, packet, open, reset);
     }

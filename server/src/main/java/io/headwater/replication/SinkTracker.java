@@ -76,6 +76,9 @@ final class SinkTracker implements SessionOwner {
 
   private @Nullable String refusal;
 
+  /** Whether {@link #refusal} is that of an empty site. */
+  private boolean abstained;
+
   SinkTracker(LeaderContext context, String name, SourceRole source) {
     this.context = context;
     this.name = name;
@@ -211,8 +214,18 @@ final class SinkTracker implements SessionOwner {
           cause);
     }
     refusal = cause;
+    abstained = false;
     closeSession();
     nextOpenNanos += REFUSAL_DELAY.toNanos();
+  }
+
+  void recordAbstention() {
+    abstained = true;
+    source.confirmUncontestedEpoch();
+  }
+
+  boolean isAbstaining() {
+    return abstained && refusal != null && link.isConnected();
   }
 
   /** Records whether the sink holds writes that this source has lost. */

@@ -5,6 +5,7 @@ import io.headwater.partition.PartitionState;
 import io.headwater.partition.QueueCursor;
 import io.headwater.partition.TombstonePurger;
 import io.headwater.record.Version;
+import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.state.BarrierCause;
 import io.headwater.replication.state.ChangeIndex;
@@ -110,6 +111,17 @@ final class SourceRole implements SiteRole {
   @Override
   public List<TakeoverStatus.Peer> listPeers() {
     return sinks.values().stream().map(SinkTracker::describePeer).toList();
+  }
+
+  /** Makes the epoch followed if all other sites are empty, since none can follow a rival. */
+  void confirmUncontestedEpoch() {
+    if (sinks.values().stream().allMatch(SinkTracker::isAbstaining)) {
+      ReplicationState state = context.state();
+      context
+          .site()
+          .claimListener()
+          .accept(EpochClaim.createFollowed(state.epoch, state.sourceSite));
+    }
   }
 
   void commitSinkProgress() {

@@ -71,6 +71,13 @@ final class PromotionCoordinator {
 
   private CompletableFuture<PromotionReport> startPromotion(SiteState state) {
     List<TakeoverStatus> statuses = state.statuses();
+    long seededCount = statuses.stream().filter(TakeoverStatus::holdsOnlyBackup).count();
+    if (seededCount > 0) {
+      throw new OperationException(
+          REFUSED,
+          "%d of %d partitions of %s were seeded from a backup and have not completed a fullsync since. Promote another sink, or empty this site and run `restore --as source`"
+              .formatted(seededCount, statuses.size(), context.getSiteName()));
+    }
     SiteMetadata known = state.document();
     for (TakeoverStatus status : statuses) {
       known = known.raiseEpoch(status.replication().epoch(), status.replication().sourceSite());
@@ -114,8 +121,9 @@ final class PromotionCoordinator {
     // Writes of an epoch that no sink followed may be older than those that sinks have shown
     // since. Until they are exported, the site's data derives only from that epoch's base.
     EpochClaim previous = known.ownClaim();
-    long baseEpoch = known.epoch();
-    long handoverEpoch = Epochs.NONE;
+    EpochClaim handover = known.relayedHandover();
+    long baseEpoch = handover == null ? known.epoch() : handover.baseEpoch();
+    long handoverEpoch = handover == null ? Epochs.NONE : handover.epoch();
     if (previous != null
         && !previous.isFollowed()
         && (previous.epoch() == known.epoch()

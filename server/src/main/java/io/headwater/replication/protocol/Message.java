@@ -69,7 +69,8 @@ public sealed interface Message permits SourceMessage, SinkMessage {
           new SourceMessage.RestoreReply(reader.readBoolean(), reader.readBitSet());
       case RESERVE -> new SourceMessage.Reserve(reader.readVarintAsInt());
       case ANNOUNCE -> SinkMessage.Announce.readFrom(reader);
-      case REFUSE -> new SinkMessage.Refuse(reader.readString(), reader.readLong());
+      case REFUSE ->
+          new SinkMessage.Refuse(reader.readString(), reader.readLong(), reader.readBoolean());
       case RESET -> new SinkMessage.Reset();
       case HELLO -> SinkMessage.Hello.readFrom(reader);
       case OFFER -> SinkMessage.Offer.readFrom(reader);

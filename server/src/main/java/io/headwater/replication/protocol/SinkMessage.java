@@ -31,11 +31,17 @@ public sealed interface SinkMessage extends Message {
   /**
    * Rejects an {@code Open}. A reset needs an epoch above {@code epoch}, unless that is {@code
    * Epochs.NONE}.
+   *
+   * @param abstains whether the only cause is that the sink is empty and no site follows the claim
    */
-  record Refuse(String cause, long epoch) implements SinkMessage {
+  record Refuse(String cause, long epoch, boolean abstains) implements SinkMessage {
+    public Refuse(String cause, long epoch) {
+      this(cause, epoch, false);
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeEnum(Type.REFUSE).writeString(cause).writeLong(epoch);
+      writer.writeEnum(Type.REFUSE).writeString(cause).writeLong(epoch).writeBoolean(abstains);
     }
   }
 

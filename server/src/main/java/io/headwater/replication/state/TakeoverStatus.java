@@ -9,12 +9,14 @@ import java.util.function.Predicate;
  * @param peers the sinks of a source, or the source of a sink that has a session
  * @param holdsOwnWrites whether it may hold writes from its time as a source that it has not
  *     exported
+ * @param holdsOnlyBackup whether it is a seeded sink whose first fullsync has not finished
  * @param forecast the widest loss window that a promotion can report if it starts now
  */
 public record TakeoverStatus(
     ReplicationStatus replication,
     List<Peer> peers,
     boolean holdsOwnWrites,
+    boolean holdsOnlyBackup,
     ReplicationStatus.Promotion forecast) {
 
   /**

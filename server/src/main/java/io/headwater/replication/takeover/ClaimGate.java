@@ -21,6 +21,13 @@ public final class ClaimGate {
   /** The sender of an {@code Open} has started another session by then. */
   private static final Duration DEFERRAL_TIMEOUT = SessionOwner.MAX_OPEN_TIMEOUT;
 
+  /** The reply of a site without data to a promotion that no site follows. */
+  public static final SinkMessage.Refuse ABSTENTION =
+      new SinkMessage.Refuse(
+          "it is empty, and may have followed a later promotion than this site's before it lost its data. It is filled once another site has accepted this one, or all others are empty too; run `sink remove` for each site that is lost",
+          Epochs.NONE,
+          /* abstains= */ true);
+
   private record DeferredOpen(EpochClaim claim, long receiveNanos, Runnable retry) {}
 
   private final LeaderContext context;
@@ -44,8 +51,15 @@ public final class ClaimGate {
             && claim.sourceSite().equals(context.getDirective().sourceSite()))) {
       return true;
     }
-    submitClaim(claim);
+    if (!lacksEpoch()) {
+      submitClaim(claim);
+    }
     return false;
+  }
+
+  /** Returns whether the site is new or has lost its disks, so it cannot compare two claims. */
+  public boolean lacksEpoch() {
+    return context.getDirective().epoch() == Epochs.NONE;
   }
 
   /**
@@ -71,6 +85,19 @@ public final class ClaimGate {
     SiteDirective directive = context.getDirective();
     return directive.epoch() > epoch
         || (directive.epoch() == epoch && !directive.getClaim().isHandover());
+  }
+
+  /**
+   * Returns whether a restored sink knows its epoch only from the backup. No site may have followed
+   * that epoch, so the sink reports it to nobody.
+   */
+  public boolean isEpochFromBackup() {
+    ReplicationState state = context.state();
+    return state.restorePending
+        && state.sink.runId == 0
+        && state.epoch == state.history.getLastEpoch()
+        && state.epoch > context.getDirective().epoch()
+        && context.leader().getState().role() != Role.SOURCE;
   }
 
   /** Returns the reply of a sink that will never accept {@code claim}, or null. */
@@ -110,7 +137,9 @@ public final class ClaimGate {
       open.retry.run();
     } else if (context.hasElapsed(DEFERRAL_TIMEOUT, open.receiveNanos)) {
       deferred = null;
-    } else if ((open.claim.epoch() > context.state().epoch || open.claim.isFollowed())
+    } else if ((open.claim.epoch() > context.state().epoch
+            || open.claim.isFollowed()
+            || isEpochFromBackup())
         && context.hasElapsed(SUBMIT_INTERVAL, lastSubmitNanos)) {
       submitClaim(open.claim);
     }

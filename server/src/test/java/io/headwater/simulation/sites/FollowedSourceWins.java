@@ -54,9 +54,6 @@ final class FollowedSourceWins {
   void checkEpochChange(PartitionLog log, long epoch, String sourceSite) {
     Promotion previous = getPromotion(log.replication.epoch());
     Promotion next = getPromotion(epoch);
-    if (log.replication.epoch() == Epochs.NONE) {
-      recordFirstEpoch(log.site, next);
-    }
     next.acceptingSites.add(log.site);
     if (sourceSite.equals(log.replication.sourceSite())
         || Epochs.getNumber(previous.firstEpoch) != Epochs.getNumber(next.firstEpoch)) {
@@ -71,24 +68,12 @@ final class FollowedSourceWins {
     if (previous.acceptedRivals != null
         && Epochs.hasSameIdentifier(log.position.epoch(), previous.firstEpoch)
         && !previous.acceptedRivals.contains(next)
-        && !raisedByOperator
-        && !history.partitions.get(log.partition).epochs.get(log.position.epoch()).sourceDataLost) {
+        && !raisedByOperator) {
       history.log.reportViolation(
           FollowedSourceWins.class,
           "%s left epoch=%s, which had a streaming sink, for epoch=%s, which no sink had accepted"
               .formatted(
                   log, Epochs.formatEpoch(log.replication.epoch()), Epochs.formatEpoch(epoch)));
-    }
-  }
-
-  /** A site that has lost all its disks cannot know which promotion it followed. */
-  private void recordFirstEpoch(Site site, Promotion accepted) {
-    for (Promotion promotion : promotions) {
-      if (site.dataLossNanos >= 0
-          && promotion.acceptedRivals != null
-          && promotion.acceptingSites.contains(site)) {
-        promotion.acceptedRivals.add(accepted);
-      }
     }
   }
 

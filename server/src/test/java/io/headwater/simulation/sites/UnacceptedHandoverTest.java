@@ -3,8 +3,10 @@ package io.headwater.simulation.sites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.SiteStatus;
+import io.headwater.record.Epochs;
 import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -89,6 +91,24 @@ final class UnacceptedHandoverTest {
   @Test
   void completesWithoutARival() {
     assertSourceAfterHealing(sites.siteC);
+  }
+
+  @Test
+  void promotionOfAThirdSiteDoesNotDeriveFromIt() {
+    sites.connectOnly(sites.siteA, sites.siteB);
+    sites.waitUntilEpochEntered(sites.siteB, 2);
+    sites.isolateAllSites();
+    sites.promoteSite(sites.siteB, 0);
+    List<Integer> baseNumbers = new ArrayList<>();
+    sites.deployment.packets.filter =
+        (_, _, _, message) ->
+            message instanceof SourceMessage.Open open
+                && baseNumbers.add(Epochs.getNumber(open.claim().baseEpoch()));
+    sites.connectOnly(sites.siteA, sites.siteB);
+    sites.waitUntil(() -> !baseNumbers.isEmpty());
+
+    assertThat(baseNumbers).containsOnly(1);
+    assertSourceAfterHealing(sites.siteB);
   }
 
   @Test
