@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A command is routed by its first argument, the key. It is retried only if it provably had no
  * effect; see {@link Outcome}. Every command gets exactly one {@link Reply}, and futures never
- * complete exceptionally. Commands that one thread sends to one node arrive in order, so {@link
- * #sendToNode} can carry a transaction.
+ * complete exceptionally. Commands that one thread sends to one node arrive in order, but perhaps
+ * over several connections, so a transaction needs {@link #sendSequence}.
  *
  * <p>All methods but {@link #selectLeader} and {@link #listKnownReplicas} are thread-safe.
  * Callbacks run on the client's event loop, possibly before the sending method returns, and must
@@ -171,6 +171,32 @@ public final class ClusterClient implements AutoCloseable {
     return result;
   }
 
+  /**
+   * Sends {@code commands} to {@code node} once, consecutively on one connection. The node receives
+   * a prefix of them, so no command of a transaction arrives without those before it.
+   */
+  public List<CompletableFuture<Reply>> sendSequence(
+      InetSocketAddress node, List<byte[][]> commands) {
+    List<CompletableFuture<Reply>> replies = new ArrayList<>();
+    List<Request> requests = new ArrayList<>();
+    for (byte[][] command : commands) {
+      replies.add(new CompletableFuture<>());
+      requests.add(new Request(command, replies.getLast()::complete, node, false));
+    }
+    submitAction(
+        requests.stream().mapToLong(request -> request.sizeBytes).sum(),
+        () -> {
+          if (closed) {
+            requests.forEach(this::dispatchRequest);
+          } else {
+            NodeConnection connection = getConnection(node);
+            requests.forEach(request -> connection.sendCommand(request.command, request));
+          }
+        },
+        cause -> requests.forEach(request -> request.failRequest(Outcome.NOT_APPLIED, cause)));
+    return replies;
+  }
+
   /** Returns the known nodes of {@code key}, leader first; empty until its slot is known. */
   public CompletableFuture<List<InetSocketAddress>> findNodes(byte[] key) {
     return CompletableFuture.supplyAsync(
@@ -220,16 +246,25 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   private void submitRequest(Request request) {
-    if (pendingBytes.addAndGet(request.sizeBytes) > options.maxPendingBytes()) {
-      request.failRequest(
-          Outcome.NOT_APPLIED, "commands exceed maxPendingBytes=" + options.maxPendingBytes());
+    submitAction(
+        request.sizeBytes,
+        () -> dispatchRequest(request),
+        cause -> request.failRequest(Outcome.NOT_APPLIED, cause));
+  }
+
+  /**
+   * Runs {@code action}, which sends {@code sizeBytes}, on the event loop, or reports a refusal.
+   */
+  private void submitAction(long sizeBytes, Runnable action, Consumer<String> onRefusal) {
+    if (pendingBytes.addAndGet(sizeBytes) > options.maxPendingBytes()) {
+      onRefusal.accept("commands exceed maxPendingBytes=" + options.maxPendingBytes());
     } else if (eventLoop.inEventLoop()) {
-      dispatchRequest(request);
+      action.run();
     } else {
       try {
-        eventLoop.execute(() -> dispatchRequest(request));
+        eventLoop.execute(action);
       } catch (RejectedExecutionException _) {
-        request.failRequest(Outcome.NOT_APPLIED, "client closed");
+        onRefusal.accept("client closed");
       }
     }
   }

@@ -132,6 +132,21 @@ class ClusterClientTest {
     }
   }
 
+  @Test
+  void sendsNoCommandOfASequenceBehindARefusedOne() throws Exception {
+    try (var server = new ScriptedServer(_ -> OK);
+        var client = createClient(server, ClientOptions.DEFAULT.withMaxPendingBytes(1000))) {
+      List<byte[][]> commands =
+          List.of(
+              ClusterClient.encodeCommand("MULTI"),
+              ClusterClient.encodeCommand("SET", "foo", "x".repeat(1000)),
+              ClusterClient.encodeCommand("EXEC"));
+      assertThat(client.sendSequence(server.getAddress(), commands))
+          .allMatch(reply -> reply.join().outcome() == Outcome.NOT_APPLIED);
+      assertThat(server.commands).isEmpty();
+    }
+  }
+
   private static ClusterClient createClient(ScriptedServer seed, ClientOptions options) {
     return new ClusterClient(List.of(seed.getAddress()), options);
   }

@@ -99,12 +99,14 @@ final class CollectionBuilder {
     return this;
   }
 
-  /** Adds an entry to a sorted set. Negative zero is stored as zero, to stay canonical. */
+  /** Adds an entry to a sorted set. */
   void addScoredMember(byte[] member, double score) {
-    addMember(member)
-        .addedEntries
-        .writeByte(Long.BYTES)
-        .writeLong(Double.doubleToLongBits(score + 0.0));
+    writeScore(addMember(member).addedEntries, score);
+  }
+
+  /** Negative zero is stored as zero, to stay canonical. */
+  static void writeScore(ByteWriter entries, double score) {
+    entries.writeByte(Long.BYTES).writeLong(Double.doubleToLongBits(score + 0.0));
   }
 
   /**

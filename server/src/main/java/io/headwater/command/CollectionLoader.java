@@ -1,26 +1,35 @@
 package io.headwater.command;
 
-import java.util.NavigableMap;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.keyspace.WorkMeter;
+import io.headwater.record.Records;
+import io.headwater.runtime.LargeAllocations;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 
-/** Builds a collection's record from untrusted elements, in any order except in a list. */
+/**
+ * Builds a collection's record from untrusted elements, in any order except in a list. It keeps
+ * them in the encoding of {@link PackedCollection}, so any value within the limit fits the heap.
+ */
 final class CollectionLoader {
   static final String FORMAT_ERROR = "ERR Bad data format";
 
-  private final PackedCollection empty;
-  private final CollectionBuilder list;
-  private final NavigableMap<byte[], byte[]> values = CollectionBuilder.createMemberMap();
-  private final NavigableMap<byte[], Double> scores = CollectionBuilder.createMemberMap();
+  /** Fewer than 2^17 distinct members have entries below 4 bytes. */
+  private static final int MAX_DISTINCT_COUNT = Records.MAX_PAYLOAD_BYTES / 4 + (1 << 17);
 
-  /** A member of a hash or sorted set that awaits its value or score. */
-  private byte @Nullable [] pendingMember;
+  private final ValueType type;
+  private final ByteWriter entries = new ByteWriter();
 
-  private long workingSetBytes;
+  /** The offset of each entry in {@link #entries}; empty for a list. */
+  private final IntArrayList offsets = new IntArrayList();
+
+  /** The number of members, values and scores. */
+  private int elementCount;
 
   CollectionLoader(ValueType type) {
-    empty = new PackedCollection(type, null, null);
-    list = new CollectionBuilder(empty);
+    this.type = type;
   }
 
   static void requireValid(boolean condition) {
@@ -31,39 +40,87 @@ final class CollectionLoader {
 
   /** Adds a member, or the value or decimal score of the previous member. */
   void addElement(byte[] element) {
-    boolean startsMapEntry = empty.type != ValueType.LIST && pendingMember == null;
-    workingSetBytes += element.length + (startsMapEntry ? SetOperation.MEMBER_OVERHEAD_BYTES : 1L);
-    SetOperation.requireWorkingSetSize(workingSetBytes);
-    if (empty.type == ValueType.LIST) {
-      ValueType.requireValueSize(workingSetBytes);
-      list.addMember(element);
-    } else if (empty.type == ValueType.SET) {
-      requireValid(values.put(element, element) == null);
-    } else if (pendingMember == null) {
-      pendingMember = element;
-    } else if (empty.type == ValueType.HASH) {
-      requireValid(values.put(pendingMember, element) == null);
-      pendingMember = null;
-    } else {
+    boolean startsEntry = elementCount % type.entryWidth == 0;
+    if (!startsEntry && type == ValueType.SORTED_SET) {
       addScore(Numbers.parseDouble(element, FORMAT_ERROR));
+      return;
     }
+    ValueType.requireValueSize((long) entries.getLength() + element.length);
+    LargeAllocations.announceWorkingSet(
+        (long) entries.getLength() + element.length + 2L * Integer.BYTES * offsets.size());
+    WorkMeter.chargeWork(WorkMeter.MEMBER_UNITS);
+    if (startsEntry && type != ValueType.LIST) {
+      requireValid(offsets.size() < MAX_DISTINCT_COUNT);
+      offsets.add(entries.getLength());
+    }
+    entries.writeSizedBytes(element);
+    elementCount++;
   }
 
   /** Adds the score of the previous member. */
   void addScore(double score) {
-    requireValid(
-        !Double.isNaN(score) && scores.put(Objects.requireNonNull(pendingMember), score) == null);
-    pendingMember = null;
+    requireValid(!Double.isNaN(score));
+    CollectionBuilder.writeScore(entries, score);
+    elementCount++;
   }
 
   byte[] createRecord() {
-    CollectionBuilder builder =
-        switch (empty.type) {
-          case LIST -> list;
-          case SORTED_SET -> SortedSetCommands.buildSortedSet(scores.entrySet());
-          default -> CollectionBuilder.mergeEntries(empty, values);
-        };
-    requireValid(pendingMember == null && builder.getCount() > 0);
-    return builder.createRecord();
+    requireValid(elementCount > 0 && elementCount % type.entryWidth == 0);
+    byte[] count = new ByteWriter(5).writeVarint(elementCount / type.entryWidth).toByteArray();
+    int payloadBytes = count.length + entries.getLength();
+    ValueType.requireValueSize(payloadBytes);
+    ByteWriter record =
+        Records.startRecord(type.code, Records.NO_EXPIRY, payloadBytes).writeBytes(count);
+    if (type == ValueType.LIST) {
+      return record.writeBytes(entries.getBuffer(), 0, entries.getLength()).getBuffer();
+    }
+    sortOffsets();
+    for (int index = 0; index < offsets.size(); index++) {
+      int offset = offsets.getInt(index);
+      record.writeBytes(entries.getBuffer(), offset, findEntryEnd(offset) - offset);
+    }
+    return record.getBuffer();
+  }
+
+  /** Merge sort is stable, and no input makes it quadratic. */
+  private void sortOffsets() {
+    int[] array = offsets.elements();
+    IntArrays.mergeSort(array, 0, offsets.size(), this::compareMembers);
+    for (int index = 1; index < offsets.size(); index++) {
+      requireValid(compareMembers(array[index - 1], array[index]) != 0);
+    }
+    if (type == ValueType.SORTED_SET) {
+      IntArrays.mergeSort(
+          array,
+          0,
+          offsets.size(),
+          (first, second) -> Double.compare(readScore(first), readScore(second)));
+    }
+  }
+
+  private int compareMembers(int firstOffset, int secondOffset) {
+    ByteReader first = createReader(firstOffset);
+    ByteReader second = createReader(secondOffset);
+    int firstStart = first.skipBytes(first.readVarintAsInt());
+    int secondStart = second.skipBytes(second.readVarintAsInt());
+    byte[] buffer = entries.getBuffer();
+    return Arrays.compareUnsigned(
+        buffer, firstStart, first.getOffset(), buffer, secondStart, second.getOffset());
+  }
+
+  private double readScore(int offset) {
+    return Double.longBitsToDouble(createReader(findEntryEnd(offset) - Long.BYTES).readLong());
+  }
+
+  private int findEntryEnd(int offset) {
+    ByteReader reader = createReader(offset);
+    for (int index = 0; index < type.entryWidth; index++) {
+      reader.skipBytes(reader.readVarintAsInt());
+    }
+    return reader.getOffset();
+  }
+
+  private ByteReader createReader(int offset) {
+    return new ByteReader(entries.getBuffer(), offset, entries.getLength() - offset);
   }
 }

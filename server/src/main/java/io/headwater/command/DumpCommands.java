@@ -1,17 +1,25 @@
 package io.headwater.command;
 
 import io.headwater.binary.ByteWriter;
+import io.headwater.record.Key;
+import io.headwater.record.Records;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code DUMP} and {@code RESTORE}. A payload is a value in Valkey's RDB format, followed by the
  * RDB version (2 bytes) and a CRC-64/Jones of all that (8 bytes), both little-endian.
  */
-final class DumpCommands {
+public final class DumpCommands {
+  /** Covers the largest value, in which a length may take one byte more for every 65. */
+  public static final int MAX_PAYLOAD_BYTES = Records.MAX_PAYLOAD_BYTES / 32 * 33;
+
   /** Redis 5 and later, and every Valkey, read this version. */
   private static final int WRITTEN_VERSION = 9;
 
@@ -35,10 +43,27 @@ final class DumpCommands {
       call.reply.writeNull();
       return;
     }
-    ByteWriter payload =
-        RdbWriter.encodeRecord(call.getKey(), record).writeByte(WRITTEN_VERSION).writeByte(0);
-    payload.writeLong(Long.reverseBytes(computeChecksum(payload.getBuffer(), payload.getLength())));
+    ByteWriter payload = encodePayload(call.getKey(), record);
     call.reply.writeBulk(payload.getBuffer(), 0, payload.getLength());
+  }
+
+  /**
+   * Returns the payload that restores a collection.
+   *
+   * @param typeName as {@code TYPE} reports it
+   * @param elements the members, each followed by its value or decimal score if it has one
+   */
+  public static byte[] encodeCollection(String typeName, List<byte[]> elements) {
+    var loader = new CollectionLoader(Objects.requireNonNull(ValueType.findType(typeName)));
+    elements.forEach(loader::addElement);
+    return encodePayload(null, loader.createRecord()).toByteArray();
+  }
+
+  private static ByteWriter encodePayload(@Nullable Key key, byte[] record) {
+    ByteWriter payload =
+        RdbWriter.encodeRecord(key, record).writeByte(WRITTEN_VERSION).writeByte(0);
+    return payload.writeLong(
+        Long.reverseBytes(computeChecksum(payload.getBuffer(), payload.getLength())));
   }
 
   private static void restoreValue(Call call) {

@@ -22,7 +22,7 @@ public final class KeyScan {
         partition == getPartition() ? Integer.toUnsignedLong((int) cursor) : 0,
         options.count,
         options.patternBytes,
-        options.keyType == null ? null : options.keyType.code);
+        options.keyTypeCode);
   }
 
   /** Writes {@code keys} and the cursor for {@code partitionCursor} in {@code partition}. */

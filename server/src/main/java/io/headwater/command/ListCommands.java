@@ -179,20 +179,26 @@ final class ListCommands {
       return;
     }
     byte[] element = source.getMember(fromStart ? 0 : source.getCount() - 1);
-    // Pushing first keeps the expiry time of a one-element list that is moved onto itself.
+    IndexRange removed = IndexRange.selectEnd(fromStart, 1, source.getCount());
     Key destinationKey = call.keys.get(1);
-    PackedCollection destination = call.getCollection(destinationKey, LIST);
-    replaceRange(
-        call,
-        destinationKey,
-        destination,
-        IndexRange.selectEnd(toStart, 0, destination.getCount()),
-        List.of(element));
     if (destinationKey.equals(call.getKey())) {
-      source = getList(call);
+      // One step keeps the expiry time of a one-element list, and never holds the element twice.
+      var rotated = new CollectionBuilder(source);
+      if (toStart) {
+        rotated.addMember(element);
+      }
+      rotated.copyRange(0, removed.start()).copyRange(removed.end(), source.getCount());
+      call.putCollection(destinationKey, toStart ? rotated : rotated.addMember(element));
+    } else {
+      PackedCollection destination = call.getCollection(destinationKey, LIST);
+      replaceRange(
+          call,
+          destinationKey,
+          destination,
+          IndexRange.selectEnd(toStart, 0, destination.getCount()),
+          List.of(element));
+      CollectionCommands.removeEntries(call, source, removed.toBitSet());
     }
-    CollectionCommands.removeEntries(
-        call, source, IndexRange.selectEnd(fromStart, 1, source.getCount()).toBitSet());
     call.reply.writeBulk(element);
   }
 

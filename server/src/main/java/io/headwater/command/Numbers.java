@@ -74,6 +74,14 @@ public final class Numbers {
     throw new CommandException(errorMessage);
   }
 
+  /** Like {@link #parseDouble}, but rounds a number beyond the range to zero or an infinity. */
+  static double parseRoundedDouble(byte[] bytes, String errorMessage) {
+    String text = bytes.length > MAX_FLOAT_LENGTH ? "" : new String(bytes, ISO_8859_1);
+    return DECIMAL.matcher(text).matches()
+        ? Double.parseDouble(text)
+        : parseDouble(bytes, errorMessage);
+  }
+
   /** Returns the decimal sum, to 17 fractional digits, of {@code text} and {@code increment}. */
   static byte[] addToDecimal(byte @Nullable [] text, byte[] increment, String parseErrorMessage) {
     double estimate = text == null ? 0 : parseDouble(text, parseErrorMessage);

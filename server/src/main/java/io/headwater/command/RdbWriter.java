@@ -4,6 +4,7 @@ import io.headwater.binary.ByteWriter;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.runtime.LargeAllocations;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes a record as an uncompressed RDB value. */
 final class RdbWriter {
@@ -12,7 +13,7 @@ final class RdbWriter {
 
   private RdbWriter() {}
 
-  static ByteWriter encodeRecord(Key key, byte[] record) {
+  static ByteWriter encodeRecord(@Nullable Key key, byte[] record) {
     ValueType type = ValueType.getTypeOf(record);
     LargeAllocations.announceBytes(record.length);
     ByteWriter output =

@@ -4,9 +4,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The options of {@code SCAN}, {@code HSCAN}, {@code SSCAN} and {@code ZSCAN}. */
 final class ScanOptions {
+  /** Stands for Valkey's {@code stream}, which no record has. */
+  private static final int STREAM_TYPE_CODE = -1;
+
   int count = 10;
   boolean omitsValues;
-  @Nullable ValueType keyType;
+  @Nullable Integer keyTypeCode;
   byte @Nullable [] patternBytes;
   private @Nullable GlobPattern pattern;
 
@@ -23,7 +26,7 @@ final class ScanOptions {
           throw CommandException.createSyntaxError();
         }
       } else if (option.equals("type") && scannedType == null) {
-        keyType = parseType(arguments, ++index);
+        keyTypeCode = parseType(arguments, ++index);
       } else if ((option.equals("novalues") && scannedType == ValueType.HASH)
           || (option.equals("noscores") && scannedType == ValueType.SORTED_SET)) {
         omitsValues = true;
@@ -41,11 +44,12 @@ final class ScanOptions {
     return pattern == null || pattern.matchesText(text);
   }
 
-  private static ValueType parseType(Arguments arguments, int index) {
-    for (ValueType type : ValueType.values()) {
-      if (arguments.isKeyword(index, type.protocolName)) {
-        return type;
-      }
+  private static int parseType(Arguments arguments, int index) {
+    ValueType type = ValueType.findType(arguments.getKeyword(index));
+    if (type != null) {
+      return type.code;
+    } else if (arguments.isKeyword(index, "stream")) {
+      return STREAM_TYPE_CODE;
     }
     throw new CommandException("ERR unknown type name '" + arguments.getExcerpt(index) + "'");
   }

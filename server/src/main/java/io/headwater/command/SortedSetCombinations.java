@@ -5,6 +5,7 @@ import static io.headwater.command.ValueType.SORTED_SET;
 import io.headwater.command.Command.KeyPositions;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -105,11 +106,22 @@ final class SortedSetCombinations {
   }
 
   private List<Map.Entry<byte[], Double>> combineInputs() {
+    int[] order = orderInputs();
     return operation.combineCollections(
-        weights.length,
-        this::getInput,
-        (index, score) -> replaceNaN(weights[index] * score),
+        order.length,
+        index -> getInput(order[index]),
+        (index, score) -> replaceNaN(weights[order[index]] * score),
         aggregate);
+  }
+
+  /** Valkey adds the scores of smaller inputs first. From three inputs, that affects rounding. */
+  private int[] orderInputs() {
+    int[] order = IntStream.range(0, weights.length).toArray();
+    if (operation != SetOperation.DIFFERENCE && order.length > 2) {
+      int[] counts = IntStream.of(order).map(index -> getInput(index).getCount()).toArray();
+      IntArrays.mergeSort(order, (first, second) -> Integer.compare(counts[first], counts[second]));
+    }
+    return order;
   }
 
   private PackedCollection getInput(int inputIndex) {

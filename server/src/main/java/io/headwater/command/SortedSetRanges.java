@@ -125,7 +125,8 @@ final class SortedSetRanges {
   private static Bound parseScoreBound(byte[] text, boolean upper) {
     boolean exclusive = text.length > 0 && text[0] == '(';
     double score =
-        Numbers.parseDouble(Arrays.copyOfRange(text, exclusive ? 1 : 0, text.length), SCORE_ERROR);
+        Numbers.parseRoundedDouble(
+            Arrays.copyOfRange(text, exclusive ? 1 : 0, text.length), SCORE_ERROR);
     boolean cutsBeforeEqual = upper == exclusive;
     return set ->
         set.findFirstIndex(

@@ -2,6 +2,7 @@ package io.headwater.command;
 
 import io.headwater.record.Records;
 import io.headwater.runtime.LargeAllocations;
+import org.jspecify.annotations.Nullable;
 
 /** The types of values. The codes are stored in records; a new encoding needs a new code. */
 enum ValueType {
@@ -30,6 +31,16 @@ enum ValueType {
       }
     }
     throw new CommandException("ERR record has unknown type=" + Records.getType(record));
+  }
+
+  /** Returns the type that {@code TYPE} calls {@code name}, in any case, or null. */
+  static @Nullable ValueType findType(String name) {
+    for (ValueType type : values()) {
+      if (type.protocolName.equalsIgnoreCase(name)) {
+        return type;
+      }
+    }
+    return null;
   }
 
   /** Returns a record of this type, or fails if {@code length} exceeds the value limit. */

@@ -35,7 +35,7 @@ final class InfoCommands {
     table.addQuery("info", -1, InfoCommands::getInfo);
     table.addQuery("config|get", -3, InfoCommands::getConfig);
     table.addQuery("role", 1, (_, _, reply) -> writeRole(reply));
-    table.addQuery("time", 1, (_, _, reply) -> writeTime(reply));
+    table.addQuery("time", 1, (_, _, reply) -> writeTime(Instant.now(), reply));
   }
 
   private static void getInfo(Session session, Arguments arguments, ReplyWriter reply) {
@@ -160,8 +160,7 @@ final class InfoCommands {
     parameters.forEach(reply::writeEntry);
   }
 
-  static void writeTime(ReplyWriter reply) {
-    Instant now = Instant.now();
+  static void writeTime(Instant now, ReplyWriter reply) {
     reply.writeArrayHeader(2);
     reply.writeBulk(Long.toString(now.getEpochSecond()));
     reply.writeBulk(Integer.toString(now.getNano() / 1000));

@@ -2,6 +2,7 @@ package io.headwater.resp;
 
 import io.headwater.command.Arguments;
 import io.headwater.command.CommandException;
+import io.headwater.command.DumpCommands;
 import io.headwater.config.ClientLimits;
 import io.headwater.record.Records;
 import io.netty.buffer.ByteBuf;
@@ -186,6 +187,13 @@ final class RequestParser {
     return true;
   }
 
+  /** The payload of {@code RESTORE} is a value with its framing. */
+  private boolean isRestorablePayload(long length) {
+    return argumentIndex == 3
+        && length <= DumpCommands.MAX_PAYLOAD_BYTES
+        && new Arguments(Arrays.copyOf(arguments, 1)).isKeyword(0, "restore");
+  }
+
   private boolean readBulkHeader(ByteBuf input) {
     if (!input.isReadable()) {
       return false;
@@ -205,7 +213,7 @@ final class RequestParser {
     requestBytes += length + ARGUMENT_OVERHEAD_BYTES;
     if (requestBytes > MAX_UNAUTHENTICATED_BYTES && !authenticated.getAsBoolean()) {
       throw new ProtocolException("unauthenticated bulk length");
-    } else if (!skipping && length > Records.MAX_PAYLOAD_BYTES) {
+    } else if (!skipping && length > Records.MAX_PAYLOAD_BYTES && !isRestorablePayload(length)) {
       throw rejectRequest(
           CommandException.createSizeError("value", length, Records.MAX_PAYLOAD_BYTES));
     } else if (!skipping && requestBytes > limits.maxRequestBytes()) {

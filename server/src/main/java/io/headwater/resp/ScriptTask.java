@@ -12,6 +12,7 @@ import io.headwater.command.Task;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
 import io.headwater.script.ScriptCall;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +29,9 @@ final class ScriptTask implements Task {
   private final int slot;
   private final boolean write;
   private final Set<Key> awaitedWrittenKeys = new LinkedHashSet<>();
+
+  /** The result of every {@code TIME} of the current run, as in Valkey. */
+  private Instant startTime = Instant.EPOCH;
 
   ScriptTask(ServerState server, ScriptCall call, List<Key> keys, boolean write) {
     this.server = server;
@@ -73,6 +77,7 @@ final class ScriptTask implements Task {
 
   @Override
   public void runTask(Keyspace keyspace, ReplyWriter reply) {
+    startTime = Instant.now();
     var carrier = new ReplyWriter(reply.isResp3());
     server.scriptEngine.runScript(
         call,
@@ -131,9 +136,9 @@ final class ScriptTask implements Task {
     return invocation.evaluateTask(keyspace, reply);
   }
 
-  private static void runServerCommand(String name, Arguments arguments, ReplyWriter reply) {
+  private void runServerCommand(String name, Arguments arguments, ReplyWriter reply) {
     switch (name) {
-      case "time" -> InfoCommands.writeTime(reply);
+      case "time" -> InfoCommands.writeTime(startTime, reply);
       case "echo" -> reply.writeBulk(arguments.getBytes(1));
       default ->
           throw new CommandException("ERR Command '" + name + "' is not allowed from script");

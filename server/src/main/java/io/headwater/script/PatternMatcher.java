@@ -9,7 +9,7 @@ import static io.headwater.script.StringInput.END;
 final class PatternMatcher {
   private static final int NO_MATCH = -1;
   private static final int MAX_CAPTURES = 32;
-  private static final int MAX_DEPTH = 200;
+  private static final int MAX_DEPTH = 500;
 
   // The values of captureEnds that are not offsets.
   private static final int OPEN_CAPTURE = -1;

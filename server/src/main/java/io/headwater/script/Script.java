@@ -62,7 +62,8 @@ public final class Script {
 
   /** Returns the source without its shebang. */
   MemorySegment getCode() {
-    return MemorySegment.ofArray(source).asSlice(codeOffset);
+    String code = new String(source, codeOffset, source.length - codeOffset, ISO_8859_1);
+    return MemorySegment.ofArray(LongBrackets.raiseLevels(code).getBytes(ISO_8859_1));
   }
 
   /** Returns whether the script is known not to compile. */

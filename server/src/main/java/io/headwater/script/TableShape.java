@@ -4,7 +4,7 @@ package io.headwater.script;
 final class TableShape {
   final int entryCount;
 
-  /** Whether every key is a positive integer. */
+  /** Whether every key is a positive 32-bit integer. */
   boolean indexed = true;
 
   double maxIndex;
@@ -16,7 +16,7 @@ final class TableShape {
             (keyIndex, _) -> {
               double key =
                   stack.getType(keyIndex) == LuaType.NUMBER ? stack.getNumber(keyIndex) : 0;
-              indexed &= key >= 1 && key == Math.floor(key);
+              indexed &= key >= 1 && key <= Integer.MAX_VALUE && key == Math.floor(key);
               maxIndex = Math.max(maxIndex, key);
             });
   }

@@ -18,7 +18,7 @@ debug.getregistry().interned_message = "error in error handling"
 
 local globals = { bit = {}, cjson = { null = json_null }, cmsgpack = {}, struct = {} }
 for name in string.gmatch([[
-  _VERSION assert error getmetatable ipairs math next pairs rawequal rawget rawset select
+  _VERSION assert error getmetatable ipairs math next pairs rawequal select
   setmetatable string table tonumber tostring type
 ]], "%S+") do
   globals[name] = _G[name]
@@ -82,7 +82,9 @@ function table.sort(list, comparator) return sort(list, comparator or is_less) e
 -- check_shift(list: any, position: any)
 local function check_shift(list, position)
   local length = type(list) == "table" and #list or 0
-  if not (length <= MAX_LIST_LENGTH and math.abs(tonumber(position) or 0) <= MAX_LIST_LENGTH) then
+  local index = tonumber(position) or 0
+  -- An index beyond the end shifts nothing, unless it overflows an int.
+  if not (length <= MAX_LIST_LENGTH and index >= -MAX_LIST_LENGTH and index < 2 ^ 31 - 1) then
     error("position or list length out of bounds", 3)
   end
 end
@@ -118,7 +120,14 @@ string.dump = nil
 getmetatable("").__metatable = false
 
 -- Scripts reach shared tables only through empty proxies.
-local proxies = {}
+local proxies, targets_by_proxy = {}, {}
+
+function globals.rawget(source, key) return rawget(targets_by_proxy[source] or source, key) end
+
+function globals.rawset(target, ...)
+  if targets_by_proxy[target] then error("Attempt to modify a readonly table", 2) end
+  return rawset(target, ...)
+end
 
 -- create_proxy(target: table) -> table
 local function create_proxy(target)
@@ -127,10 +136,11 @@ local function create_proxy(target)
     __newindex = function() error("Attempt to modify a readonly table", 2) end,
     __metatable = false,
   })
+  targets_by_proxy[proxies[#proxies]] = target
   return proxies[#proxies]
 end
 
--- are_proxies_empty() -> boolean. False after a raw write, such as rawset or table.insert.
+-- are_proxies_empty() -> boolean. False after a raw write, such as table.insert.
 local function are_proxies_empty()
   for index = 1, #proxies do
     if next(proxies[index]) ~= nil then return false end

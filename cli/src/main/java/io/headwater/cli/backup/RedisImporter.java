@@ -115,7 +115,7 @@ public final class RedisImporter {
     if (entry.type != RedisType.STRING) {
       commands.add(createCommand("DEL", entry.key));
     }
-    commands.addAll(entry.type.createWriteCommands(entry.key, entry.elements));
+    commands.add(entry.type.createWriteCommand(entry.key, entry.elements));
     if (entry.expiryMillis >= 0) {
       commands.add(createCommand("PEXPIREAT", entry.key, Long.toString(entry.expiryMillis)));
     }

@@ -2,7 +2,7 @@ package io.headwater.cli.backup;
 
 import static io.headwater.cli.backup.TransactionClient.createCommand;
 
-import java.util.ArrayList;
+import io.headwater.command.DumpCommands;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,7 +16,7 @@ enum RedisType {
   SET("SCARD", "SMEMBERS", "SADD"),
   ZSET("ZCARD", "ZRANGE", "ZADD", "0", "-1", "WITHSCORES");
 
-  /** Even, so that no pair is split, and below a request's limit of arguments. */
+  /** More elements are written with {@code RESTORE}, because each argument counts toward limits. */
   private static final int MAX_COMMAND_ELEMENTS = 1 << 19;
 
   private final String lengthCommand;
@@ -50,19 +50,19 @@ enum RedisType {
         : createCommand(readCommand, key, readArguments.split(" ", -1));
   }
 
-  /** Returns the commands that create {@code key} from the {@code elements} that were read. */
-  List<byte[][]> createWriteCommands(byte[] key, List<byte[]> elements) {
-    List<byte[][]> commands = new ArrayList<>();
-    for (int start = 0; start < elements.size(); start += MAX_COMMAND_ELEMENTS) {
-      int count = Math.min(MAX_COMMAND_ELEMENTS, elements.size() - start);
-      byte[][] command = Arrays.copyOf(createCommand(writeCommand, key), 2 + count);
-      for (int index = 0; index < count; index++) {
-        // ZRANGE returns each score after its member, and ZADD takes it before.
-        command[2 + index] = elements.get(start + (this == ZSET ? index ^ 1 : index));
-      }
-      commands.add(command);
+  /** Returns the command that creates {@code key} from the {@code elements} that were read. */
+  byte[][] createWriteCommand(byte[] key, List<byte[]> elements) {
+    if (elements.size() > MAX_COMMAND_ELEMENTS) {
+      byte[][] command = Arrays.copyOf(createCommand("RESTORE", key, "0"), 4);
+      command[3] = DumpCommands.encodeCollection(name(), elements);
+      return command;
     }
-    return commands;
+    byte[][] command = Arrays.copyOf(createCommand(writeCommand, key), 2 + elements.size());
+    for (int index = 0; index < elements.size(); index++) {
+      // ZRANGE returns each score after its member, and ZADD takes it before.
+      command[2 + index] = elements.get(this == ZSET ? index ^ 1 : index);
+    }
+    return command;
   }
 
   /** Returns the size of the stored value, which the value limit applies to. */

@@ -9,6 +9,7 @@ import io.netty.channel.IoEventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -90,20 +91,20 @@ public final class TransactionClient implements AutoCloseable {
    */
   CompletableFuture<Reply> sendTransaction(
       @Nullable InetSocketAddress node, List<byte[][]> commands) {
-    // Within one task of the event loop, no other command can enter the connection.
+    // The leader is selected on the event loop.
     return CompletableFuture.completedFuture(commands)
         .thenComposeAsync(
             _ -> {
               InetSocketAddress target =
                   node != null ? node : client.selectLeader(commands.getFirst()[1]);
-              CompletableFuture<Reply> result = sendCommand(target, encodeCommand("MULTI"));
-              for (byte[][] command : commands) {
-                result =
-                    result.thenCombine(
-                        sendCommand(target, command), TransactionClient::selectReply);
-              }
-              return result.thenCombine(
-                  sendCommand(target, encodeCommand("EXEC")), TransactionClient::selectReply);
+              List<byte[][]> sequence = new ArrayList<>(commands);
+              sequence.addFirst(encodeCommand("MULTI"));
+              sequence.addLast(encodeCommand("EXEC"));
+              return client.sendSequence(target, sequence).stream()
+                  .reduce(
+                      (earlier, later) ->
+                          earlier.thenCombine(later, TransactionClient::selectReply))
+                  .orElseThrow();
             },
             eventLoop)
         .thenApply(TransactionClient::extractError);
