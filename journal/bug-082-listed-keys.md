@@ -6,3 +6,9 @@
 - **Fix.** Each read of a page or sketch first reserves its result in a budget of the node, which is released after the last repair. Version requests and the bits of withheld changes stay within the partition's share. A session that has waited 1 s for the pool reads a small page within its share, so stalled sessions cannot stop it.
 - **Test.** `ReplicationMemoryTest.sourceBoundsTheListedKeysOfAllPartitions`
 - **Cost.** Fewer partitions list keys at once, and a small heap has fewer requests in flight.
+
+The same audit changed three more places:
+
+- The entries that publish staged records reserve their heap (`ReplicationMemoryTest.publicationOfStagedRecordsWaitsForMemory`).
+- That made `DefaultSizeOutageTest` hang. A session kept a grant that it no longer needed while its partition published, and all publications waited for the pool. It now returns such a grant.
+- A link drops and logs a packet above the frame limit instead of halting the node (`LinkHubTest.dropsAPacketAboveTheFrameLimitAndDeliversTheNext`).

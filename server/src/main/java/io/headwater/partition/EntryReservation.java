@@ -22,7 +22,20 @@ public final class EntryReservation {
   public EntryReservation(Leader leader, Runnable retry) {
     this.leader = leader;
     account = leader.getReplica().getContext().proposalBudget().openPoolAccount();
-    onGranted = () -> leader.execute(retry);
+    onGranted = () -> leader.getReplica().getScheduler().execute(() -> useGrant(retry));
+  }
+
+  /** A grant that arrives after the leadership has ended is returned to the pool. */
+  private void useGrant(Runnable retry) {
+    boolean[] leading = {false};
+    leader.runTask(
+        () -> {
+          leading[0] = true;
+          retry.run();
+        });
+    if (!leading[0]) {
+      closeReservation();
+    }
   }
 
   /**

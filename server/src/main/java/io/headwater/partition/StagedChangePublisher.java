@@ -29,13 +29,16 @@ public final class StagedChangePublisher {
   private final Leader leader;
   private final Listener listener;
   private final Consumer<Runnable> committer;
+  private final EntryReservation memory;
   private boolean committing;
+  private boolean awaitingMemory;
 
   /** {@code committer} commits the entry, with the state that {@code listener} has changed. */
   public StagedChangePublisher(Leader leader, Listener listener, Consumer<Runnable> committer) {
     this.committer = committer;
     this.leader = leader;
     this.listener = listener;
+    this.memory = new EntryReservation(leader, this::resumePublication);
   }
 
   /**
@@ -43,10 +46,18 @@ public final class StagedChangePublisher {
    */
   public void publishChanges() {
     LeafRange leaves = leader.getReplica().getAppliedState().publishingLeaves();
-    if (leaves == null || committing) {
+    if (leaves == null || committing || awaitingMemory) {
       return;
     }
     NavigableMap<Key, StagedChange> changes = readChanges(leaves);
+    long byteCount =
+        changes.entrySet().stream()
+            .mapToLong(staged -> countBytes(staged.getKey(), staged.getValue()))
+            .sum();
+    awaitingMemory = !memory.tryReserve(changes.size(), byteCount);
+    if (awaitingMemory) {
+      return;
+    }
     Key lastKey = null;
     leader.prefetchKeys(List.copyOf(changes.keySet()));
     while (!changes.isEmpty() && leader.getEntryBytes() < MAX_ENTRY_BYTES) {
@@ -68,6 +79,20 @@ public final class StagedChangePublisher {
     }
     committing = true;
     committer.accept(() -> committing = false);
+    memory.cancelReservation();
+  }
+
+  private void resumePublication() {
+    awaitingMemory = false;
+    try {
+      publishChanges();
+    } finally {
+      memory.cancelReservation();
+    }
+  }
+
+  private static long countBytes(Key key, StagedChange change) {
+    return (long) key.getBytes().length + change.metadata().recordBytes();
   }
 
   private NavigableMap<Key, StagedChange> readChanges(LeafRange leaves) {
@@ -79,7 +104,7 @@ public final class StagedChangePublisher {
         null,
         (key, change) -> {
           changes.put(key, change);
-          byteCount[0] += key.getBytes().length + change.metadata().recordBytes();
+          byteCount[0] += countBytes(key, change);
           return changes.size() < MAX_ENTRY_KEYS && byteCount[0] < MAX_ENTRY_BYTES;
         });
     return changes;

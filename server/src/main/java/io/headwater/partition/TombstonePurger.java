@@ -9,12 +9,51 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 
 /** Removes a partition's oldest tombstones, through the log. */
 public final class TombstonePurger {
   private static final int BATCH_SIZE = 128;
+  private static final long BATCH_KEY_BYTES = 64 << 10;
+
+  /**
+   * Deletes can outpace one batch per tick. A partition whose tombstones exceed their bound by a
+   * quarter purges this many batches at once, about the keys of the largest write.
+   */
+  private static final int OVERFLOW_BATCH_COUNT = 160;
+
   private static final long IDLE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** The oldest tombstones: one batch, and further ones until {@code excessBytes} are freed. */
+  private static final class Batch implements BiPredicate<Key, KeyMetadata> {
+    private final List<Key> keys = new ArrayList<>();
+    private final Version through;
+    private final long excessBytes;
+    private long keyBytes;
+    private long freedBytes;
+
+    Batch(Version through, long excessBytes) {
+      this.through = through;
+      this.excessBytes = excessBytes;
+    }
+
+    @Override
+    public boolean test(Key key, KeyMetadata metadata) {
+      if (metadata.version().isAfter(through)) {
+        return false;
+      }
+      keys.add(key);
+      keyBytes += key.getBytes().length;
+      freedBytes += PartitionStore.estimateTombstoneBytes(key);
+      return !isFull();
+    }
+
+    boolean isFull() {
+      int batchCount = freedBytes < excessBytes ? OVERFLOW_BATCH_COUNT : 1;
+      return keys.size() >= batchCount * BATCH_SIZE || keyBytes >= batchCount * BATCH_KEY_BYTES;
+    }
+  }
 
   private final Leader leader;
   private final LongSupplier maxBytes;
@@ -39,25 +78,25 @@ public final class TombstonePurger {
   public void purgeTombstones(Version confirmed, Version limit) {
     PartitionStore store = leader.getReplica().getStore();
     long tombstoneBytes = store.getTombstoneBytes();
-
-    boolean overBound = tombstoneBytes > maxBytes.getAsLong();
+    long excessBytes = tombstoneBytes - maxBytes.getAsLong();
+    boolean overBound = excessBytes > 0;
     if (committing || tombstoneBytes == 0 || (!overBound && getNanoTime() - nextPurgeNanos < 0)) {
       return;
     }
     Version through = overBound ? limit : Version.min(confirmed, limit);
-
-    List<Key> keys = new ArrayList<>();
-    store.scanTombstones(
-        Version.ZERO,
-        (key, metadata) ->
-            !metadata.version().isAfter(through) && keys.add(key) && keys.size() < BATCH_SIZE);
-    if (keys.size() < BATCH_SIZE) {
+    // The permit bounds the heap of the large entries of a node.
+    boolean overflowing = excessBytes > maxBytes.getAsLong() / 4 && permit.tryAcquire(leader);
+    var batch = new Batch(through, overflowing ? excessBytes : 0);
+    store.scanTombstones(Version.ZERO, batch);
+    List<Key> keys = batch.keys;
+    if (!batch.isFull()) {
       nextPurgeNanos = getNanoTime() + IDLE_INTERVAL_NANOS;
     } else if (!overBound && !permit.tryAcquire(leader)) {
       // All partitions release their tombstones at the end of a catch-up.
       return;
     }
     if (keys.isEmpty()) {
+      permit.releasePermit(leader);
       return;
     }
     leader.prefetchKeys(new KeyReads(List.of(), keys));

@@ -104,7 +104,7 @@ final class InboundSession {
     this.channel = channel;
     this.scope = new SessionScope(context);
     this.inboxMemory = scope.openAccount(context.site().budgets().getReceiveBudget());
-    this.entryMemory = new EntryReservation(context.leader(), this::scheduleInbox);
+    this.entryMemory = new EntryReservation(context.leader(), this::useMemoryGrant);
     this.batches = new InboundBatches(scope);
     this.handshake = new InboundHandshake(context, role, channel, scope, batches, reset);
     this.staging = new StagingArea(context, batches);
@@ -210,6 +210,17 @@ final class InboundSession {
     return !next.hasChanges()
         || entryMemory.tryReserve(
             next.packet.statements().size(), Math.max(announcedBytes, next.packet.estimateBytes()));
+  }
+
+  /**
+   * The packet that requested the memory may have fitted the partition's share since. An unused
+   * grant would block the pool, on which a publication depends.
+   */
+  private void useMemoryGrant() {
+    if (inbox.isEmpty() || staging.isPublishing()) {
+      entryMemory.cancelReservation();
+    }
+    scheduleInbox();
   }
 
   private void scheduleInbox() {

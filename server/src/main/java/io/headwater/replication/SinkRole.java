@@ -1,6 +1,7 @@
 package io.headwater.replication;
 
 import io.headwater.link.Packet;
+import io.headwater.partition.PartitionState;
 import io.headwater.partition.TombstonePurger;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
@@ -76,13 +77,8 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
   @Override
   public void runTick() {
     ReplicationState state = context.state();
-    if (state.epoch == state.history.getLastEpoch()
-        && context.leader().getState().publishingLeaves() == null) {
-      // A tombstone above the complete position is the only evidence that a reader may have seen
-      // its delete.
-      purger.purgeTombstones(
-          confirmedByAllSinks,
-          state.coverage.getCompletePosition(context.leader().getState().position()));
+    if (state.epoch == state.history.getLastEpoch()) {
+      purgeTombstones();
     }
     if (session != null) {
       session.runTick();
@@ -93,6 +89,21 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
     }
     if (!state.history.isEmpty() && context.hasElapsed(ANNOUNCE_INTERVAL, lastAnnounceNanos)) {
       announceEpoch();
+    }
+  }
+
+  /**
+   * A tombstone above the complete position shows that a reader may have seen its delete, so only
+   * the bound removes it. At a former source it stays, because it may be a lost write.
+   */
+  private void purgeTombstones() {
+    PartitionState partition = context.leader().getState();
+    Version complete = context.state().coverage.getCompletePosition(partition.position());
+    Version confirmed = Version.min(confirmedByAllSinks, complete);
+    if (context.state().takeover.ownEpochs.isEmpty()) {
+      purger.purgeTombstones(confirmed, partition.position());
+    } else if (partition.publishingLeaves() == null) {
+      purger.purgeTombstones(confirmed, complete);
     }
   }
 

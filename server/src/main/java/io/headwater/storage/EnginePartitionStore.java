@@ -31,9 +31,6 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
   private static final Logger LOGGER = LoggerFactory.getLogger(EnginePartitionStore.class);
 
-  /** The approximate size of a tombstone's metadata row and index row, without their keys. */
-  private static final int TOMBSTONE_OVERHEAD_BYTES = 64;
-
   private static final int MAX_REWRITTEN_BYTES_PER_DELETED_BYTE = 100;
 
   private final Engine engine;
@@ -468,7 +465,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
     private void countKey(Key key, @Nullable KeyMetadata metadata, int sign) {
       if (metadata != null && metadata.isTombstone()) {
-        tombstoneBytesChange += sign * (TOMBSTONE_OVERHEAD_BYTES + 2L * key.getBytes().length);
+        tombstoneBytesChange += sign * PartitionStore.estimateTombstoneBytes(key);
       } else if (metadata != null) {
         keyCountChange += sign;
       }

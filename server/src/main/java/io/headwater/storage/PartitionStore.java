@@ -47,6 +47,11 @@ public interface PartitionStore extends PartitionView {
   /** Returns the approximate space that tombstones take. Thread-safe. */
   long getTombstoneBytes();
 
+  /** Returns the approximate size of the metadata row and the index row of a tombstone. */
+  static long estimateTombstoneBytes(Key key) {
+    return 64 + 2L * key.getBytes().length;
+  }
+
   /** See {@link Engine#getDamage}. Thread-safe. */
   @Nullable String getDamage();
 

@@ -34,7 +34,8 @@ class FullsyncProgressTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void endsDespiteRecurringOverflows(boolean deletes) {
-    var sites = new SitePair(1, NO_TOMBSTONES, 2 << 20);
+    var sites =
+        new SitePair(1, NO_TOMBSTONES, process -> process.setBackgroundBytesPerSecond(2 << 20));
     List<String> keys = createKeys("{slot}", 20_000, 100);
     sites.writeKeys(deletes ? keys : List.of(), SMALL_RECORD);
     sites.runCut(() -> sites.writeKeys(keys, deletes ? null : SMALL_RECORD));

@@ -5,10 +5,12 @@ import static io.headwater.node.SitePair.createKeys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
 import io.headwater.runtime.LargeAllocations;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +62,33 @@ class ReplicationMemoryTest {
       assertThat(snapshots.countArrayBytes(lease.getView())).isLessThan(1 << 20);
       assertThat(lease.getView().getRecord(new Key("key".getBytes(UTF_8)))).isEqualTo(SMALL_RECORD);
     }
+    sites.assertConvergence();
+  }
+
+  @Test
+  void publicationOfStagedRecordsWaitsForMemory() {
+    var sites = new SitePair(16, "queue_max_bytes = \"1MiB\"");
+    CoreDeployment deployment = sites.deployment;
+    List<String> keys = createKeys("{slot}", 3, 16);
+    Consumer<Keyspace> transaction =
+        keyspace ->
+            keys.forEach(
+                key ->
+                    keyspace.putRecord(
+                        new Key(key.getBytes(UTF_8)), SitePair.createRecord(2 << 20)));
+    sites.runCut(
+        () -> deployment.awaitResult(deployment.submitOperation("a-1", keys, true, transaction)));
+    var replica =
+        deployment.getCore("b-1").findPartition(deployment.getPartition("{slot}")).getReplica();
+    deployment.simulator.runUntil(
+        () -> replica.getAppliedState().publishingLeaves() != null, CoreDeployment.TIMEOUT);
+
+    var otherPartitions = replica.getContext().proposalBudget().openPoolAccount();
+    otherPartitions.chargeBytes(2 * POOL_BYTES);
+    deployment.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(replica.getAppliedState().publishingLeaves()).isNotNull();
+    otherPartitions.closeAccount();
     sites.assertConvergence();
   }
 

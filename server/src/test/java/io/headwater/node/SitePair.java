@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.record.LeafRange;
 import io.headwater.record.Records;
+import io.headwater.simulation.SimulatedProcess;
 import io.headwater.storage.PartitionStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A source node a-1 and a streaming sink node b-1, 150 ms apart, each with the smallest heap. */
@@ -16,11 +18,13 @@ final class SitePair {
   final CoreDeployment deployment;
 
   SitePair(int partitionCount, String replicationSettings) {
-    this(partitionCount, replicationSettings, 0);
+    this(partitionCount, replicationSettings, _ -> {});
   }
 
-  /** A {@code backgroundBytesPerSecond} of 0 sets no rate limit. */
-  SitePair(int partitionCount, String replicationSettings, long backgroundBytesPerSecond) {
+  SitePair(
+      int partitionCount,
+      String replicationSettings,
+      Consumer<SimulatedProcess> processConfigurer) {
     deployment =
         new CoreDeployment(
             1,
@@ -28,7 +32,7 @@ final class SitePair {
             1,
             partitionCount,
             text -> text.replace("[replication]", "[replication]\n" + replicationSettings),
-            process -> process.setBackgroundBytesPerSecond(backgroundBytesPerSecond));
+            processConfigurer);
     deployment.network.setLatency("a-1", "b-1", Duration.ofMillis(75), Duration.ZERO);
     deployment.waitUntilStreaming("a-1");
   }

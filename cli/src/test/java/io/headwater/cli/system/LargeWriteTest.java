@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.client.Reply;
 import io.headwater.keyspace.KeyValueService;
-import io.headwater.local.DeploymentStatus.ProcessState;
 import io.headwater.record.Records;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -125,7 +124,7 @@ class LargeWriteTest {
               List<Reply> replies =
                   SiteClient.sendPipelined(
                       remainingKeys, key -> client.sendCommand(commands.apply(key)));
-              assertNodesRunning();
+              deployment.assertNodesRunning();
               assertThat(replies).noneMatch(reply -> reply.outcome() == Reply.Outcome.UNKNOWN);
               var remainingReplies = replies.iterator();
               remainingKeys.removeIf(_ -> remainingReplies.next().isSuccess());
@@ -138,14 +137,8 @@ class LargeWriteTest {
         .until(
             () -> {
               Reply reply = client.sendCommand(command).join();
-              assertNodesRunning();
+              deployment.assertNodesRunning();
               return expected.equals(reply.value());
             });
-  }
-
-  private void assertNodesRunning() throws IOException {
-    assertThat(deployment.getLocalDeployment().getStatus().sites())
-        .flatMap(site -> site.nodes())
-        .allMatch(node -> node.state() == ProcessState.RUNNING);
   }
 }

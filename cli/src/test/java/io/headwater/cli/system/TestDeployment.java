@@ -146,6 +146,12 @@ public final class TestDeployment implements BeforeEachCallback, AfterEachCallba
     return CommandResult.runCommand(command);
   }
 
+  public void assertNodesRunning() throws IOException {
+    assertThat(deployment.getStatus().sites())
+        .flatMap(site -> site.nodes())
+        .allMatch(node -> node.state() == ProcessState.RUNNING);
+  }
+
   /** Returns the output of {@code status --json} at {@code site}. */
   public JsonNode getSiteStatus(String site) throws IOException {
     return runAdmin(site, "status", "--json").parseJson();

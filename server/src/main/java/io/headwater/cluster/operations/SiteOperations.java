@@ -17,6 +17,7 @@ import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.CallResults;
 import io.headwater.cluster.status.RemoteKeyCounts;
 import io.headwater.cluster.status.StatusCollector;
+import io.headwater.config.CatchUp;
 import io.headwater.replication.fullsync.FullsyncResult;
 import io.headwater.replication.fullsync.VerifyResult;
 import io.headwater.replication.state.ReplicationStatus.State;
@@ -201,7 +202,8 @@ public final class SiteOperations {
    * Permits one overwrite of the data of {@code sink}, whatever its history.
    *
    * @param confirmed if false, the operation fails with both sides' key counts
-   * @param force whether the sink may hold more keys than this source
+   * @param force whether the sink may hold more keys than this source, and another sink may lose a
+   *     backlog that it would replay
    */
   public CompletableFuture<SinkResetReport> resetSink(
       String sink, boolean confirmed, boolean force) {
@@ -217,23 +219,28 @@ public final class SiteOperations {
 
   private CompletableFuture<SinkResetReport> resetSink(
       SiteMetadata document, String sink, boolean confirmed, boolean force) {
-    // The revision orders this site's resets; the random bits tell them from other sites'.
-    long resetId = (document.revision() << 24) + context.random().nextLong(1, 1 << 24);
     return keyCounts
         .countKeys(sink)
         .thenCombine(
             collector.getTakeoverStatuses(),
             (sinkCount, statuses) ->
-                new SinkResetReport(
+                new SinkResetPlan(
                     sink,
-                    isPaused(document, sink),
                     sinkCount.exact() ? sinkCount.value() : null,
-                    statuses.requireAll().stream()
-                        .mapToLong(status -> status.replication().keyCount())
-                        .sum()))
+                    statuses.requireAll().stream().map(status -> status.replication()).toList()))
         .thenCompose(
-            report -> {
+            plan -> {
+              SinkResetReport report = plan.createReport(isPaused(document, sink));
               report.requireConsent(confirmed, force);
+              if (!force && plan.isSinkFollowing()) {
+                return startFullsync(sink).thenApply(_ -> report);
+              }
+              if (!force && context.config().replication().catchUp() == CatchUp.REPLAY) {
+                plan.requireNoOtherBacklog();
+              }
+              // The revision orders this site's resets; the random bits tell them from other
+              // sites'.
+              long resetId = (document.revision() << 24) + context.random().nextLong(1, 1 << 24);
               return changeSink(
                       sink,
                       site ->

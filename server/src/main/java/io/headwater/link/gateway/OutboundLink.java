@@ -114,9 +114,12 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
 
   void sendPacket(RoutedPacket packet) {
     if (packet.byteCount() > FrameEncoder.MAX_FRAME_BYTES) {
-      throw new IllegalArgumentException(
-          "packet has %d bytes; the limit is %d"
-              .formatted(packet.byteCount(), FrameEncoder.MAX_FRAME_BYTES));
+      LOGGER.error(
+          "Dropped a packet of partition={} that has {} bytes; the limit is {}",
+          packet.packet().partition(),
+          packet.byteCount(),
+          FrameEncoder.MAX_FRAME_BYTES);
+      return;
     }
     arbiter.chargeQueuedPacket(
         packet,

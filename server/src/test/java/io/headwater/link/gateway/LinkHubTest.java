@@ -7,6 +7,7 @@ import io.headwater.link.SimulatedSites;
 import io.headwater.link.SiteLink;
 import io.headwater.link.SiteLink.Traffic;
 import io.headwater.link.Statement;
+import io.headwater.link.compression.FrameEncoder;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.simulation.Simulator;
@@ -75,6 +76,15 @@ class LinkHubTest {
     assertThat(hub.getStatistics("b").statementsSent()).isEqualTo(10);
     assertThat(sites.getNode("b1").hub().getStatistics("a").statementsReceived()).isEqualTo(10);
     assertThat(hub.getStatistics("b").roundTripMillis()).isBetween(80.0, 85.0);
+  }
+
+  @Test
+  void dropsAPacketAboveTheFrameLimitAndDeliversTheNext() {
+    link.send(
+        new Packet(0, 7, 0, new byte[FrameEncoder.MAX_FRAME_BYTES + 1], List.of()), Traffic.STREAM);
+    link.send(createPacket(0, 1), Traffic.STREAM);
+    simulator.runFor(ONE_SECOND);
+    assertThat(deliveries).map(delivery -> delivery.packet().offset()).containsExactly(1L);
   }
 
   @Test

@@ -1,0 +1,51 @@
+package io.headwater.cluster.operations;
+
+import static io.headwater.cluster.model.OperationException.Kind.REFUSED;
+
+import io.headwater.cluster.model.OperationException;
+import io.headwater.replication.state.ReplicationStatus;
+import io.headwater.replication.state.ReplicationStatus.State;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a reset of {@code sink} affects. A reset may raise the source's epoch, which empties the
+ * queue for all sinks.
+ *
+ * @param sinkKeyCount see {@link SinkResetReport}
+ * @param partitions the status of each partition of the source
+ */
+record SinkResetPlan(String sink, @Nullable Long sinkKeyCount, List<ReplicationStatus> partitions) {
+  SinkResetReport createReport(boolean paused) {
+    long sourceKeyCount = partitions.stream().mapToLong(ReplicationStatus::keyCount).sum();
+    return new SinkResetReport(sink, paused, sinkKeyCount, sourceKeyCount);
+  }
+
+  /** Returns whether all partitions of the sink receive data, so that a fullsync overwrites it. */
+  boolean isSinkFollowing() {
+    return partitions.stream()
+        .allMatch(partition -> partition.sinks().stream().anyMatch(this::isFollowingTarget));
+  }
+
+  /** Throws if the queue holds changes that another sink has not confirmed. */
+  void requireNoOtherBacklog() {
+    List<String> names =
+        partitions.stream()
+            .flatMap(partition -> partition.sinks().stream())
+            .filter(other -> !other.name().equals(sink) && other.queueBytes() > 0)
+            .map(ReplicationStatus.Sink::name)
+            .distinct()
+            .toList();
+    if (!names.isEmpty()) {
+      throw new OperationException(
+          REFUSED,
+          "the reset may discard the backlog of %s, which replication.catch_up = \"replay\" sends in order; wait until it is sent, or add --force to repair it by fullsync"
+              .formatted(String.join(", ", names)));
+    }
+  }
+
+  private boolean isFollowingTarget(ReplicationStatus.Sink status) {
+    State state = status.progress().state();
+    return status.name().equals(sink) && (state == State.STREAMING || state == State.FULLSYNC);
+  }
+}
