@@ -48,8 +48,7 @@ class SnapshotAdmissionTest {
     var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 8);
     SimulatedNode receiver = site.getNode(2);
     for (SimulatedNode node : site.nodes) {
-      node.machines.forEach(
-          machine -> machine.snapshotBytes = receiver.host.getFreeBytes() * 2 / 5);
+      node.machines.forEach(machine -> machine.snapshotBytes = receiver.host.getFreeBytes() / 5);
     }
     for (int groupId = 0; groupId < 8; groupId++) {
       receiver.machines.get(groupId).chunkInstallDuration = Duration.ofSeconds(1);

@@ -87,6 +87,7 @@ final class FullDiskTest {
     }
     verifyRecoveryAfterStartWithFullDisk(storeDirectory, fillerFile);
     verifyFailedImportFreesItsSpace(storeDirectory, fillerFile);
+    verifyImportIsCompactedWhenSpaceIsLow(storeDirectory, fillerFile);
     assertThat(fatalError).isNotDone();
   }
 
@@ -125,6 +126,31 @@ final class FullDiskTest {
           .hasCauseInstanceOf(UncheckedIOException.class);
 
       assertThat(storeDirectory.resolve("1/import")).doesNotExist();
+      Files.delete(fillerFile);
+    }
+  }
+
+  private static void verifyImportIsCompactedWhenSpaceIsLow(Path storeDirectory, Path fillerFile)
+      throws Exception {
+    EngineProvider engines = TestStores.openEngines(storeDirectory);
+    try (NodeStore nodeStore = new EngineNodeStore(engines)) {
+      PartitionStore store = nodeStore.openPartition(2);
+      for (int sequence = 1; sequence <= 4; sequence++) {
+        writeRecord(store, createKey(0), sequence, createRecord(sequence, 1 << 20));
+        waitForFlush(store);
+      }
+      List<byte[]> chunks = TestStores.readChunks(store.openExport().get(), new byte[0]);
+      assertThat(chunks).hasSizeGreaterThan(4);
+      long freeBytes = storeDirectory.toFile().getUsableSpace();
+      Files.write(fillerFile, new byte[(int) freeBytes - (10 << 20)]);
+
+      var _ = store.beginImport();
+      chunks.forEach(chunk -> store.importChunk(chunk).join());
+      store.finishImport();
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> engines.openEngine(2).getFileBytes() < 2 << 20);
       Files.delete(fillerFile);
     }
   }

@@ -195,13 +195,13 @@ final class RocksDatabase implements Snapshot {
     spaceReclaimer.requestCompaction(callDatabase(database::getLatestSequenceNumber));
   }
 
+  /** See {@link RocksSpaceReclaimer#compactIfRequested}. */
+  boolean compactIfRequested() {
+    return callDatabase(() -> spaceReclaimer.compactIfRequested(database, handles));
+  }
+
   /** See {@link RocksSpaceReclaimer}. */
   void reclaimSpace() {
-    callDatabase(
-        () -> {
-          spaceReclaimer.compactIfRequested(database, handles);
-          return true;
-        });
     for (Family family : List.of(Family.RECORDS, Family.METADATA)) {
       callDatabase(
           () -> {

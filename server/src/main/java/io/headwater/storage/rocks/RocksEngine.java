@@ -38,6 +38,9 @@ final class RocksEngine implements Engine {
 
   private static final Duration RECOVERY_INTERVAL = Duration.ofSeconds(1);
 
+  /** With free space for fewer imports of its size, an import is compacted. */
+  private static final int MIN_FREE_IMPORT_COUNT = 4;
+
   private final RocksEngineProvider provider;
   private final RocksDirectory directory;
   private final RocksRestoreArea restoreArea;
@@ -64,6 +67,7 @@ final class RocksEngine implements Engine {
   private volatile @Nullable RuntimeException failure;
 
   private volatile @Nullable String damage;
+  private volatile boolean uncompactedImport;
 
   /**
    * Whether {@link #damage} prevents recovery, so that only {@link #clear} makes the engine
@@ -254,6 +258,7 @@ final class RocksEngine implements Engine {
     } catch (UncheckedIOException exception) {
       if (RocksErrors.isDiskFull(exception)) {
         directory.deleteSubdirectory(RocksDirectory.IMPORT_NAME);
+        provider.compactImports();
       }
       throw exception;
     }
@@ -267,6 +272,17 @@ final class RocksEngine implements Engine {
               directory.createGeneration(Objects.requireNonNull(importer)::linkDatabase)));
       importer = null;
       directory.deleteImportFiles();
+    }
+    uncompactedImport = true;
+    if (directory.getPath().toFile().getUsableSpace() < MIN_FREE_IMPORT_COUNT * getFileBytes()) {
+      provider.compactImports();
+    }
+  }
+
+  /** Imported files include the sender's overwritten rows, whose space later imports may need. */
+  void compactImport() {
+    if (uncompactedImport) {
+      requestCompaction();
     }
   }
 
@@ -308,6 +324,9 @@ final class RocksEngine implements Engine {
     RocksDatabase current = database;
     if (current != null && failure == null && getDamage() == null) {
       try {
+        if (current.compactIfRequested()) {
+          uncompactedImport = false;
+        }
         current.reclaimSpace();
       } catch (UncheckedIOException
           | DamagedDataException

@@ -239,6 +239,11 @@ public final class RocksEngineProvider implements EngineProvider {
     }
   }
 
+  /** See {@link RocksEngine#compactImport}. */
+  void compactImports() {
+    engines.values().forEach(RocksEngine::compactImport);
+  }
+
   void runInBackground(Runnable task) {
     try {
       checkpointExecutor.execute(() -> runWrites(task));

@@ -39,12 +39,15 @@ final class RocksSpaceReclaimer implements AutoCloseable {
     requestedSequence.set(sequence);
   }
 
-  /** Runs a requested compaction, once no snapshot needs the obsolete rows. Blocks meanwhile. */
-  synchronized void compactIfRequested(RocksDB database, List<ColumnFamilyHandle> handles)
+  /**
+   * Runs a requested compaction, once no snapshot needs the obsolete rows, and returns whether it
+   * did. Blocks meanwhile.
+   */
+  synchronized boolean compactIfRequested(RocksDB database, List<ColumnFamilyHandle> handles)
       throws RocksDBException {
     long sequence = requestedSequence.get();
     if (sequence == NO_REQUEST) {
-      return;
+      return false;
     }
     long snapshotSequence = database.getLongProperty("rocksdb.oldest-snapshot-sequence");
     if ((snapshotSequence == 0 || snapshotSequence >= sequence)
@@ -52,7 +55,9 @@ final class RocksSpaceReclaimer implements AutoCloseable {
       for (ColumnFamilyHandle handle : handles) {
         database.compactRange(handle, null, null, options);
       }
+      return true;
     }
+    return false;
   }
 
   /** Compacts {@code family} whole if many of its entries are deletions. Blocks meanwhile. */
