@@ -77,6 +77,10 @@ final class MessageBroker implements AutoCloseable {
     return Objects.requireNonNull(subscribersByKind.get(kind));
   }
 
+  boolean hasSubscribers() {
+    return !subscribersByKind.values().stream().allMatch(Map::isEmpty);
+  }
+
   synchronized void addSubscriber(SubscriptionKind kind, Key name, Subscriptions subscriber) {
     getSubscribers(kind).computeIfAbsent(name, _ -> ConcurrentHashMap.newKeySet(1)).add(subscriber);
   }
@@ -108,8 +112,7 @@ final class MessageBroker implements AutoCloseable {
    * writes the current number of receivers to {@code reply}.
    */
   void deferMessage(Arguments arguments, ReplyWriter carrier, ReplyWriter reply) {
-    Publication publication = Publication.parseRequest(arguments);
-    carrier.addPublication(publication.encodeMessage());
+    Publication publication = Publication.attachMessage(arguments, carrier);
     reply.writeInteger(visitReceivers(publication, findPatterns(publication), (_, _, _) -> {}));
   }
 

@@ -4,6 +4,7 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.command.Arguments;
 import io.headwater.command.CommandException;
+import io.headwater.command.ReplyWriter;
 import io.headwater.record.Key;
 
 /** The message of a {@code PUBLISH} or, if {@code sharded}, of an {@code SPUBLISH}. */
@@ -11,7 +12,7 @@ record Publication(boolean sharded, Key channel, byte[] payload) {
   static final int MAX_PAYLOAD_BYTES = 1 << 20;
 
   /** Bounds the time to match a channel against a pattern on an event loop. */
-  private static final int MAX_CHANNEL_BYTES = 4 << 10;
+  static final int MAX_CHANNEL_BYTES = 4 << 10;
 
   static Publication parseRequest(Arguments arguments) {
     byte[] payload = arguments.getBytes(2);
@@ -20,6 +21,15 @@ record Publication(boolean sharded, Key channel, byte[] payload) {
     }
     return new Publication(
         arguments.isKeyword(0, "spublish"), parseChannel(arguments.getBytes(1)), payload);
+  }
+
+  /**
+   * Parses a {@code PUBLISH} of a transaction or script, and adds its message to {@code carrier}.
+   */
+  static Publication attachMessage(Arguments arguments, ReplyWriter carrier) {
+    Publication publication = parseRequest(arguments);
+    carrier.addPublication(publication.encodeMessage());
+    return publication;
   }
 
   static Key parseChannel(byte[] name) {

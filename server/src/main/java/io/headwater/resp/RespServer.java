@@ -92,7 +92,7 @@ public final class RespServer implements AutoCloseable {
   private RespServer(InetSocketAddress address, EventLoopGroup eventLoops, ServerState state) {
     this.state = state;
     state.crossSite.acceptForwardedBatches(
-        arguments -> state.createTask(state.commands.resolveCommand(arguments), arguments));
+        arguments -> ScriptTask.createForwardedTask(state, arguments));
     drainer = new ConnectionDrainer(state.metrics);
     eventLoops.forEach(loop -> dispatchers.put(loop, new Dispatcher(loop, state)));
     DescriptorBudget descriptors = DescriptorBudget.readProcessLimit();

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,12 @@ final class ScriptTask implements Task {
   /** The result of every {@code TIME} of the current run, as in Valkey. */
   private Instant startTime = Instant.EPOCH;
 
+  /** At the source, the subscribers of the node that forwarded this call; otherwise null. */
+  private @Nullable SubscriberCounts forwardedCounts;
+
+  /** At a sink, the arguments that precede the command. Computed at their first use. */
+  private volatile @Nullable List<byte[]> forwardedPrefix;
+
   ScriptTask(ServerState server, ScriptCall call, List<Key> keys, boolean write) {
     this.server = server;
     this.call = call;
@@ -41,16 +48,56 @@ final class ScriptTask implements Task {
     slot = Invocation.computeCommonSlot(keys, Invocation.NO_SLOT);
   }
 
-  /** Returns an equivalent request that contains the script's source, for another node. */
+  /**
+   * Returns the task of a request that a sink has forwarded. A command can have two arguments
+   * before it: an empty one, and {@link SubscriberCounts}.
+   */
+  static Task createForwardedTask(ServerState server, Arguments forwarded) {
+    boolean hasCounts = forwarded.getBytes(0).length == 0;
+    Arguments arguments =
+        hasCounts ? new Arguments(forwarded.getRemaining(2).toArray(byte[][]::new)) : forwarded;
+    Task task = server.createTask(server.commands.resolveCommand(arguments), arguments);
+    if (task instanceof ScriptTask script) {
+      script.forwardedCounts =
+          hasCounts ? SubscriberCounts.decodeCounts(forwarded.getBytes(1)) : SubscriberCounts.EMPTY;
+    }
+    return task;
+  }
+
+  /** Returns the request for {@link #createForwardedTask}, with the script's source. */
   @Override
   public Arguments getArguments() {
-    List<byte[]> values = new ArrayList<>();
+    List<byte[]> values = new ArrayList<>(getForwardedPrefix());
     values.add((write ? "eval" : "eval_ro").getBytes(ISO_8859_1));
     values.add(call.script().getSource());
     values.add(Integer.toString(keys.size()).getBytes(ISO_8859_1));
     values.addAll(call.keys());
     values.addAll(call.arguments());
     return new Arguments(values.toArray(byte[][]::new));
+  }
+
+  private List<byte[]> getForwardedPrefix() {
+    List<byte[]> prefix = forwardedPrefix;
+    if (prefix == null) {
+      prefix =
+          server.broker.hasSubscribers() && mentionsPublish()
+              ? List.of(
+                  new byte[0],
+                  SubscriberCounts.encodeCounts(
+                      server.broker,
+                      Stream.concat(call.keys().stream(), call.arguments().stream()).toList()))
+              : List.of();
+      forwardedPrefix = prefix;
+    }
+    return prefix;
+  }
+
+  private boolean mentionsPublish() {
+    return Stream.concat(
+            Stream.of(call.script().getSource()),
+            call.arguments().stream().filter(value -> value.length <= "spublish".length()))
+        .anyMatch(
+            text -> new String(text, ISO_8859_1).toLowerCase(Locale.ROOT).contains("publish"));
   }
 
   @Override
@@ -105,7 +152,12 @@ final class ScriptTask implements Task {
       Keyspace keyspace, Arguments arguments, ReplyWriter carrier, ReplyWriter reply) {
     Command command = server.commands.resolveCommand(arguments);
     if (PubSubCommands.isPublishCommand(command)) {
-      server.broker.deferMessage(arguments, carrier, reply);
+      if (forwardedCounts == null) {
+        server.broker.deferMessage(arguments, carrier, reply);
+      } else {
+        reply.writeInteger(
+            forwardedCounts.countReceivers(Publication.attachMessage(arguments, carrier)));
+      }
       return null;
     }
     if (!command.isDataCommand()) {

@@ -3,6 +3,8 @@ package io.headwater.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.headwater.command.Arguments;
+import io.headwater.command.ReplyWriter;
 import io.headwater.config.ClientLimits;
 import io.headwater.forwarding.Confirmation;
 import io.headwater.forwarding.CrossSiteService;
@@ -125,6 +127,28 @@ class ForwardingTest {
     assertThat(client.readReply().text())
         .startsWith("ERR forwarded reply of 20971521 bytes exceeds");
     await().until(() -> server.metrics.getMemoryBytes() == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {"0, 'news', 2", "0, 'ne'..'ws', 2", "0, 'other', 0", "2000, ARGV[1], 2"})
+  void forwardedScriptCountsTheSubscribersOfTheSink(
+      int otherChannelCount, String channel, int expectedCount) throws IOException {
+    WireClient subscriber = server.connectClient();
+    subscriber.callCommands("SUBSCRIBE news", "PSUBSCRIBE n*");
+    for (int index = 0; index < otherChannelCount; index++) {
+      subscriber.callCommand("SUBSCRIBE channel" + index);
+    }
+    client.sendCommands("EVAL return(redis.call('PUBLISH'," + channel + ",1)) 1 a news");
+    Arguments forwarded = source.takeBatch().getTasks().getTask(0).getArguments();
+
+    try (var sourceServer = new TestServer()) {
+      sourceServer.connectClient().callCommand("PSUBSCRIBE *");
+      var reply = new ReplyWriter(false);
+      sourceServer.crossSite.taskFactory.apply(forwarded).evaluateWithoutKeys(reply);
+      assertThat(reply.toByteArray()).asString().isEqualTo(":" + expectedCount + "\r\n");
+    }
   }
 
   @Test

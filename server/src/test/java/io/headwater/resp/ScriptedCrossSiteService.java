@@ -22,11 +22,14 @@ import java.util.function.Function;
 /** A {@link CrossSiteService} whose calls a test answers. */
 final class ScriptedCrossSiteService implements CrossSiteService {
   final Queue<ForwardedBatch> batches = new ConcurrentLinkedQueue<>();
+  volatile Function<Arguments, Task> taskFactory;
   volatile Set<String> sinkNames = Set.of("b", "c");
   volatile Function<Version, Confirmation> confirmer = _ -> Confirmation.NONE;
 
   @Override
-  public void acceptForwardedBatches(Function<Arguments, Task> taskFactory) {}
+  public void acceptForwardedBatches(Function<Arguments, Task> factory) {
+    taskFactory = factory;
+  }
 
   @Override
   public void forwardBatch(int partition, ForwardedBatch batch) {
