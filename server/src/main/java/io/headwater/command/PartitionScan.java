@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -71,35 +73,51 @@ public record PartitionScan(
       int partition,
       Function<Failure, Exception> exceptionFactory,
       BooleanSupplier mayDelete) {
-    var read = new FunctionOperation<>(List.of(), this::readPage, exceptionFactory);
-    service.submitReads(partition, false, List.of(read));
-    return read.result.thenCompose(
-        page -> {
-          // The last page writes in any case, because a sink may lack earlier deletes.
-          if (!deletesKeys || (page.keys.isEmpty() && page.nextCursor != 0)) {
-            return CompletableFuture.completedFuture(page);
-          }
-          List<Key> keys = page.keys.stream().map(Key::new).toList();
-          var deletion =
+    BiFunction<List<Key>, Consumer<Keyspace>, CompletableFuture<Version>> writer =
+        (keys, action) -> {
+          var write =
               new FunctionOperation<Boolean>(
                   keys,
                   keyspace -> {
                     if (!mayDelete.getAsBoolean()) {
                       return false;
                     }
-                    keys.forEach(keyspace::deleteRecord);
+                    action.accept(keyspace);
                     return true;
                   },
                   exceptionFactory);
-          service.submitWrites(partition, List.of(deletion));
-          return deletion.result.thenApply(
-              deleted -> {
-                if (!deleted) {
+          service.submitWrites(partition, List.of(write));
+          return write.result.thenApply(
+              written -> {
+                if (!written) {
                   throw new CompletionException(exceptionFactory.apply(Failure.UNAVAILABLE));
                 }
-                return new Page(List.of(), page.nextCursor, deletion.position);
+                return write.position;
               });
-        });
+        };
+    // The record precedes the scan, so adoption adds no key that the scan has passed.
+    CompletableFuture<?> started =
+        deletesKeys && cursor == 0
+            ? writer.apply(List.of(), Keyspace::recordFlush)
+            : CompletableFuture.completedFuture(true);
+    return started
+        .thenCompose(
+            _ -> {
+              var read = new FunctionOperation<>(List.of(), this::readPage, exceptionFactory);
+              service.submitReads(partition, false, List.of(read));
+              return read.result;
+            })
+        .thenCompose(
+            page -> {
+              // The last page writes in any case, because a sink may lack earlier deletes.
+              if (!deletesKeys || (page.keys.isEmpty() && page.nextCursor != 0)) {
+                return CompletableFuture.completedFuture(page);
+              }
+              List<Key> keys = page.keys.stream().map(Key::new).toList();
+              return writer
+                  .apply(keys, keyspace -> keys.forEach(keyspace::deleteRecord))
+                  .thenApply(position -> new Page(List.of(), page.nextCursor, position));
+            });
   }
 
   public Page readPage(Keyspace keyspace) {

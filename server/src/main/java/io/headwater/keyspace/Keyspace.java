@@ -58,6 +58,9 @@ public interface Keyspace {
     }
   }
 
+  /** Notes that a flush of the partition begins. It also covers keys that only other sites have. */
+  default void recordFlush() {}
+
   /**
    * Visits at least {@code minimumCount} keys, if there are that many, from {@code cursor} on. Only
    * an operation submitted as a read may call this.

@@ -28,6 +28,9 @@ public interface LeaderListener {
    */
   void onReplayableWrite(Key key, @Nullable KeyMetadata previous, ReplayableWrite write);
 
+  /** The entry that is being collected begins a flush of the partition. */
+  void onFlush();
+
   void onEntriesApplied();
 
   /** The leadership has ended. No further callback of that leader runs. */

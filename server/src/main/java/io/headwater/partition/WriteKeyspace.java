@@ -41,6 +41,7 @@ final class WriteKeyspace implements Keyspace {
   private @Nullable Map<Key, byte @Nullable []> deltas;
   private @Nullable Key lastAccessedKey;
   private boolean accessesSeveralKeys;
+  private boolean beginsFlush;
   private int expiringRecordCount;
   private UnappliedChanges.@Nullable PendingEntry entry;
 
@@ -148,6 +149,11 @@ final class WriteKeyspace implements Keyspace {
   }
 
   @Override
+  public void recordFlush() {
+    beginsFlush = true;
+  }
+
+  @Override
   public long scanKeys(long cursor, int minimumCount, Consumer<Key> visitor) {
     throw new UnsupportedOperationException("a write operation cannot scan keys");
   }
@@ -216,6 +222,9 @@ final class WriteKeyspace implements Keyspace {
   /** Adds the staged changes to the leader's entry. */
   void writeChanges(LeaderListener listener, boolean atomic) {
     entry = leader.getPendingEntry();
+    if (beginsFlush) {
+      listener.onFlush();
+    }
     boolean everyWriteRecorded = listener.isEveryDeleteRecorded();
     // A change can depend on a key that the operation has only read, or has left unchanged.
     boolean transactional = atomic && accessesSeveralKeys;

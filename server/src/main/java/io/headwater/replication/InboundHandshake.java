@@ -12,6 +12,7 @@ import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.session.InboundBatches;
+import io.headwater.replication.session.ReplyMemory;
 import io.headwater.replication.session.SessionScope;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
@@ -24,8 +25,10 @@ final class InboundHandshake {
   private final LeaderContext context;
   private final SinkRole role;
   private final SessionChannel channel;
+
   private final SessionScope scope;
   private final InboundBatches batches;
+  private final ReplyMemory offerMemory;
   private final boolean reset;
   private final ReplicationState state;
   private SourceMessage.@Nullable Open open;
@@ -43,8 +46,10 @@ final class InboundHandshake {
     this.context = context;
     this.role = role;
     this.channel = channel;
+
     this.scope = scope;
     this.batches = batches;
+    this.offerMemory = new ReplyMemory(context, scope);
     this.reset = reset;
     this.state = context.state();
   }
@@ -96,7 +101,10 @@ final class InboundHandshake {
     if (reader == null) {
       throw new MalformedDataException("Pull arrived before Hello was sent");
     }
-    scope.readInBackground(0, view -> reader.readOffer(view, pull.firstHash()), channel::sendReply);
+    offerMemory.readPage(
+        view -> reader.readOffer(view, pull.firstHash()),
+        OfferReader::estimateHeapBytes,
+        channel::sendReply);
   }
 
   void evaluateStart(SourceMessage.Start start) {
@@ -128,6 +136,7 @@ final class InboundHandshake {
         .leader()
         .setState(partition.withRole(reset ? Role.REJOINING : partition.role(), start.position()));
     offers = null;
+    offerMemory.releasePage();
     started = true;
     batches.requireEntry();
   }

@@ -122,6 +122,12 @@ final class PartitionReplicator implements LeaderListener {
   }
 
   @Override
+  public void onFlush() {
+    state.takeover.flushEpoch = state.epoch;
+    context.addStateToEntry();
+  }
+
+  @Override
   public void onEntriesApplied() {
     publisher.publishChanges();
     if (role instanceof SourceRole source) {

@@ -5,6 +5,7 @@ import static io.headwater.replication.state.WriteSelection.DEFAULT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.command.PartitionScan;
 import io.headwater.command.ReplyWriter;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.KeyValueService;
@@ -141,6 +142,42 @@ class UnchangedWriteTest {
 
     assertThat(sites.tryTransaction("a", reply, repeated)).isNull();
     assertThat(sites.tryTransaction("a", reply, distinct)).isEqualTo(Failure.TOO_LARGE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "a"})
+  void adoptionRevivesNoFlushedKey(String source) {
+    promoteLaggingSite("SET known 1", "SET unknown 1");
+    flushSite("b");
+    sites.healLinksExcept("c");
+    if (source.equals("a")) {
+      sites.deployment.awaitResult(sites.deployment.getOperations("a-1").promoteSite(false, 0));
+    }
+
+    sites.healLinks(source);
+
+    assertThat(sites.getReplica("c").getStore().getKeyCount()).isZero();
+  }
+
+  @Test
+  void applyRevivesNoFlushedKey() {
+    sites = new TakeoverScript("");
+    sites.cutSites("a");
+    runCommands("a", "SET lost 1");
+    sites.promoteIsolatedSite("b");
+    flushSite("b");
+    sites.healLinks("b");
+
+    assertThat(sites.applyWrites(DEFAULT, false)).isEqualTo(new ApplyResult(0, 1, 0, 0));
+  }
+
+  private void flushSite(String site) {
+    sites.deployment.awaitResult(
+        new PartitionScan(0, 100, null, null, /* deletesKeys= */ true)
+            .runOnLeader(
+                sites.deployment.getCore(site + "-1"),
+                0,
+                failure -> new IllegalStateException(failure.name())));
   }
 
   private static boolean hasKey(PartitionStore store, String key) {

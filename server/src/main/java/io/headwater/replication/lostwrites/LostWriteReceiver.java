@@ -158,6 +158,7 @@ public final class LostWriteReceiver {
   private boolean isUnchanged(Statement lostWrite, @Nullable Version fork) {
     // A later takeover may have lost a transaction of which the write includes a part.
     if ((fork != null && !context.state().history.containsVersion(fork))
+        || context.state().takeover.flushEpoch > lostWrite.version().epoch()
         || !hasRecordedAllWritesAfter(lostWrite.version())
         || MissedRemovals.mayContainKey(context, Statements.getKey(lostWrite))) {
       return false;

@@ -8,6 +8,7 @@ import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
+import io.headwater.replication.session.ReplyMemory;
 import io.headwater.replication.session.SessionScope;
 import io.headwater.replication.state.Incident;
 import io.headwater.replication.state.LeaderContext;
@@ -32,6 +33,7 @@ public final class LostWriteRestore {
   private final LeaderContext context;
   private final SessionChannel channel;
   private final SessionScope scope;
+  private final ReplyMemory memory;
   private final boolean overwrite;
   private final CompletableFuture<ApplyResult> result;
   private final Deque<Groups> remainingGroups = new ArrayDeque<>();
@@ -50,6 +52,7 @@ public final class LostWriteRestore {
     this.context = context;
     this.channel = channel;
     this.scope = scope;
+    this.memory = new ReplyMemory(context, scope);
     this.overwrite = overwrite;
     this.result = result;
   }
@@ -64,6 +67,7 @@ public final class LostWriteRestore {
   }
 
   public void failRestore(String cause) {
+    memory.releasePage();
     result.completeExceptionally(
         new RequestRefusedException(
             cause + " after " + appliedCount + " lost writes were applied"));
@@ -99,10 +103,13 @@ public final class LostWriteRestore {
   private void readPage() {
     Groups groups = remainingGroups.poll();
     if (groups != null) {
-      scope.readInBackground(
-          0, view -> new RestorePage(view, groups), page -> sendPage(groups, page));
+      memory.readPage(
+          view -> new RestorePage(view, groups),
+          RestorePage::countBytes,
+          page -> sendPage(groups, page));
       return;
     }
+    memory.releasePage();
     long remainingCount = context.state().incidents.countWrites(UnresolvedWrite.Kind.LOST);
     var totals =
         new ApplyResult(

@@ -40,6 +40,14 @@ final class RestorePage {
     closeGroup();
   }
 
+  /** Returns the size of the keys and records of {@link #groups}. */
+  long countBytes() {
+    return groups.stream()
+        .flatMap(List::stream)
+        .mapToLong(row -> row.content().getByteCount())
+        .sum();
+  }
+
   private boolean addRow(Row row) {
     if (lastRow != null && !isSameGroup(lastRow, row)) {
       closeGroup();

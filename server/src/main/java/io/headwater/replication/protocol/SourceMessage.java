@@ -84,7 +84,11 @@ public sealed interface SourceMessage extends Message {
           reader.readNullable(
               input ->
                   new Mark(
-                      input.readVarint(), input.readVarint(), input.readInt(), input.readVarint())),
+                      input.readVarint(),
+                      input.readVarint(),
+                      input.readInt(),
+                      input.readVarint(),
+                      input.readVarint())),
           reader.getRemaining() > 0 && reader.readBoolean());
     }
 
@@ -99,7 +103,8 @@ public sealed interface SourceMessage extends Message {
                   .writeVarint(value.probeMillis)
                   .writeVarint(value.confirmedDistance)
                   .writeInt(value.confirmingSinksHash)
-                  .writeVarint(value.agreementAgeMillis));
+                  .writeVarint(value.agreementAgeMillis)
+                  .writeVarint(value.flushEpoch));
       if (throttled) {
         writer.writeBoolean(true);
       }
@@ -115,9 +120,14 @@ public sealed interface SourceMessage extends Message {
    * @param confirmingSinksHash identifies those sinks by {@code SinkSets.computeHash}, because the
    *     receiver may already know a newer one; that of the empty set if the distance is unknown
    * @param agreementAgeMillis how long ago all sites were complete and followed this source
+   * @param flushEpoch see {@code TakeoverState.flushEpoch}
    */
   record Mark(
-      long probeMillis, long confirmedDistance, int confirmingSinksHash, long agreementAgeMillis) {}
+      long probeMillis,
+      long confirmedDistance,
+      int confirmingSinksHash,
+      long agreementAgeMillis,
+      long flushEpoch) {}
 
   /** Moves the stream to {@code position} without its changes, which opens a gap in every leaf. */
   record Skip(Version position) implements SourceMessage {

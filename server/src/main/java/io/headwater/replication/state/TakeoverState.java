@@ -2,6 +2,7 @@ package io.headwater.replication.state;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.record.Epochs;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.History;
@@ -57,6 +58,11 @@ public final class TakeoverState {
   /** If not null, {@code PurgedKeys} has every tombstone that was purged after this version. */
   public @Nullable Version purgedKeysStart;
 
+  /**
+   * The epoch of the source's last {@code FLUSHALL}, which supersedes all writes of lower epochs.
+   */
+  public long flushEpoch = Epochs.NONE;
+
   /** At the source, the sites that may have had an epoch that it has not heard of. */
   public final Set<String> unreachedSites = new TreeSet<>();
 
@@ -70,13 +76,14 @@ public final class TakeoverState {
         .readList(input -> Map.entry(input.readString(), ReceivedOffer.readFrom(input)))
         .forEach(offer -> receivedOffers.put(offer.getKey(), offer.getValue()));
     purgedKeysStart = reader.readNullable(Version::readFrom);
+    flushEpoch = reader.readVarint();
   }
 
   void writeAdoptionFields(ByteWriter writer) {
     writer.writeList(
         receivedOffers.entrySet(),
         (offer, output) -> offer.getValue().writeTo(output.writeString(offer.getKey())));
-    writer.writeNullable(purgedKeysStart, Version::writeTo);
+    writer.writeNullable(purgedKeysStart, Version::writeTo).writeVarint(flushEpoch);
   }
 
   public boolean isOwnEpoch(long candidate) {

@@ -100,6 +100,10 @@ public final class StreamReceiver {
   private void evaluateMark(SourceMessage.Mark mark) {
     Version position = context.leader().getState().position();
     listener.setConfirmingSinks(mark.confirmingSinksHash());
+    if (state.takeover.flushEpoch != mark.flushEpoch()) {
+      state.takeover.flushEpoch = mark.flushEpoch();
+      batches.requireEntry();
+    }
     if (mark.confirmedDistance() > 0) {
       // Every site has confirmed a position of this epoch.
       state.takeover.unfencedSources.clear();

@@ -303,6 +303,7 @@ public final class StreamSender {
         known ? sentPosition.sequence() - confirmed.sequence() + 1 : 0,
         SinkSets.computeHash(
             known ? SinkSets.listCompleteSinks(context.state().source, confirmed) : Set.of()),
-        Math.max(0, context.getClock().getWallTimeMillis() - context.state().agreementMillis));
+        Math.max(0, context.getClock().getWallTimeMillis() - context.state().agreementMillis),
+        context.state().takeover.flushEpoch);
   }
 }

@@ -164,7 +164,8 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
   private @Nullable Decision compareWithPurgedDeletes(LeaderContext context, OfferedChange change) {
     Key key = change.key();
     PurgedKeys.Purge purge = PurgedKeys.findLastPurge(context, key);
-    if (purge.ownDelete() && purge.version().isAfter(change.origin())) {
+    if (context.state().takeover.flushEpoch > change.origin().epoch()
+        || (purge.ownDelete() && purge.version().isAfter(change.origin()))) {
       return Decision.SUPERSEDED;
     }
     Version horizon = Version.max(context.state().inheritedHorizon, purge.version());

@@ -1,5 +1,6 @@
 package io.headwater.replication.takeover;
 
+import io.headwater.link.Packet;
 import io.headwater.link.Statement;
 import io.headwater.partition.PartitionState;
 import io.headwater.record.Key;
@@ -121,6 +122,12 @@ public final class OfferReader {
             state.takeover.ownEpochs,
             state.takeover.lastForeignPosition),
         scan.statements);
+  }
+
+  /** Returns the size of a result of {@link #readOffer}. */
+  public static long estimateHeapBytes(Reply offer) {
+    return new Packet(0, 0, 0, offer.message().encodeMessage(), offer.statements())
+        .estimateHeapBytes();
   }
 
   /** The source has every change of {@code leaf} through the returned position. */

@@ -1,0 +1,8 @@
+# Offers and applied lost writes exhausted the heap
+
+- **Found by** an independent model that read the takeover code.
+- **Symptom.** With 256 partitions and one value of 3 MB in each that only the other sink had, the promoted node ended with `OutOfMemoryError`.
+- **Cause.** Every partition read and sent a page of its offer, or of its lost writes, at once and without a reservation.
+- **Fix.** `ReplyMemory` reserves each page from a budget of the node, and keeps it charged until the source has answered.
+- **Test.** `ReplyMemoryTest`
+- **Cost.** At most a twentieth of the heap is in flight in each round trip.
