@@ -1,5 +1,7 @@
 package io.headwater.cli;
 
+import java.util.ArrayList;
+import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.headwater.cli.backup.BackupDirectory;
@@ -57,6 +59,9 @@ final class RestoreCommand extends AdminCommand {
       description = "Exceed the epoch number of a site that is unreachable.")
   int aboveEpoch;
 
+  @Option(names = "--ignore-site", paramLabel = "NAME", description = "Do not adopt from this site, which the restored site does not know.")
+  List<String> ignoredSites = new ArrayList<>();
+
   @Option(names = "--verify-only", description = "Check the backup's files and contact no site.")
   boolean verifyOnly;
 
@@ -79,7 +84,7 @@ final class RestoreCommand extends AdminCommand {
       }
       totals =
           new BackupLoader(client, transfer, directory, manifest)
-              .restoreSite(role == SiteRole.SOURCE, aboveEpoch);
+              .restoreSite(role == SiteRole.SOURCE, aboveEpoch, ignoredSites);
     }
     if (role == SiteRole.SINK) {
       return printResult(
@@ -107,6 +112,9 @@ final class RestoreCommand extends AdminCommand {
     }
     if (role != SiteRole.SOURCE && aboveEpoch != 0) {
       throw new ParameterException(spec.commandLine(), "--above-epoch requires --as source");
+    }
+    if (role != SiteRole.SOURCE && !ignoredSites.isEmpty()) {
+      throw new ParameterException(spec.commandLine(), "--ignore-site requires --as source");
     }
   }
 

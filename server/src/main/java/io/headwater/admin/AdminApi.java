@@ -262,6 +262,7 @@ final class AdminApi {
 
   private void addCopyOperations(CopyOperations operations) {
     addOperation("/v1/backup/replicas", List.of(), _ -> operations.locateReplicas());
+    addOperation("/v1/backup/sites", List.of(), _ -> operations.listSites());
     addTypedOperation("/v1/backup/open", CopyRequest.class, operations::openBackup);
     addTypedOperation("/v1/restore/open", CopyRequest.class, operations::openRestore);
     addPost(

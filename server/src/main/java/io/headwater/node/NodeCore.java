@@ -377,6 +377,11 @@ public final class NodeCore implements KeyValueService {
     }
 
     @Override
+    public List<String> getUnlistedSites() {
+      return links.getUnlistedSites();
+    }
+
+    @Override
     public List<SiteStatus.Link> getLinks() {
       return controlPlane.getDirective().remoteSites().stream()
           .map(site -> describeLink(site.name()))

@@ -1,5 +1,8 @@
 package io.headwater.cli.backup;
 
+import io.headwater.cluster.operations.CopyOperations.SiteList;
+import java.util.Objects;
+import java.util.TreeSet;
 import io.headwater.client.AdminClient;
 import io.headwater.cluster.operations.CopyOperations.ReplicaNode;
 import io.headwater.cluster.operations.DataOperations.BeginRequest;
@@ -35,8 +38,11 @@ public final class BackupLoader {
    * Checks every file before it changes the site's state, and loads all partitions before it puts
    * any into service. After a failure it may be repeated.
    */
-  public ReplicaCopier.Totals restoreSite(boolean asSource, int aboveEpoch)
+  public ReplicaCopier.Totals restoreSite(boolean asSource, int aboveEpoch, List<String> ignoredSites)
       throws IOException, InterruptedException {
+if (asSource) {
+requireKnownSites(ignoredSites);
+}
     var verifier = new BackupVerifier(transfer, directory);
     // The sign keeps an interrupted restore from being resumed in the other role.
     long restoreId = asSource ? manifest.backupId() : -manifest.backupId();
@@ -62,6 +68,24 @@ public final class BackupLoader {
     loadSite(
         request, partition -> transfer.runWithRetries(_ -> installFiles(restoreId, partition)));
     return copier.getTotals();
+  }
+
+  /**
+   * A source adopts only from sites that it knows. The backup has no addresses to add them with,
+   * because a restore into another deployment must not dial the sites of this one.
+   */
+  private void requireKnownSites(List<String> ignoredSites) throws IOException, InterruptedException {
+    SiteList sites = site.listSites();
+    Set<String> unknownSites = new TreeSet<>(sites.unlisted());
+    unknownSites.addAll(Objects.requireNonNullElse(manifest.sites(), List.of()));
+    sites.current().forEach(unknownSites::remove);
+    sites.removed().forEach(unknownSites::remove);
+    ignoredSites.forEach(unknownSites::remove);
+    if (!unknownSites.isEmpty()) {
+      throw new IOException(
+          ("the sites %s, which the backup lists or which dial this site, are unknown here and may hold newer data; add each with `sink add` or in [[replication.sites]], or pass --ignore-site for one that is lost or belongs to another deployment")
+              .formatted(unknownSites));
+    }
   }
 
   private void loadSite(BeginRequest request, Transfer.Task<Integer> loader)

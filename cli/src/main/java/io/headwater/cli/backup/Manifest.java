@@ -1,5 +1,6 @@
 package io.headwater.cli.backup;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -21,8 +22,9 @@ import java.util.stream.IntStream;
  *
  * @param backupId random and positive
  * @param partitions by index
+ * @param sites all sites of the deployment; null in a backup from before release 0.3.0
  */
-public record Manifest(int formatVersion, long backupId, String site, List<Partition> partitions) {
+public record Manifest(int formatVersion, long backupId, String site, List<Partition> partitions, @Nullable List<String> sites) {
   /**
    * One partition's snapshot.
    *

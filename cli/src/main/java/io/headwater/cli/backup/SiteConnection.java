@@ -1,5 +1,6 @@
 package io.headwater.cli.backup;
 
+import io.headwater.cluster.operations.CopyOperations.SiteList;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.client.AdminClient;
 import io.headwater.cluster.model.Json;
@@ -46,6 +47,10 @@ final class SiteConnection {
       replicaMapNanos = System.nanoTime();
     }
     return replicaMap;
+  }
+
+  SiteList listSites() throws IOException, InterruptedException {
+    return callEntryNode("/v1/backup/sites", Map.of(), SiteList.class);
   }
 
   <T> T callEntryNode(String path, Object request, Class<T> resultType)

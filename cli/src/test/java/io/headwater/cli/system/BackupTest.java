@@ -235,6 +235,20 @@ class BackupTest {
     assertThat(deployment.getSiteStatus(SOURCE).required("accepting_writes").asBoolean()).isTrue();
   }
 
+  @Test
+  void restoreIsRefusedWhileASiteOfTheBackupIsUnknown() throws Exception {
+    startSites(1, 1, false);
+    // The address is no link address, so the sink stays unreachable.
+    deployment.runAdmin(SOURCE, "sink", "add", SINK, "--link-addresses", getAdminAddress(SOURCE)).assertSuccess();
+    runTransfer(SOURCE, "backup").assertSuccess();
+    recreateSites(SOURCE);
+
+    runTransfer(SOURCE, "restore", "--as=source", "--yes").assertError(1, SINK, "`sink add`");
+
+    assertThat(deployment.getSiteStatus(SOURCE).required("outages").toString()).contains("the site is empty");
+    runTransfer(SOURCE, "restore", "--as=source", "--yes", "--ignore-site", SINK).assertSuccess();
+  }
+
   /** Leaves an empty source, and a backup whose keys have expired but are permanent at the sink. */
   private ExpectedData prepareRestoreBesideUnreachableSink() throws IOException {
     deployment.start(2, 1, PARTITIONS, "--cut");

@@ -76,6 +76,9 @@ public interface LocalNode {
   /** Returns one element for each remote site. */
   List<SiteStatus.Link> getLinks();
 
+  /** Returns the sites that have recently dialed this node while it did not know them. */
+  List<String> getUnlistedSites();
+
   /** Returns the number of operations that clients have submitted since the start. */
   long getOperationCount();
 

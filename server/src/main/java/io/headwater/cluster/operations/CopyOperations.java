@@ -1,5 +1,9 @@
 package io.headwater.cluster.operations;
 
+import io.headwater.cluster.model.SiteMetadata;
+import java.util.Collection;
+import java.util.ArrayList;
+import java.time.Duration;
 import static io.headwater.cluster.model.OperationException.Kind.REFUSED;
 import static io.headwater.cluster.model.OperationException.Kind.UNAVAILABLE;
 
@@ -31,6 +35,19 @@ public final class CopyOperations {
   /** The replicas of each partition, with that of its preferred leader first. */
   public record ReplicaMap(String site, List<List<ReplicaNode>> partitions) {}
 
+  /**
+   * The sites of the deployment, as this site knows them.
+   *
+   * @param current includes this site
+   * @param unlisted sites that dial a reachable node of this one, and are in neither other list
+   */
+  public record SiteList(List<String> current, List<String> removed, List<String> unlisted) {}
+
+  private record SiteNames(List<String> names) {}
+
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(5);
+  private static final Procedure<Boolean, SiteNames> GET_UNLISTED_SITES =
+      new Procedure<>("get_unlisted_sites", Boolean.class, SiteNames.class);
   private static final Procedure<CopyRequest, OpenedCopy> OPEN_BACKUP =
       new Procedure<>("open_backup", CopyRequest.class, OpenedCopy.class);
   private static final Procedure<CopyRequest, OpenedCopy> OPEN_RESTORE =
@@ -66,6 +83,7 @@ public final class CopyOperations {
         OPEN_BACKUP, (_, request) -> sessions.openBackup(getReplica(request), request));
     server.registerProcedure(
         OPEN_RESTORE, (_, request) -> sessions.openRestore(getReplica(request), request));
+    server.registerProcedure(GET_UNLISTED_SITES, (_, _) -> CompletableFuture.completedFuture(new SiteNames(node.getUnlistedSites())));
     server.registerProcedure(RUN_COPY_STEP, (_, step) -> sessions.runStep(step));
   }
 
@@ -78,6 +96,21 @@ public final class CopyOperations {
                     .map(nodeIds -> nodeIds.stream().map(this::describeNode).toList())
                     .toList()),
         context.scheduler());
+  }
+
+  public CompletableFuture<SiteList> listSites() {
+    return context.runOperation(
+        () -> calls.callNodes(GET_UNLISTED_SITES, true, group.getDocument().getNodeIds().stream().filter(directory::isReachable).toList(), QUERY_TIMEOUT)
+            .thenApply(results -> createSiteList(results.values().values())));
+  }
+
+  private SiteList createSiteList(Collection<SiteNames> dialers) {
+    SiteMetadata document = group.getDocument();
+    List<String> current = new ArrayList<>(List.of(context.getSiteName()));
+    List<String> removed = new ArrayList<>();
+    document.sites().forEach(site -> (site.removed() ? removed : current).add(site.name()));
+    return new SiteList(current, removed,
+        dialers.stream().flatMap(sites -> sites.names().stream()).filter(name -> document.findSite(name) == null).distinct().toList());
   }
 
   public CompletableFuture<OpenedCopy> openBackup(CopyRequest request) {

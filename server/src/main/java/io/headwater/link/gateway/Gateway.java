@@ -10,6 +10,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts connections from other sites and closes silent ones. Runs on the I/O scheduler. */
@@ -17,10 +19,19 @@ final class Gateway {
   /** Longer than the sender's timeout, because a sender's heartbeats wait behind its data. */
   private static final int SILENCE_TIMEOUT_TICKS = 20;
 
+  /** Exceeds the longest period between two attempts of a {@link GatewayDialer}. */
+  private static final int UNLISTED_SITE_TICKS = 120;
+
+  private static final int MAX_UNLISTED_SITES = 64;
+
   private final NodeContext node;
   private final Map<String, SiteContext> sites;
   private final FrameDispatcher dispatcher;
   private final Set<AcceptedSocket> sockets = new LinkedHashSet<>();
+
+  /** By name, the ticks for which a site that was refused as unknown is still reported. */
+  private final ConcurrentNavigableMap<String, Integer> unlistedSites =
+      new ConcurrentSkipListMap<>();
 
   Gateway(NodeContext node, Map<String, SiteContext> sites, FrameDispatcher dispatcher) {
     this.node = node;
@@ -36,6 +47,13 @@ final class Gateway {
 
   void handleTick() {
     List.copyOf(sockets).forEach(AcceptedSocket::handleTick);
+    unlistedSites.replaceAll((_, tickCount) -> tickCount - 1);
+    unlistedSites.values().removeIf(tickCount -> tickCount == 0);
+  }
+
+  /** See {@link LinkHub#getUnlistedSites}. */
+  List<String> getUnlistedSites() {
+    return List.copyOf(unlistedSites.keySet());
   }
 
   private SiteContext validateHandshake(Handshake handshake) {
@@ -46,6 +64,9 @@ final class Gateway {
               .formatted(config.siteName(), handshake.gatewaySite()));
     }
     SiteContext site = sites.get(handshake.senderSite());
+    if (site == null && unlistedSites.size() < MAX_UNLISTED_SITES) {
+      unlistedSites.put(handshake.senderSite(), UNLISTED_SITE_TICKS);
+    }
     if (site == null || site.isRemoved()) {
       throw new MalformedDataException(
           "replication.sites of site %s does not list site %s; see `sink add`"

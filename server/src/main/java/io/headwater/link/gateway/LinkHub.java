@@ -117,6 +117,11 @@ public final class LinkHub {
     routedLinks.put(remoteSite, new RoutedLink(node, site, link));
   }
 
+  /** Returns the sites that have recently dialed this node while it did not know them. */
+  public List<String> getUnlistedSites() {
+    return gateway.getUnlistedSites();
+  }
+
   /** Returns the link to {@code remoteSite}, which must be configured. */
   public SiteLink getLink(String remoteSite) {
     return findLink(remoteSite);

@@ -201,6 +201,18 @@ class LinkHubTest {
   }
 
   @Test
+  void reportsAnUnlistedSiteWhileItDials() {
+    LinkHub hub = sites.getNode("b1").hub();
+    int count = SimulatedSites.PARTITION_COUNT;
+    sendUntilClosed(new LinkProtocol.Handshake("x", "b", count, false).encode());
+    sendUntilClosed(new LinkProtocol.Handshake("y", "z", count, false).encode());
+    assertThat(hub.getUnlistedSites()).containsExactly("x");
+
+    simulator.runFor(Duration.ofSeconds(31));
+    assertThat(hub.getUnlistedSites()).isEmpty();
+  }
+
+  @Test
   void malformedInputClosesOnlyItsConnection() {
     byte[] handshake =
         new LinkProtocol.Handshake("a", "b", SimulatedSites.PARTITION_COUNT, false).encode();
