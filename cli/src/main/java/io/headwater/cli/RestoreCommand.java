@@ -1,7 +1,5 @@
 package io.headwater.cli;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.headwater.cli.backup.BackupDirectory;
@@ -16,6 +14,8 @@ import io.headwater.replication.state.LoadingCause;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -59,7 +59,10 @@ final class RestoreCommand extends AdminCommand {
       description = "Exceed the epoch number of a site that is unreachable.")
   int aboveEpoch;
 
-  @Option(names = "--ignore-site", paramLabel = "NAME", description = "Do not adopt from this site, which the restored site does not know.")
+  @Option(
+      names = "--ignore-site",
+      paramLabel = "NAME",
+      description = "Do not adopt from this site, which the restored site does not know.")
   List<String> ignoredSites = new ArrayList<>();
 
   @Option(names = "--verify-only", description = "Check the backup's files and contact no site.")

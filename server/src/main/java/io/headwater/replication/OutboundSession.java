@@ -256,7 +256,14 @@ final class OutboundSession {
               + received.position()
               + " that this source has lost; promote it");
     } else if (received.hasOffer()) {
-      adoption = new Adoption(context, sink, window, received, () -> finishAdoption(received));
+      adoption =
+          new Adoption(
+              context,
+              sink,
+              window,
+              received,
+              sink.getCheckpoint(),
+              () -> finishAdoption(received));
     } else {
       finishAdoption(received);
     }

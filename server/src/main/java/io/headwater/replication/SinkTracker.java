@@ -23,6 +23,7 @@ import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.Watermark;
 import io.headwater.replication.stream.StreamSender;
+import io.headwater.replication.takeover.AdoptionCheckpoint;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -64,6 +65,7 @@ final class SinkTracker implements SessionOwner {
   private final SessionContinuity continuity;
   private final LostWriteReceiver lostWriteReceiver;
   private final AdoptionBarrier barrier;
+  private final AdoptionCheckpoint checkpoint = new AdoptionCheckpoint();
   private final Deque<TimeMark> marks = new ArrayDeque<>();
   private Watermark completeThrough;
   private @Nullable OutboundSession session;
@@ -126,6 +128,10 @@ final class SinkTracker implements SessionOwner {
 
   SinkRecord getRecord() {
     return record;
+  }
+
+  AdoptionCheckpoint getCheckpoint() {
+    return checkpoint;
   }
 
   FullsyncRequests getRequests() {

@@ -1,10 +1,8 @@
 package io.headwater.cli.backup;
 
-import io.headwater.cluster.operations.CopyOperations.SiteList;
-import java.util.Objects;
-import java.util.TreeSet;
 import io.headwater.client.AdminClient;
 import io.headwater.cluster.operations.CopyOperations.ReplicaNode;
+import io.headwater.cluster.operations.CopyOperations.SiteList;
 import io.headwater.cluster.operations.DataOperations.BeginRequest;
 import io.headwater.cluster.operations.DataOperations.FinishRequest;
 import io.headwater.cluster.operations.DataOperations.InstallRequest;
@@ -14,7 +12,9 @@ import io.headwater.replication.backup.BackupDescriptor;
 import io.headwater.replication.backup.RestoreStep;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Loads one backup into an empty site. */
@@ -38,11 +38,12 @@ public final class BackupLoader {
    * Checks every file before it changes the site's state, and loads all partitions before it puts
    * any into service. After a failure it may be repeated.
    */
-  public ReplicaCopier.Totals restoreSite(boolean asSource, int aboveEpoch, List<String> ignoredSites)
+  public ReplicaCopier.Totals restoreSite(
+      boolean asSource, int aboveEpoch, List<String> ignoredSites)
       throws IOException, InterruptedException {
-if (asSource) {
-requireKnownSites(ignoredSites);
-}
+    if (asSource) {
+      requireKnownSites(ignoredSites);
+    }
     var verifier = new BackupVerifier(transfer, directory);
     // The sign keeps an interrupted restore from being resumed in the other role.
     long restoreId = asSource ? manifest.backupId() : -manifest.backupId();
@@ -74,7 +75,8 @@ requireKnownSites(ignoredSites);
    * A source adopts only from sites that it knows. The backup has no addresses to add them with,
    * because a restore into another deployment must not dial the sites of this one.
    */
-  private void requireKnownSites(List<String> ignoredSites) throws IOException, InterruptedException {
+  private void requireKnownSites(List<String> ignoredSites)
+      throws IOException, InterruptedException {
     SiteList sites = site.listSites();
     Set<String> unknownSites = new TreeSet<>(sites.unlisted());
     unknownSites.addAll(Objects.requireNonNullElse(manifest.sites(), List.of()));

@@ -48,7 +48,11 @@ public final class BackupWriter {
               transfer.runWithRetries(attemptIndex -> writePartition(partition, attemptIndex)));
       var manifest =
           new Manifest(
-              Manifest.FORMAT_VERSION, backupId, replicas.site(), List.copyOf(partitions.values()), site.listSites().current());
+              Manifest.FORMAT_VERSION,
+              backupId,
+              replicas.site(),
+              List.copyOf(partitions.values()),
+              site.listSites().current());
       if (partitions.values().stream()
           .anyMatch(
               partition -> partition.descriptor().position().epoch() != manifest.getEpoch())) {

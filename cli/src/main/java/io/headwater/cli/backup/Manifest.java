@@ -1,6 +1,5 @@
 package io.headwater.cli.backup;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,6 +14,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The table of contents of one backup: {@code manifest.json}, and its checksum as sha256sum prints
@@ -24,7 +24,12 @@ import java.util.stream.IntStream;
  * @param partitions by index
  * @param sites all sites of the deployment; null in a backup from before release 0.3.0
  */
-public record Manifest(int formatVersion, long backupId, String site, List<Partition> partitions, @Nullable List<String> sites) {
+public record Manifest(
+    int formatVersion,
+    long backupId,
+    String site,
+    List<Partition> partitions,
+    @Nullable List<String> sites) {
   /**
    * One partition's snapshot.
    *

@@ -1,10 +1,10 @@
 package io.headwater.cli.backup;
 
-import io.headwater.cluster.operations.CopyOperations.SiteList;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.client.AdminClient;
 import io.headwater.cluster.model.Json;
 import io.headwater.cluster.operations.CopyOperations.ReplicaMap;
+import io.headwater.cluster.operations.CopyOperations.SiteList;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;

@@ -239,13 +239,16 @@ class BackupTest {
   void restoreIsRefusedWhileASiteOfTheBackupIsUnknown() throws Exception {
     startSites(1, 1, false);
     // The address is no link address, so the sink stays unreachable.
-    deployment.runAdmin(SOURCE, "sink", "add", SINK, "--link-addresses", getAdminAddress(SOURCE)).assertSuccess();
+    deployment
+        .runAdmin(SOURCE, "sink", "add", SINK, "--link-addresses", getAdminAddress(SOURCE))
+        .assertSuccess();
     runTransfer(SOURCE, "backup").assertSuccess();
     recreateSites(SOURCE);
 
     runTransfer(SOURCE, "restore", "--as=source", "--yes").assertError(1, SINK, "`sink add`");
 
-    assertThat(deployment.getSiteStatus(SOURCE).required("outages").toString()).contains("the site is empty");
+    assertThat(deployment.getSiteStatus(SOURCE).required("outages").toString())
+        .contains("the site is empty");
     runTransfer(SOURCE, "restore", "--as=source", "--yes", "--ignore-site", SINK).assertSuccess();
   }
 

@@ -1,9 +1,5 @@
 package io.headwater.cluster.operations;
 
-import io.headwater.cluster.model.SiteMetadata;
-import java.util.Collection;
-import java.util.ArrayList;
-import java.time.Duration;
 import static io.headwater.cluster.model.OperationException.Kind.REFUSED;
 import static io.headwater.cluster.model.OperationException.Kind.UNAVAILABLE;
 
@@ -17,10 +13,14 @@ import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.LocalNode;
 import io.headwater.cluster.model.Member;
 import io.headwater.cluster.model.OperationException;
+import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.CallServer;
 import io.headwater.cluster.rpc.Procedure;
 import io.headwater.partition.Replica;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -83,7 +83,9 @@ public final class CopyOperations {
         OPEN_BACKUP, (_, request) -> sessions.openBackup(getReplica(request), request));
     server.registerProcedure(
         OPEN_RESTORE, (_, request) -> sessions.openRestore(getReplica(request), request));
-    server.registerProcedure(GET_UNLISTED_SITES, (_, _) -> CompletableFuture.completedFuture(new SiteNames(node.getUnlistedSites())));
+    server.registerProcedure(
+        GET_UNLISTED_SITES,
+        (_, _) -> CompletableFuture.completedFuture(new SiteNames(node.getUnlistedSites())));
     server.registerProcedure(RUN_COPY_STEP, (_, step) -> sessions.runStep(step));
   }
 
@@ -100,8 +102,16 @@ public final class CopyOperations {
 
   public CompletableFuture<SiteList> listSites() {
     return context.runOperation(
-        () -> calls.callNodes(GET_UNLISTED_SITES, true, group.getDocument().getNodeIds().stream().filter(directory::isReachable).toList(), QUERY_TIMEOUT)
-            .thenApply(results -> createSiteList(results.values().values())));
+        () ->
+            calls
+                .callNodes(
+                    GET_UNLISTED_SITES,
+                    true,
+                    group.getDocument().getNodeIds().stream()
+                        .filter(directory::isReachable)
+                        .toList(),
+                    QUERY_TIMEOUT)
+                .thenApply(results -> createSiteList(results.values().values())));
   }
 
   private SiteList createSiteList(Collection<SiteNames> dialers) {
@@ -109,8 +119,14 @@ public final class CopyOperations {
     List<String> current = new ArrayList<>(List.of(context.getSiteName()));
     List<String> removed = new ArrayList<>();
     document.sites().forEach(site -> (site.removed() ? removed : current).add(site.name()));
-    return new SiteList(current, removed,
-        dialers.stream().flatMap(sites -> sites.names().stream()).filter(name -> document.findSite(name) == null).distinct().toList());
+    return new SiteList(
+        current,
+        removed,
+        dialers.stream()
+            .flatMap(sites -> sites.names().stream())
+            .filter(name -> document.findSite(name) == null)
+            .distinct()
+            .toList());
   }
 
   public CompletableFuture<OpenedCopy> openBackup(CopyRequest request) {

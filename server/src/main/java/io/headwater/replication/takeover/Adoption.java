@@ -43,6 +43,7 @@ public final class Adoption {
   private final SessionOwner sink;
   private final SendWindow window;
   private final SinkMessage.Hello hello;
+  private final AdoptionCheckpoint checkpoint;
   private final Runnable onFinished;
   private final OfferTable table;
   private @Nullable OfferPublisher publisher;
@@ -54,11 +55,14 @@ public final class Adoption {
       SessionOwner sink,
       SendWindow window,
       SinkMessage.Hello hello,
+      AdoptionCheckpoint checkpoint,
       Runnable onFinished) {
     this.context = context;
     this.sink = sink;
     this.window = window;
     this.hello = hello;
+    this.checkpoint = checkpoint;
+    this.firstHash = checkpoint.findFirstHash(hello);
     this.onFinished = onFinished;
     this.table = new OfferTable(context, sink.getName());
     window.sendMessage(new SourceMessage.Pull(firstHash));
@@ -178,6 +182,15 @@ public final class Adoption {
   private void continueAdoption(OfferPublisher current) {
     Key refusedKey = undecidableKey != null ? undecidableKey : current.getUndecidableKey();
     ReplicationState state = context.state();
+    // The next session must find a refused key or a skipped slot again.
+    if (firstHash == 0 || (refusedKey == null && !current.hasSkippedLargeSlot())) {
+      checkpoint.recordProgress(
+          hello,
+          firstHash == 0
+              ? 0
+              : Key.getFirstHash(
+                  countCompleteSlotGroups() * Key.LEAF_COUNT / Key.SLOT_GROUP_COUNT));
+    }
     if (firstHash != 0) {
       window.sendMessage(new SourceMessage.Pull(firstHash));
     } else if (current.hasSkippedLargeSlot()) {

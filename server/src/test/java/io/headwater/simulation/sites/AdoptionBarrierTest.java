@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.simulation.sites.ClientOperation.Kind;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Site B is promoted with a key that has expired there, and that site C shows as permanent. */
@@ -70,6 +74,43 @@ final class AdoptionBarrierTest {
 
     assertThat(sites.getStatus(sites.siteB).acceptingWrites()).isTrue();
     sites.checkConvergence();
+  }
+
+  @Test
+  void finishesAnOfferThatNoSingleSessionTransfers() {
+    int keyCount = 120;
+    sites =
+        ScriptedSites.startSites(
+            new RunParameters(
+                List.of(1, 1, 1),
+                1,
+                KeyLayout.BANK_SIZE + keyCount,
+                30_000,
+                RunParameters.LARGE_BOUND,
+                RunParameters.LARGE_BOUND,
+                Duration.ofDays(1),
+                false));
+    sites.isolateSite(sites.siteB);
+    List<Integer> writes =
+        IntStream.range(0, keyCount)
+            .mapToObj(index -> sites.writeKey(sites.siteA, sites.getKey(index)))
+            .toList();
+    sites.runForSeconds(5);
+    sites.connectOnly(sites.siteB, sites.siteC);
+    sites.runForSeconds(5);
+    var offerCount = new AtomicInteger();
+    sites.deployment.packets.filter =
+        (_, _, _, message) ->
+            message instanceof SinkMessage.Offer && offerCount.incrementAndGet() % 3 == 0;
+
+    var _ = sites.deployment.operator.forcePromotion(sites.siteB, 0);
+    sites.waitUntilPositionInEpoch(sites.siteC, 2);
+
+    assertThat(offerCount).hasValueGreaterThan(6);
+    assertThat(
+            IntStream.range(0, keyCount)
+                .map(index -> sites.readKey(sites.siteB, sites.getKey(index))))
+        .isEqualTo(writes);
   }
 
   @Test
