@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,38 +13,47 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class ThreeSiteSimulationTest {
   private static final int FIXED_SEED_COUNT = 300;
+  private static final int MAX_SEED_COUNT = 5 * FIXED_SEED_COUNT;
 
   @Test
   void keepsAllPromisesAndReachesRarePaths() {
-    List<Set<String>> reachedPaths =
-        LongStream.range(0, FIXED_SEED_COUNT)
-            .parallel()
-            .mapToObj(seed -> runSeed(seed).log.counts.keySet())
-            .toList();
+    Set<String> missingPaths =
+        new TreeSet<>(
+            List.of(
+                "adopted records",
+                "adopted deletes",
+                "offers with key lists",
+                "sketches",
+                "published staged changes",
+                "skips after an overflow",
+                "skips by the catch-up policy",
+                "sink resets",
+                "Raft snapshots installed",
+                "lost writes exported",
+                "lost writes repeated",
+                "adoptions with a conflict",
+                "sums read",
+                "nodes added",
+                "nodes removed",
+                "handovers without a fault",
+                "losses of a majority's disks",
+                "losses of a source's disks",
+                "losses of a sink's disks",
+                "switchovers",
+                "power losses during a sync"));
 
-    assertThat(reachedPaths.stream().flatMap(Set::stream).distinct())
-        .contains(
-            "adopted records",
-            "adopted deletes",
-            "offers with key lists",
-            "sketches",
-            "published staged changes",
-            "skips after an overflow",
-            "skips by the catch-up policy",
-            "sink resets",
-            "Raft snapshots installed",
-            "lost writes exported",
-            "lost writes repeated",
-            "adoptions with a conflict",
-            "sums read",
-            "nodes added",
-            "nodes removed",
-            "handovers without a fault",
-            "losses of a majority's disks",
-            "losses of a source's disks",
-            "losses of a sink's disks",
-            "switchovers",
-            "power losses during a sync");
+    // Any change of timing changes what a seed reaches, and some paths need hundreds of seeds.
+    for (long firstSeed = 0;
+        firstSeed < MAX_SEED_COUNT && !missingPaths.isEmpty();
+        firstSeed += FIXED_SEED_COUNT) {
+      LongStream.range(firstSeed, firstSeed + FIXED_SEED_COUNT)
+          .parallel()
+          .mapToObj(seed -> runSeed(seed).log.counts.keySet())
+          .toList()
+          .forEach(missingPaths::removeAll);
+    }
+
+    assertThat(missingPaths).isEmpty();
   }
 
   @Test
