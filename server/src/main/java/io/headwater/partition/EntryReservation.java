@@ -65,7 +65,7 @@ public final class EntryReservation {
     LargeAllocations.announceBytes(HEAP_BYTES_PER_CHANGE * changeCount + byteCount);
   }
 
-  static long estimateHeapBytes(int changeCount, long byteCount) {
+  public static long estimateHeapBytes(int changeCount, long byteCount) {
     return HEAP_BYTES_PER_CHANGE * changeCount + RECORD_COPY_COUNT * byteCount;
   }
 }

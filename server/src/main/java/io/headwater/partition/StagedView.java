@@ -72,8 +72,9 @@ public final class StagedView implements PartitionView {
   }
 
   @Override
-  public void scanTombstones(Version firstVersion, BiPredicate<Key, KeyMetadata> visitor) {
-    snapshot.scanTombstones(firstVersion, visitor);
+  public void scanTombstones(
+      Version firstVersion, byte[] firstKey, BiPredicate<Key, KeyMetadata> visitor) {
+    snapshot.scanTombstones(firstVersion, firstKey, visitor);
   }
 
   @Override

@@ -103,21 +103,19 @@ public abstract class AbstractPartitionView implements PartitionView {
   }
 
   @Override
-  public void scanTombstones(Version firstVersion, BiPredicate<Key, KeyMetadata> visitor) {
+  public void scanTombstones(
+      Version firstVersion, byte[] firstKey, BiPredicate<Key, KeyMetadata> visitor) {
     byte[] endKey = rowKeys.getSectionEnd(Section.TOMBSTONES);
     BiPredicate<byte[], byte[]> rowVisitor =
         (rowKey, value) ->
             visitor.test(
                 RowKeys.decodeKey(rowKey, RowKeys.TOMBSTONE_KEY_OFFSET),
                 MetadataRow.decodeMetadata(rowKey, value));
-    if (firstVersion.equals(Version.ZERO)) {
+    if (firstVersion.equals(Version.ZERO) && firstKey.length == 0) {
       scanIndex(Section.TOMBSTONES, endKey, endKey, rowVisitor);
     } else {
       scanRows(
-          Family.INDEXES,
-          rowKeys.encodeTombstoneKey(firstVersion, new byte[0]),
-          endKey,
-          rowVisitor);
+          Family.INDEXES, rowKeys.encodeTombstoneKey(firstVersion, firstKey), endKey, rowVisitor);
     }
   }
 

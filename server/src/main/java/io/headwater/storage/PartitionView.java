@@ -75,7 +75,12 @@ public interface PartitionView {
   void scanMetadata(HashRange range, BiPredicate<Key, KeyMetadata> visitor);
 
   /** Visits the tombstones from {@code firstVersion} on, in ascending order of version. */
-  void scanTombstones(Version firstVersion, BiPredicate<Key, KeyMetadata> visitor);
+  default void scanTombstones(Version firstVersion, BiPredicate<Key, KeyMetadata> visitor) {
+    scanTombstones(firstVersion, new byte[0], visitor);
+  }
+
+  /** Like the other overload, but omits the keys of {@code firstVersion} below {@code firstKey}. */
+  void scanTombstones(Version firstVersion, byte[] firstKey, BiPredicate<Key, KeyMetadata> visitor);
 
   /** Returns up to {@code limit} keys whose expiry time is at most {@code timeMillis}. */
   List<Key> findExpiredKeys(long timeMillis, int limit);

@@ -6,10 +6,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.keyspace.Keyspace;
+import io.headwater.partition.EntryReservation;
+import io.headwater.partition.StagedChange;
 import io.headwater.record.Key;
+import io.headwater.record.LeafRange;
 import io.headwater.runtime.LargeAllocations;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -90,6 +95,55 @@ class ReplicationMemoryTest {
     assertThat(replica.getAppliedState().publishingLeaves()).isNotNull();
     otherPartitions.closeAccount();
     sites.assertConvergence();
+  }
+
+  @Test
+  void sinkBoundsTheSnapshotsOfThrottledReads() {
+    var sites =
+        new SitePair(
+            16,
+            "queue_max_bytes = \"64KiB\"",
+            process -> process.setBackgroundBytesPerSecond(2 << 20));
+    sites.runCut(() -> sites.writeKeys(createKeys("", 10_000, 16), SMALL_RECORD));
+
+    int peakCount = 0;
+    for (int sample = 0; sample < 100; sample++) {
+      sites.deployment.simulator.runFor(Duration.ofMillis(50));
+      peakCount =
+          Math.max(peakCount, sites.deployment.hosts.get("b-1").engine.getOpenSnapshotCount());
+    }
+
+    assertThat(peakCount).isBetween(1, 16);
+    sites.assertConvergence();
+  }
+
+  @Test
+  void formerSourceStagesItsLostDeletesInEntriesWithinItsShare() {
+    var sites = new SitePair(64, "");
+    CoreDeployment deployment = sites.deployment;
+    List<String> keys = createKeys("{slot}", 5000, 16);
+    sites.writeKeys(keys, SMALL_RECORD);
+    Consumer<Keyspace> transaction =
+        keyspace -> keys.forEach(key -> keyspace.deleteRecord(new Key(key.getBytes(UTF_8))));
+    sites.runCut(
+        () -> {
+          deployment.awaitResult(deployment.submitOperation("a-1", keys, true, transaction));
+          deployment.awaitResult(deployment.getOperations("b-1").promoteSite(false, 0));
+        });
+
+    var store = sites.getStore("a-1", deployment.getPartition("{slot}"));
+    Set<Key> stagedKeys = new HashSet<>();
+    deployment.simulator.runUntil(
+        () -> {
+          StagedChange.scanChanges(store, LeafRange.ALL, null, (key, _) -> stagedKeys.add(key));
+          return !stagedKeys.isEmpty();
+        },
+        CoreDeployment.TIMEOUT);
+
+    assertThat(EntryReservation.estimateHeapBytes(stagedKeys.size(), 0))
+        .isLessThan(POOL_BYTES / 64);
+    deployment.waitUntilStreaming("b-1");
+    assertThat(store.getKeyCount()).isEqualTo(keys.size());
   }
 
   private static long measureSessions(SitePair sites, String node) {

@@ -48,6 +48,21 @@ class DefaultSizeOutageTest {
     runOutages(20_000_000, 128, Duration.ofMinutes(15));
   }
 
+  @Test
+  @Tag("measurement")
+  void formerSourceRejoinsAfterManyLostDeletes() throws IOException {
+    int groupCount = 20_000;
+    timeout = Duration.ofMinutes(5);
+    deployment.start(3, 1, "--set=node.memory=2GiB", "--set=cluster.partition_count=256");
+    runCommands(SOURCE, groupCount, 64, group -> createWrite(group, "initial"));
+    awaitEqualSites(SOURCE, groupCount * 100L);
+    deployment.runLocal("link", "cut");
+    runCommands(SOURCE, groupCount, 64, DefaultSizeOutageTest::createDelete);
+    deployment.runAdmin(TARGET, "promote", "--yes").assertSuccess();
+    deployment.runLocal("link", "heal");
+    awaitEqualSites(TARGET, groupCount * 100L);
+  }
+
   private void runOutages(int keyCount, int largeValueCount, Duration stepTimeout)
       throws IOException {
     timeout = stepTimeout;

@@ -166,9 +166,12 @@ public final class FullsyncReceiver {
           "more than " + requestedKeys.size() + " version requests await their repairs");
     }
     requestedKeys.put(request.requestId(), new RequestedKeys(keys, List.of()));
+    // A read that waits for the rate limit keeps a snapshot, and with it a write buffer.
+    scope.requestReadAdmission(() -> readVersions(request, keys));
+  }
 
+  private void readVersions(SourceMessage.VersionRequest request, List<Key> keys) {
     Version position = context.getAppliedState().position();
-
     var reader = new SinkVersionReader(state.coverage.createCopy(), position);
     boolean staged = staging.hasChanges(LeafRange.ALL);
     // The source sends no repair before this answer, so the background rate limit also paces

@@ -1,5 +1,6 @@
 package io.headwater.replication.stream;
 
+import io.headwater.partition.EntryReservation;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -10,6 +11,7 @@ import io.headwater.replication.session.SessionScope;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.storage.PartitionView;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -23,8 +25,7 @@ import java.util.SequencedMap;
  * differ until the source's state of that key has replaced the placeholder.
  */
 public final class DivergentTombstones {
-  private static final int MAX_PAGE_BYTES = 1 << 20;
-  private static final int ROW_OVERHEAD_BYTES = 64;
+  private static final int MAX_PAGE_HEAP_BYTES = 4 << 20;
   private static final byte[] PLACEHOLDER_RECORD =
       Records.createRecord(0, Records.NO_EXPIRY, new byte[0], 0, 0);
 
@@ -59,14 +60,15 @@ public final class DivergentTombstones {
     Version completePosition = context.state().coverage.getCompletePosition(position);
     if (completePosition.epoch() != position.epoch()) {
       pending = true;
-      batches.runAfterCommit(() -> readPage(completePosition, position.epoch()));
+      batches.runAfterCommit(
+          () -> readPage(completePosition.getNext(), new byte[0], position.epoch()));
     }
   }
 
-  private void readPage(Version after, long endEpoch) {
+  private void readPage(Version firstVersion, byte[] firstKey, long endEpoch) {
     scope.readInBackground(
         0,
-        view -> findTombstones(view, after, endEpoch),
+        view -> findTombstones(view, firstVersion, firstKey, endEpoch),
         page -> {
           if (page.isEmpty()) {
             pending = false;
@@ -75,28 +77,30 @@ public final class DivergentTombstones {
           }
           context.leader().prefetchKeys(List.copyOf(page.keySet()));
           page.forEach(this::stagePlaceholder);
-          batches.runAfterCommit(() -> readPage(page.lastEntry().getValue().version(), endEpoch));
+          Version lastVersion = page.lastEntry().getValue().version();
+          byte[] lastKey = page.lastEntry().getKey().getBytes();
+          byte[] nextKey = Arrays.copyOf(lastKey, lastKey.length + 1);
+          batches.runAfterCommit(() -> readPage(lastVersion, nextKey, endEpoch));
           batches.commitBatch();
         });
   }
 
-  /** Several tombstones can have one version, so a page ends only where the version changes. */
-  private static SequencedMap<Key, KeyMetadata> findTombstones(
-      PartitionView view, Version after, long endEpoch) {
+  /** All partitions do this at once, so a page's entry stays within the partition's heap share. */
+  private SequencedMap<Key, KeyMetadata> findTombstones(
+      PartitionView view, Version firstVersion, byte[] firstKey, long endEpoch) {
     SequencedMap<Key, KeyMetadata> page = new LinkedHashMap<>();
-    long[] byteCount = {0};
+    long maxBytes = Math.min(MAX_PAGE_HEAP_BYTES, scope.getHeapShareBytes());
+    long[] heapBytes = {0};
     view.scanTombstones(
-        after.getNext(),
+        firstVersion,
+        firstKey,
         (key, metadata) -> {
-          Version version = metadata.version();
-          if (version.epoch() >= endEpoch
-              || (byteCount[0] >= MAX_PAGE_BYTES
-                  && version.isAfter(page.lastEntry().getValue().version()))) {
+          if (metadata.version().epoch() >= endEpoch) {
             return false;
           }
           page.put(key, metadata);
-          byteCount[0] += key.getBytes().length + ROW_OVERHEAD_BYTES;
-          return true;
+          heapBytes[0] += EntryReservation.estimateHeapBytes(1, key.getBytes().length);
+          return heapBytes[0] < maxBytes;
         });
     return page;
   }
