@@ -128,7 +128,7 @@ final class StatusFormatter {
               "%s\t%s\t%s\t%s\t%d\t%d",
               sink.path("name").asText(),
               formatProgress(sink),
-              sumsKnown ? formatCount(sink.path("pending_writes")) : "unknown",
+              sink.has("pending_writes") ? formatCount(sink.path("pending_writes")) : "unknown",
               sumsKnown ? Units.formatSize(sink.path("queue_bytes").asLong()) : "unknown",
               sink.path("queue_overflow_count").asLong(),
               sink.path("fullsync_count").asLong()));

@@ -212,8 +212,12 @@ final class MetricsExporter {
   /** The counts are gauges: they are not monotonic across role changes and node restarts. */
   private static void addSink(Samples samples, Labels labels, SiteStatus.Sink sink) {
     addProgress(samples, labels, sink.progress());
-    samples.addGauge(
-        "sink_pending_writes", "Unconfirmed writes", labels, (double) sink.pendingWrites());
+    Long pendingWrites = sink.pendingWrites();
+    samples.addKnownGauge(
+        "sink_pending_writes",
+        "Unconfirmed writes",
+        labels,
+        pendingWrites == null ? null : pendingWrites.doubleValue());
     samples.addGauge(
         "sink_queue_bytes", "Queue that the sink needs", labels, (double) sink.queueBytes());
     samples.addGauge(

@@ -77,7 +77,8 @@ final class InboundHandshake {
                     false,
                     Version.ZERO,
                     InflatedDeltas.DEFLATER_FINGERPRINT,
-                    scope.getHeapShareBytes());
+                    scope.getHeapShareBytes(),
+                    /* continuous= */ false);
           } else {
             offers = new OfferReader(context, received.history());
             hello =
@@ -90,7 +91,8 @@ final class InboundHandshake {
                     offers.hasOffer(),
                     offers.getTombstoneHorizon(),
                     InflatedDeltas.DEFLATER_FINGERPRINT,
-                    scope.getHeapShareBytes());
+                    scope.getHeapShareBytes(),
+                    state.takeover.continuous);
           }
           channel.sendMessage(hello);
         });
@@ -126,9 +128,17 @@ final class InboundHandshake {
       }
       state.sink.completeThroughMillis = 0;
       state.agreementMillis = 0;
+      state.sink.confirmedSequence = 0;
+      state.takeover.continuous = false;
       state.inheritedHorizon = start.position();
       role.setCompleteThrough(Watermark.convertWallTime(0, context.getClock()));
     }
+    state.takeover.continuous |= start.firstStream() && state.history.isEmpty();
+    Version shared =
+        Version.min(partition.position(), state.history.findCommonPrefix(open.history()));
+    state.sink.divergentChangeCount =
+        state.getDivergentChangeCount()
+            + Math.max(0, partition.position().sequence() - shared.sequence());
     hello.openStartGap(state.coverage, open.history(), start.position());
     state.history = open.history();
     state.sink.runId = start.runId();

@@ -175,7 +175,8 @@ final class OutboundSession {
       return;
     }
     switch (message) {
-      case SinkMessage.Reset _, SinkMessage.Announce _ -> sink.closeSession();
+      case SinkMessage.Reset _, SinkMessage.Announce _, SinkMessage.ProbeReply _ ->
+          sink.closeSession();
       case SinkMessage.Refuse refuse -> receiveRefusal(refuse);
       case SinkMessage.Hello received -> receiveHello(received);
       case SinkMessage.Offer offer ->
@@ -207,6 +208,10 @@ final class OutboundSession {
       // All partitions derive the same epoch, so the site changes its epoch only once.
       long epoch = Epochs.raiseAbove(context.state().epoch, refuse.epoch());
       context.site().epochListener().onEpochObserved(epoch, context.getConfig().siteName());
+    }
+    if (refuse.epoch() != Epochs.NONE) {
+      // It holds the data of another deployment, or is about to discard its own.
+      sink.checkForLostData(Version.ZERO);
     }
     sink.refuseSession(refuse.cause());
     if (refuse.abstains()) {
@@ -280,6 +285,8 @@ final class OutboundSession {
 
   private void beginStream(SinkMessage.Hello received) {
     long runId = context.createRandomId();
+    boolean firstStream =
+        sink.getRecord().newMember && LossWindows.hasFencedAllSites(context.state());
     sink.getRecord().beginRun(received.runId(), runId);
     if (context.state().takeover.isOwnEpoch(received.position().epoch())) {
       // A sink that later loses entries may return to a run that is no longer listed.
@@ -297,7 +304,8 @@ final class OutboundSession {
 
               received.openStartGap(received.coverage(), context.state().history, start);
               startOffset =
-                  window.sendMessage(new SourceMessage.Start(received.nonce(), runId, start));
+                  window.sendMessage(
+                      new SourceMessage.Start(received.nonce(), runId, start, firstStream));
               stream = new StreamSender(context, window, sink.getRecord(), start, received);
               fullsync = new Fullsync(context, window, stream, sink.getRequests());
               runTick();

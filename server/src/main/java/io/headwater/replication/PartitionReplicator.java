@@ -12,12 +12,14 @@ import io.headwater.partition.StagedChangePublisher;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
+import io.headwater.record.Version;
 import io.headwater.replication.backup.PartitionRestore;
 import io.headwater.replication.backup.RestoreStep;
 import io.headwater.replication.lostwrites.LostWriteExporter;
 import io.headwater.replication.lostwrites.MissedRemovals;
 import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.Message;
+import io.headwater.replication.protocol.Probe;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.state.LeaderContext;
@@ -51,6 +53,9 @@ final class PartitionReplicator implements LeaderListener {
   static final Duration TICK_INTERVAL = Duration.ofMillis(25);
   private static final Duration EPOCH_REPORT_INTERVAL = Duration.ofMillis(200);
 
+  /** How long a status waits for a majority, well within the timeout of its caller. */
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofMillis(250);
+
   private final LeaderContext context;
   private final ReplicationState state;
   private final PartitionRestore restore;
@@ -73,6 +78,9 @@ final class PartitionReplicator implements LeaderListener {
     this.onStopped = onStopped;
     this.lastEpochReportNanos = context.getNanoTime() - EPOCH_REPORT_INTERVAL.toNanos();
     state.source.sinks.values().forEach(sink -> sink.closeRuns(leader.getState().position()));
+    if (state.discardFutureTimes(context.getClock())) {
+      leader.execute(() -> context.commitState(() -> {}));
+    }
     restore = new PartitionRestore(context);
     publisher =
         new StagedChangePublisher(
@@ -264,7 +272,28 @@ final class PartitionReplicator implements LeaderListener {
     return session;
   }
 
-  ReplicationStatus getStatus() {
+  /** A deposed leader does not know the writes that its successor has acknowledged. */
+  void reportStatus(CompletableFuture<ReplicationStatus> result) {
+    if (!(role instanceof SourceRole)) {
+      result.complete(getStatus(/* leadershipConfirmed= */ false));
+      return;
+    }
+    context
+        .leader()
+        .confirmLeadership(() -> result.complete(getStatus(/* leadershipConfirmed= */ true)));
+    context
+        .getReplica()
+        .getScheduler()
+        .schedule(
+            CONFIRMATION_TIMEOUT,
+            () -> {
+              if (!result.isDone()) {
+                result.complete(getStatus(/* leadershipConfirmed= */ false));
+              }
+            });
+  }
+
+  private ReplicationStatus getStatus(boolean leadershipConfirmed) {
     PartitionState applied = context.getAppliedState();
     ReplicationState durable =
         ReplicationState.decodeState(context.getReplica().getAppliedReplicationState());
@@ -302,6 +331,7 @@ final class PartitionReplicator implements LeaderListener {
         durable.epoch,
         durable.sourceSite,
         applied.position(),
+        leadershipConfirmed,
         durable.hasData(),
         loadingCause,
         getWriteFailure() == null || writeInProgress,
@@ -318,7 +348,7 @@ final class PartitionReplicator implements LeaderListener {
     ReplicationState durable =
         ReplicationState.decodeState(context.getReplica().getAppliedReplicationState());
     return new TakeoverStatus(
-        getStatus(),
+        getStatus(/* leadershipConfirmed= */ false),
         role == null ? List.of() : role.listPeers(),
         state.takeover.holdsOwnWrites(context.leader().getState().position()),
         durable.restorePending && durable.seeded && context.getAppliedState().role() != Role.SOURCE,
@@ -342,6 +372,7 @@ final class PartitionReplicator implements LeaderListener {
               switch (decodeMessage(remoteSite, packet)) {
                 case null -> {}
                 case SourceMessage.Open open -> receiveOpen(remoteSite, packet, open);
+                case Probe probe -> answerProbe(remoteSite, packet, probe);
                 case SinkMessage.Announce announce -> receiveAnnouncement(announce);
                 case SourceMessage message -> {
                   if (role instanceof SinkRole sink) {
@@ -420,6 +451,27 @@ final class PartitionReplicator implements LeaderListener {
     } else if (gate.admitClaim(claim)) {
       changeEpoch(claim.epoch(), claim.sourceSite(), () -> {});
     }
+  }
+
+  private void answerProbe(String remoteSite, Packet packet, Probe probe) {
+    boolean foreign = !state.history.isEmpty() && state.history.getRootEpoch() != probe.rootEpoch();
+    EpochClaim claim = context.findClaim();
+    if (!foreign && probe.epoch() < state.epoch && claim != null && !state.restorePending) {
+      sendReply(remoteSite, packet, new SinkMessage.Announce(probe.rootEpoch(), claim));
+    }
+    // A deposed leader would report less than its successor has confirmed.
+    context
+        .leader()
+        .confirmLeadership(
+            () ->
+                sendReply(
+                    remoteSite,
+                    packet,
+                    new SinkMessage.ProbeReply(
+                        foreign
+                            ? Version.ZERO
+                            : state.coverage.getCompletePosition(
+                                context.getAppliedState().position()))));
   }
 
   private void receiveOpen(String remoteSite, Packet packet, SourceMessage.Open open) {

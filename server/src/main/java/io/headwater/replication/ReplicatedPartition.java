@@ -108,7 +108,7 @@ public final class ReplicatedPartition implements ReplicationControl {
 
   @Override
   public CompletableFuture<ReplicationStatus> getStatus() {
-    return submitRequest((leading, result) -> result.complete(leading.getStatus()));
+    return submitRequest((leading, result) -> leading.reportStatus(result));
   }
 
   @Override

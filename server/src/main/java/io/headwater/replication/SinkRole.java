@@ -68,7 +68,7 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
     return new ReplicationStatus.Progress(
         state,
         cause,
-        completeThrough.wallMillis(),
+        completeThrough.getEarliestWallMillis(clock),
         completeThrough.getAgeMillis(clock),
         coverage.getCurrentFraction(),
         delayedState);

@@ -10,6 +10,7 @@ import io.headwater.replication.fullsync.FullsyncResult;
 import io.headwater.replication.fullsync.VerifyResult;
 import io.headwater.replication.lostwrites.LostWriteReceiver;
 import io.headwater.replication.protocol.EpochClaim;
+import io.headwater.replication.protocol.Probe;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.session.SessionOwner;
 import io.headwater.replication.state.BarrierCause;
@@ -47,6 +48,7 @@ final class SinkTracker implements SessionOwner {
 
   private static final Duration REOPEN_DELAY = Duration.ofMillis(50);
   private static final Duration REFUSAL_DELAY = Duration.ofSeconds(2);
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
 
   /** How long an operator's request survives without a connected sink. */
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
@@ -72,6 +74,10 @@ final class SinkTracker implements SessionOwner {
   private Duration openTimeout = FIRST_OPEN_TIMEOUT;
   private long nextOpenNanos;
   private long lastConnectedNanos;
+  private long nextProbeNanos;
+
+  /** Identifies the probes since the last session, or is 0. An older reply may be outdated. */
+  private long probeId;
 
   /** The sink has confirmed a packet that was sent at this time or later; 0 if none. */
   private long followedMillis;
@@ -95,6 +101,7 @@ final class SinkTracker implements SessionOwner {
         Watermark.convertWallTime(record.completeThroughMillis, context.getClock());
     this.nextOpenNanos = context.getNanoTime();
     this.lastConnectedNanos = nextOpenNanos;
+    this.nextProbeNanos = nextOpenNanos;
     this.continuity = new SessionContinuity(context);
     if (record.completePosition.epoch() == context.state().epoch && !record.awaitingAdoption) {
       continuity.inheritState(
@@ -163,10 +170,13 @@ final class SinkTracker implements SessionOwner {
     EpochClaim claim = session == null ? context.findClaim() : null;
     if (enabled && context.getNanoTime() - nextOpenNanos >= 0 && claim != null) {
       record.aheadOfSource &= pendingResetId == 0;
+      probeId = 0;
       session = new OutboundSession(context, this, claim, pendingResetId);
     }
     if (session != null) {
       session.runTick();
+    } else if (isPaused() && link.isConnected() && context.getNanoTime() - nextProbeNanos >= 0) {
+      sendProbe();
     }
     barrier.runTick(session != null && session.isAnswering() && !session.isStalled());
     if (isConnected()) {
@@ -176,7 +186,25 @@ final class SinkTracker implements SessionOwner {
     }
   }
 
+  /** A paused sink has no session that would reveal a higher epoch or the loss of its data. */
+  private void sendProbe() {
+    nextProbeNanos = context.getNanoTime() + PROBE_INTERVAL.toNanos();
+    ReplicationState state = context.state();
+    if (probeId == 0) {
+      probeId = context.createRandomId();
+    }
+    context
+        .createChannel(name, probeId)
+        .sendMessage(new Probe(state.history.getRootEpoch(), state.epoch));
+  }
+
   void receiveMessage(Packet packet, SinkMessage message) {
+    if (message instanceof SinkMessage.ProbeReply reply) {
+      if (probeId != 0 && packet.sessionId() == probeId) {
+        checkForLostData(reply.completePosition());
+      }
+      return;
+    }
     OutboundSession current = session;
     if (current != null
         && message instanceof SinkMessage.Reset
@@ -271,6 +299,7 @@ final class SinkTracker implements SessionOwner {
     record.streamPosition = Version.max(record.streamPosition, ack.position());
     checkForLostData(ack.completePosition());
     record.completePosition = ack.completePosition();
+    record.inheritedSequence = 0;
     StreamSender stream = getStream();
     if (stream != null) {
       continuity.recordPacket(stream.getGaps().getCoverage());
@@ -289,10 +318,19 @@ final class SinkTracker implements SessionOwner {
    */
   void checkForLostData(Version completePosition) {
     if (record.completePosition.isAfter(completePosition)
+        || record.inheritedSequence > completePosition.sequence()
         || (completePosition.equals(Version.ZERO)
             && !context.state().takeover.previousSource.isEmpty())) {
+      boolean changed =
+          record.completeThroughMillis != 0
+              || record.getConfirmedSequence() > completePosition.sequence();
       record.completeThroughMillis = 0;
+      record.completePosition = Version.min(record.completePosition, completePosition);
+      record.inheritedSequence = 0;
       completeThrough = Watermark.convertWallTime(0, context.getClock());
+      if (changed) {
+        context.commitState(() -> {});
+      }
     }
   }
 
@@ -411,7 +449,7 @@ final class SinkTracker implements SessionOwner {
         new ReplicationStatus.Progress(
             state,
             cause,
-            completeThrough.wallMillis(),
+            completeThrough.getEarliestWallMillis(context.getClock()),
             completeThrough.getAgeMillis(context.getClock()),
             session == null ? 0 : session.getRepairedFraction(),
             silent
@@ -422,14 +460,10 @@ final class SinkTracker implements SessionOwner {
 
   ReplicationStatus.Sink getStatus() {
     PartitionState applied = context.getAppliedState();
-    long confirmedSequence =
-        record.awaitingAdoption && record.completePosition.equals(Version.ZERO)
-            ? context.state().history.branches().getLast().fork().sequence()
-            : record.completePosition.sequence();
     return new ReplicationStatus.Sink(
         name,
         getProgress(),
-        Math.max(0, applied.position().sequence() - confirmedSequence),
+        Math.max(0, applied.position().sequence() - record.getConfirmedSequence()),
         applied.queueEndOffset()
             - context
                 .getReplica()

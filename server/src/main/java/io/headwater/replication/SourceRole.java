@@ -262,6 +262,7 @@ final class SourceRole implements SiteRole {
         sinks.values().stream().mapToLong(SinkTracker::getAgreementMillis).min().orElse(0);
     if (agreementMillis > 0) {
       context.state().agreementMillis = agreementMillis;
+      context.state().takeover.continuous = true;
     }
     List<Consumer<Version>> receivers =
         sinks.values().stream().map(sink -> sink.prepareMark(time)).toList();

@@ -138,7 +138,7 @@ function createPromotionCard(promotion) {
 function renderSites(status) {
   const sinkCards = status.role === "source"
     ? status.sinks.map(sink => createSinkCard(status, sink.name, sink, [
-      ["Pending writes", formatSum(status, formatCount(sink.pending_writes ?? 0))],
+      ["Pending writes", sink.pending_writes === undefined ? "unknown" : formatCount(sink.pending_writes)],
       ["Queue", formatSum(status, formatQuantity(sink.queue_bytes ?? 0, BYTES))]]))
     : [createSinkCard(status, status.site, status,
         [["Keys", formatSum(status, formatCount(status.key_count))], ...describeSite(status)])];

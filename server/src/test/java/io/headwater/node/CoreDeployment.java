@@ -264,7 +264,7 @@ final class CoreDeployment {
                     .allMatch(
                         sink ->
                             sink.progress().state() == State.STREAMING
-                                && sink.pendingWrites() == 0
+                                && Long.valueOf(0).equals(sink.pendingWrites())
                                 && sink.fullsyncCount() > 0));
   }
 

@@ -247,7 +247,7 @@ final class TakeoverScript {
     return record == null ? ABSENT : new String(record, 1, record.length - 1, UTF_8);
   }
 
-  private static String getNode(String site) {
+  static String getNode(String site) {
     return site + "-1";
   }
 }

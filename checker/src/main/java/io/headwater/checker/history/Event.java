@@ -57,7 +57,10 @@ public interface Event {
       @Nullable LossWindow lossWindow)
       implements Event {}
 
-  /** The reported progress of a sink. Only the source reports {@code pendingWrites}. */
+  /**
+   * The reported progress of a sink. {@code pendingWrites} is the maximum long if it is not
+   * reported.
+   */
   record SinkProgress(
       String name, String state, long lagMicros, long completeThroughMicros, long pendingWrites) {}
 

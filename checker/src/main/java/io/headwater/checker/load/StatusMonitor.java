@@ -136,7 +136,7 @@ public final class StatusMonitor implements AutoCloseable {
         progress.required("state").asText(),
         Math.round(progress.required("lag_seconds").asDouble() * 1e6),
         parseTimeMicros(progress.required("complete_through")),
-        progress.path("pending_writes").asLong());
+        progress.path("pending_writes").asLong(Long.MAX_VALUE));
   }
 
   private void sampleNode(Site site, AdminClient client, Duration initialDelay, Duration interval) {

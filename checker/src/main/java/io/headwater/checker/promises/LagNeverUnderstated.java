@@ -106,7 +106,6 @@ final class LagNeverUnderstated implements Checker {
             .toList();
     for (Event.StatusSample sample : samples) {
       if (sample.site().equals(cut.source())
-          && sample.unavailablePartitionCount() == 0
           && sample.startMicros() > cut.startMicros()
           && sample.endMicros() < cut.endMicros()) {
         long writeCount =

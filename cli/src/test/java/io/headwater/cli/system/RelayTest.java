@@ -46,7 +46,7 @@ class RelayTest {
     data.writeKeys(createKeys("direct", keys.size()), VALUE_BYTES);
     load.stop();
     awaitCondition()
-        .until(() -> deployment.getSinkStatus("site-c").required("pending_writes").asLong() == 0);
+        .until(() -> deployment.getSinkStatus("site-c").path("pending_writes").asLong(-1) == 0);
     assertThat(relayedBytes)
         .as("link bytes for two sinks, against 1.5 times those for one")
         .isLessThan((getSourceLinkBytes() - startBytes) * 3 / 2);

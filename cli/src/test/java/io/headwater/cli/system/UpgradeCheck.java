@@ -46,7 +46,7 @@ class UpgradeCheck {
     data.deleteKeys(keys.subList(0, 3000));
     data.writeKeys(keys.subList(3000, 23_000), 1000);
     awaitCondition()
-        .until(() -> deployment.getSinkStatus("site-b").path("pending_writes").asInt() == 0);
+        .until(() -> deployment.getSinkStatus("site-b").path("pending_writes").asInt(-1) == 0);
     runPreviousLocal("link", "set", "--link-mbps=5");
     runPreviousLocal("link", "heal");
     awaitCondition().until(this::getRepairedFraction, fraction -> fraction > 0.1 && fraction < 0.6);

@@ -105,6 +105,7 @@ public record SiteStatus(
   /**
    * One sink, as the source sees it.
    *
+   * @param pendingWrites null unless every partition has a current count
    * @param queueOverflowCount the sum over the partitions, so every outage that overflows one
    *     raises it
    * @param fullsyncCount the number of fullsyncs that every partition has completed; it rises only
@@ -113,7 +114,7 @@ public record SiteStatus(
   public record Sink(
       String name,
       @JsonUnwrapped Progress progress,
-      long pendingWrites,
+      @Nullable Long pendingWrites,
       long queueBytes,
       long queueOverflowCount,
       long fullsyncCount,

@@ -203,7 +203,7 @@ public final class StatusAggregator {
     return new SiteStatus.Sink(
         site.name(),
         progress,
-        reports.stream().mapToLong(ReplicationStatus.Sink::pendingWrites).sum(),
+        sumPendingWrites(site.name()),
         reports.stream().mapToLong(ReplicationStatus.Sink::queueBytes).sum(),
         reports.stream().mapToLong(ReplicationStatus.Sink::queueOverflowCount).sum(),
         reports.isEmpty()
@@ -278,6 +278,24 @@ public final class StatusAggregator {
     return isSource
         ? remoteReport.applyFaultTo(measured)
         : LagReports.findDiskFault(nodes).applyFaultTo(remoteReport.applyTo(measured));
+  }
+
+  /** Returns null if some partition may have acknowledged writes that its report omits. */
+  private @Nullable Long sumPendingWrites(String sink) {
+    long sum = 0;
+    for (int partition = 0; partition < partitionCount; partition++) {
+      Sample sample = samples.get(partition);
+      if (sample == null
+          || !sample.fresh()
+          || !sample.status().leadershipConfirmed()
+          || !sample.status().seeded()
+          || sample.status().epoch() < epoch
+          || findSink(sample.status(), sink) == null) {
+        return null;
+      }
+      sum += getPendingWrites(partition, sink);
+    }
+    return sum;
   }
 
   private long getPendingWrites(int partition, String sink) {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param tombstoneHorizon the position through which the snapshot may lack tombstones
  * @param rootHash the root of the hash tree, which a restore must reproduce
  * @param completeThroughMillis every write acknowledged before this time is in the snapshot
+ * @param agreementMillis when all sites last followed one source; 0 in a backup from before 0.3.0
  */
 public record BackupDescriptor(
     String sourceSite,
@@ -22,7 +23,8 @@ public record BackupDescriptor(
     Version tombstoneHorizon,
     RecordHash rootHash,
     long keyCount,
-    long completeThroughMillis) {
+    long completeThroughMillis,
+    long agreementMillis) {
   public BackupDescriptor {
     Stream.of(sourceSite, history, position, tombstoneHorizon, rootHash)
         .forEach(Objects::requireNonNull);

@@ -50,7 +50,8 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
             Version.max(state.getForeignHorizon(), partition.purgedThrough()),
             export.tree().hash(),
             export.tree().keyCount(),
-            partition.role() == Role.SOURCE ? startMillis : state.sink.completeThroughMillis),
+            partition.role() == Role.SOURCE ? startMillis : state.sink.completeThroughMillis,
+            state.agreementMillis),
         export.exporter());
   }
 }

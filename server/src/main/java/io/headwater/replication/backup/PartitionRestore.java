@@ -64,6 +64,8 @@ public final class PartitionRestore {
     state.entriesLost = false;
     state.sink.completeThroughMillis = 0;
     state.agreementMillis = 0;
+    state.sink.confirmedSequence = 0;
+    state.takeover.continuous = false;
     state.sink.runId = 0;
     state.takeover.previousSource = "";
     state.takeover.forgetOwnEpochs();
@@ -135,6 +137,7 @@ public final class PartitionRestore {
       state.sink.completeThroughMillis = backup.completeThroughMillis();
       state.source.barrier = BarrierCause.RESTORE;
       EpochTransitions.changeEpoch(context, finish.ownEpoch(), site, /* clockStepMillis= */ 0);
+      state.takeover.earliestRivalMillis = backup.agreementMillis();
     }
   }
 

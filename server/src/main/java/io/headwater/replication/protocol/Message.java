@@ -7,7 +7,7 @@ import io.headwater.record.Version;
 /**
  * The control part of a packet: a {@link Type} ordinal in one byte, then the record's components.
  */
-public sealed interface Message permits SourceMessage, SinkMessage {
+public sealed interface Message permits SourceMessage, SinkMessage, Probe {
   /**
    * The version of the session protocol. Messages that do not follow an accepted {@code Open} carry
    * it.
@@ -36,7 +36,9 @@ public sealed interface Message permits SourceMessage, SinkMessage {
     SKETCH_REPLY,
     VERSION_REPLY,
     RESTORE,
-    RESERVE
+    RESERVE,
+    PROBE,
+    PROBE_REPLY
   }
 
   void writeTo(ByteWriter writer);
@@ -54,7 +56,8 @@ public sealed interface Message permits SourceMessage, SinkMessage {
       case OPEN -> SourceMessage.Open.readFrom(reader);
       case PULL -> new SourceMessage.Pull(reader.readLong());
       case START ->
-          new SourceMessage.Start(reader.readLong(), reader.readLong(), Version.readFrom(reader));
+          new SourceMessage.Start(
+              reader.readLong(), reader.readLong(), Version.readFrom(reader), reader.readBoolean());
       case STREAM -> SourceMessage.Stream.readFrom(reader);
       case SKIP -> new SourceMessage.Skip(Version.readFrom(reader));
       case CHECK -> SourceMessage.Check.readFrom(reader);
@@ -68,6 +71,8 @@ public sealed interface Message permits SourceMessage, SinkMessage {
       case RESTORE_REPLY ->
           new SourceMessage.RestoreReply(reader.readBoolean(), reader.readBitSet());
       case RESERVE -> new SourceMessage.Reserve(reader.readVarintAsInt());
+      case PROBE -> Probe.readFrom(reader);
+      case PROBE_REPLY -> new SinkMessage.ProbeReply(Version.readFrom(reader));
       case ANNOUNCE -> SinkMessage.Announce.readFrom(reader);
       case REFUSE ->
           new SinkMessage.Refuse(reader.readString(), reader.readLong(), reader.readBoolean());

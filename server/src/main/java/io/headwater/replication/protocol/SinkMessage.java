@@ -45,6 +45,14 @@ public sealed interface SinkMessage extends Message {
     }
   }
 
+  /** Answers a {@code Probe} with the position through which the sink has the source's data. */
+  record ProbeReply(Version completePosition) implements SinkMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      completePosition.writeTo(writer.writeEnum(Type.PROBE_REPLY));
+    }
+  }
+
   /** Ends the session. With the session identifier 0, it ends any session that gets no answers. */
   record Reset() implements SinkMessage {
     @Override
@@ -62,6 +70,7 @@ public sealed interface SinkMessage extends Message {
    * @param deflaterFingerprint the source sends inflated deltas only if it has the same one
    * @param heapShareBytes what the sink can hold of this session's {@link KeyReferences}, and of
    *     its fullsync requests
+   * @param continuous if false, the sink may have had epochs that {@code history} omits
    */
   record Hello(
       long nonce,
@@ -72,7 +81,8 @@ public sealed interface SinkMessage extends Message {
       boolean hasOffer,
       Version tombstoneHorizon,
       int deflaterFingerprint,
-      long heapShareBytes)
+      long heapShareBytes,
+      boolean continuous)
       implements SinkMessage {
     static Hello readFrom(ByteReader reader) {
       return new Hello(
@@ -84,7 +94,8 @@ public sealed interface SinkMessage extends Message {
           reader.readBoolean(),
           Version.readFrom(reader),
           reader.readInt(),
-          reader.readVarint());
+          reader.readVarint(),
+          reader.readBoolean());
     }
 
     /**
@@ -104,7 +115,7 @@ public sealed interface SinkMessage extends Message {
       position.writeTo(writer);
       coverage.writeTo(writer);
       tombstoneHorizon.writeTo(writer.writeLong(runId).writeBoolean(hasOffer));
-      writer.writeInt(deflaterFingerprint).writeVarint(heapShareBytes);
+      writer.writeInt(deflaterFingerprint).writeVarint(heapShareBytes).writeBoolean(continuous);
     }
   }
 

@@ -49,11 +49,15 @@ public sealed interface SourceMessage extends Message {
    *
    * @param nonce that of the {@link SinkMessage.Hello}, so that a delayed copy starts nothing
    * @param runId stored by the sink, so that a source whose disks went back in time can be detected
+   * @param firstStream whether the sink is new, and every other site follows the source; see {@code
+   *     TakeoverState#continuous}
    */
-  record Start(long nonce, long runId, Version position) implements SourceMessage {
+  record Start(long nonce, long runId, Version position, boolean firstStream)
+      implements SourceMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       position.writeTo(writer.writeEnum(Type.START).writeLong(nonce).writeLong(runId));
+      writer.writeBoolean(firstStream);
     }
   }
 
@@ -88,6 +92,7 @@ public sealed interface SourceMessage extends Message {
                       input.readVarint(),
                       input.readInt(),
                       input.readVarint(),
+                      input.readVarint(),
                       input.readVarint())),
           reader.getRemaining() > 0 && reader.readBoolean());
     }
@@ -103,6 +108,7 @@ public sealed interface SourceMessage extends Message {
                   .writeVarint(value.probeMillis)
                   .writeVarint(value.confirmedDistance)
                   .writeInt(value.confirmingSinksHash)
+                  .writeVarint(value.pendingCount)
                   .writeVarint(value.agreementAgeMillis)
                   .writeVarint(value.flushEpoch));
       if (throttled) {
@@ -119,6 +125,7 @@ public sealed interface SourceMessage extends Message {
    *     unknown
    * @param confirmingSinksHash identifies those sinks by {@code SinkSets.computeHash}, because the
    *     receiver may already know a newer one; that of the empty set if the distance is unknown
+   * @param pendingCount no sink lacks more than this many of the last changes, whatever their epoch
    * @param agreementAgeMillis how long ago all sites were complete and followed this source
    * @param flushEpoch see {@code TakeoverState.flushEpoch}
    */
@@ -126,6 +133,7 @@ public sealed interface SourceMessage extends Message {
       long probeMillis,
       long confirmedDistance,
       int confirmingSinksHash,
+      long pendingCount,
       long agreementAgeMillis,
       long flushEpoch) {}
 

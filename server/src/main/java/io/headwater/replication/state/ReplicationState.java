@@ -8,6 +8,7 @@ import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.History;
+import io.headwater.runtime.Clock;
 import java.util.Map;
 
 /**
@@ -91,6 +92,7 @@ public final class ReplicationState {
     state.sink.completeThroughMillis = reader.readVarint();
     state.inheritedHorizon = Version.readFrom(reader);
     state.agreementMillis = reader.readVarint();
+    state.takeover.earliestRivalMillis = state.agreementMillis;
     state.sink.runId = reader.readLong();
     state.sink.resetId = reader.readVarint();
     state.takeover.ownEpochs.addAll(reader.readList(ByteReader::readLong));
@@ -125,6 +127,10 @@ public final class ReplicationState {
     }
     if (formatVersion > 2) {
       state.takeover.readAdoptionFields(reader);
+      state.takeover.continuous = reader.readBoolean();
+      state.sink.confirmedSequence = reader.readVarint();
+      state.takeover.earliestRivalMillis = reader.readVarint();
+      state.sink.divergentChangeCount = reader.readVarint();
       state.source.barrier = reader.readEnum(BarrierCause.values());
       state.source.readMembershipFields(reader, formatVersion);
     } else if (state.restorePending && state.takeover.isOwnEpoch(state.epoch)) {
@@ -168,6 +174,8 @@ public final class ReplicationState {
         takeover.offerHorizons.entrySet(),
         (offer, output) -> offer.getValue().writeTo(output.writeString(offer.getKey())));
     takeover.writeAdoptionFields(writer);
+    writer.writeBoolean(takeover.continuous).writeVarint(sink.confirmedSequence);
+    writer.writeVarint(takeover.earliestRivalMillis).writeVarint(sink.divergentChangeCount);
     writer.writeEnum(source.barrier);
     source.writeMembershipFields(writer);
     return writer.toByteArray();
@@ -211,6 +219,29 @@ public final class ReplicationState {
 
   public boolean isReadable() {
     return hasData() && !isAdoptingOverBackup();
+  }
+
+  /**
+   * Makes the times of completeness unknown if one of them is after the reading of {@code clock},
+   * which has then been set back by an unknown amount. Returns whether it has changed them.
+   */
+  public boolean discardFutureTimes(Clock clock) {
+    boolean clockStepped =
+        Watermark.isInFuture(agreementMillis, clock)
+            || Watermark.isInFuture(sink.completeThroughMillis, clock)
+            || source.sinks.values().stream()
+                .anyMatch(record -> Watermark.isInFuture(record.completeThroughMillis, clock));
+    if (clockStepped) {
+      agreementMillis = 0;
+      sink.completeThroughMillis = 0;
+      source.sinks.values().forEach(record -> record.completeThroughMillis = 0);
+    }
+    return clockStepped;
+  }
+
+  /** See {@link SinkState#divergentChangeCount}. */
+  public long getDivergentChangeCount() {
+    return coverage.hasGap() ? sink.divergentChangeCount : 0;
   }
 
   /** Returns whether nothing shows that the partition lacks data that clients have seen. */

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch the highest epoch that the partition has accepted
  * @param position the last change that the partition wrote or received
+ * @param leadershipConfirmed whether {@code position} is known to include every write that this
+ *     source had acknowledged before the request
  * @param seeded whether the partition has received its data and has not lost it since
  * @param loadingCause null if the partition answers clients
  * @param acceptingWrites false at a sink, during a drain once no write is in progress, and while a
@@ -22,6 +24,7 @@ public record ReplicationStatus(
     long epoch,
     String sourceSite,
     Version position,
+    boolean leadershipConfirmed,
     boolean seeded,
     @Nullable LoadingCause loadingCause,
     boolean acceptingWrites,

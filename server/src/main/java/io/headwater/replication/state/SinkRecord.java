@@ -24,6 +24,15 @@ public final class SinkRecord {
   public long completeThroughMillis;
 
   /**
+   * Until the sink's first acknowledgement, the sequence number through which it had confirmed the
+   * changes to an earlier source. Only reports use it.
+   */
+  public long inheritedSequence;
+
+  /** Whether this source has added the sink to the deployment, and has started no stream to it. */
+  public boolean newMember;
+
+  /**
    * Whether the queue lacks changes that the sink needs, and that overflow is counted or was none.
    */
   public boolean backlogDropped = true;
@@ -76,6 +85,10 @@ public final class SinkRecord {
       record.conflictCount = reader.readVarint();
       record.tombstonesReleased = reader.readBoolean();
     }
+    if (formatVersion > 2) {
+      record.inheritedSequence = reader.readVarint();
+      record.newMember = reader.readBoolean();
+    }
     return record;
   }
 
@@ -91,6 +104,12 @@ public final class SinkRecord {
     writer.writeVarint(lastFullsyncMillis).writeVarint(resetId);
     writer.writeList(runs, (run, output) -> run.end.writeTo(output.writeLong(run.id)));
     writer.writeVarint(lostWriteCount).writeVarint(conflictCount).writeBoolean(tombstonesReleased);
+    writer.writeVarint(inheritedSequence).writeBoolean(newMember);
+  }
+
+  /** Returns the sequence number above which the sink may lack changes. */
+  public long getConfirmedSequence() {
+    return Math.max(inheritedSequence, completePosition.sequence());
   }
 
   /** Ends the runs of earlier leaders, which cannot have sent anything after {@code position}. */
@@ -115,5 +134,6 @@ public final class SinkRecord {
     kept.removeIf(run -> run.id != currentRunId);
     kept.add(new Run(newRunId, Run.OPEN_END));
     runs = kept;
+    newMember = false;
   }
 }

@@ -43,6 +43,7 @@ public final class SourceState {
   public SinkRecord addSink(String sinkName, Version position) {
     SinkRecord record = new SinkRecord();
     SinkRecord removed = removedSinks.remove(sinkName);
+    record.newMember = removed == null;
     if (removed != null) {
       record.runs = removed.runs;
       record.streamPosition = removed.streamPosition;
@@ -100,5 +101,12 @@ public final class SourceState {
       }
     }
     return false;
+  }
+
+  /** Returns the sequence number, at most {@code limit}, through which all sinks are complete. */
+  public long getConfirmedSequence(long limit) {
+    return sinks.values().stream()
+        .mapToLong(SinkRecord::getConfirmedSequence)
+        .reduce(limit, Math::min);
   }
 }

@@ -38,6 +38,9 @@ public final class TakeoverState {
 
   public long lossEndMillis;
 
+  /** The earliest time at which one of {@link #unreachedSites} can have been promoted. */
+  public long earliestRivalMillis;
+
   /** The sources of earlier epochs that may still accept writes. */
   public final Set<String> unfencedSources = new TreeSet<>();
 
@@ -70,6 +73,12 @@ public final class TakeoverState {
    * Whether this source's epoch began by a switchover, and no site has shown a lost write since.
    */
   public boolean handedOver;
+
+  /**
+   * Whether this partition has kept its state since all sites last followed one source, or since
+   * its site joined such a deployment. Otherwise it may have forgotten epochs, its own included.
+   */
+  public boolean continuous;
 
   void readAdoptionFields(ByteReader reader) {
     reader

@@ -5,12 +5,23 @@ import java.util.concurrent.TimeUnit;
 
 /** A moment on both clocks, so that a jump of the wall clock cannot make its age too small. */
 public record Watermark(long wallMillis, long nanos) {
+  /** The nodes of a site share stored times, and their clocks may differ by this much. */
+  private static final long MAX_SKEW_MILLIS = 500;
+
   public static Watermark readClock(Clock clock) {
     return new Watermark(clock.getWallTimeMillis(), clock.getNanoTime());
   }
 
-  /** Returns the moment of a stored wall-clock time. */
-  public static Watermark convertWallTime(long wallMillis, Clock clock) {
+  /** Returns whether {@code clock} has been set back since it read {@code wallMillis}. */
+  public static boolean isInFuture(long wallMillis, Clock clock) {
+    return wallMillis - clock.getWallTimeMillis() >= MAX_SKEW_MILLIS;
+  }
+
+  /**
+   * Returns the moment of a stored wall-clock time, or the start of 1970 if it is in the future.
+   */
+  public static Watermark convertWallTime(long storedMillis, Clock clock) {
+    long wallMillis = isInFuture(storedMillis, clock) ? 0 : storedMillis;
     long ageMillis = Math.max(0, clock.getWallTimeMillis() - wallMillis);
     return new Watermark(
         wallMillis, clock.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis));
@@ -29,6 +40,11 @@ public record Watermark(long wallMillis, long nanos) {
   public long getBackwardStepMillis(Clock clock) {
     long stepMillis = wallMillis + getAgeMillis(clock) - clock.getWallTimeMillis();
     return TimeUnit.SECONDS.toMillis(Math.max(0, Math.round(stepMillis / 1000.0)));
+  }
+
+  /** Returns the earlier of this moment's readings before and after a step of {@code clock}. */
+  public long getEarliestWallMillis(Clock clock) {
+    return Math.max(0, wallMillis - getBackwardStepMillis(clock));
   }
 
   public long getAgeMillis(Clock clock) {

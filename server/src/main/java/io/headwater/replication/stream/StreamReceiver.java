@@ -115,6 +115,9 @@ public final class StreamReceiver {
             openNanos + TimeUnit.MILLISECONDS.toNanos(mark.probeMillis()), context.getClock());
     // The source measured the age after the probe was sent.
     state.agreementMillis = Math.max(0, time.wallMillis() - mark.agreementAgeMillis());
+    state.sink.confirmedSequence = position.sequence() - mark.pendingCount();
+    // All sites have followed the source since this session began.
+    state.takeover.continuous |= mark.agreementAgeMillis() <= mark.probeMillis();
     if (!state.coverage.hasGap()) {
       if (state.entriesLost) {
         // The probe was sent after the loss, so the stream now holds everything shown before it.

@@ -15,6 +15,7 @@ import io.headwater.replication.session.SendWindow;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.SinkRecord;
 import io.headwater.replication.state.SinkSets;
+import io.headwater.replication.state.Watermark;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -83,6 +84,11 @@ public final class StreamSender {
   private long lastBatchNanos;
   private boolean blocked;
   private boolean sending;
+
+  /** The agreement of the last mark, on this site's clock and on that of the sink's probes. */
+  private long sentAgreementMillis;
+
+  private long agreementProbeMillis = Long.MIN_VALUE;
 
   /** The coverage of {@code hello} must include the gap that a move to {@code start} leaves. */
   public StreamSender(
@@ -303,7 +309,27 @@ public final class StreamSender {
         known ? sentPosition.sequence() - confirmed.sequence() + 1 : 0,
         SinkSets.computeHash(
             known ? SinkSets.listCompleteSinks(context.state().source, confirmed) : Set.of()),
-        Math.max(0, context.getClock().getWallTimeMillis() - context.state().agreementMillis),
+        sentPosition.sequence()
+            - context.state().source.getConfirmedSequence(sentPosition.sequence()),
+        computeAgreementAge(reached.probeMillis),
         context.state().takeover.flushEpoch);
+  }
+
+  /**
+   * The sink subtracts the result from {@code probeMillis}. That difference falls only if this
+   * source has withdrawn its agreement, so a slower link does not widen a forecast loss window.
+   */
+  private long computeAgreementAge(long probeMillis) {
+    long agreementMillis = context.state().agreementMillis;
+    long ageMillis =
+        Watermark.convertWallTime(agreementMillis, context.getClock())
+            .getAgeMillis(context.getClock());
+    boolean withdrawn =
+        agreementMillis < sentAgreementMillis
+            || Watermark.isInFuture(agreementMillis, context.getClock());
+    agreementProbeMillis =
+        Math.max(probeMillis - ageMillis, withdrawn ? Long.MIN_VALUE : agreementProbeMillis);
+    sentAgreementMillis = agreementMillis;
+    return Math.max(0, probeMillis - agreementProbeMillis);
   }
 }

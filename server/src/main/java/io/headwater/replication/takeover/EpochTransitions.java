@@ -39,6 +39,8 @@ public final class EpochTransitions {
     state.agreementMillis = LossWindows.subtractClockStep(state.agreementMillis, clockStepMillis);
     boolean promoted = sourceSite.equals(context.getConfig().siteName());
     boolean passesUnknownEpoch = passesUnknownEpoch(context, epoch, promoted);
+    // A site that was filled since the last agreement has missed the earlier changes of source.
+    boolean missedEpochs = promoted && !state.takeover.continuous && !state.history.isEmpty();
     if (promoted) {
       becomeSource(context, epoch, passesUnknownEpoch);
       state.takeover.lossEndMillis += clockStepMillis;
@@ -52,7 +54,7 @@ public final class EpochTransitions {
     state.source.drainRevision = 0;
     Set<String> unfencedSources = state.takeover.unfencedSources;
     unfencedSources.add(state.sourceSite);
-    if (passesUnknownEpoch) {
+    if (passesUnknownEpoch || missedEpochs) {
       context.getDirective().remoteSites().forEach(site -> unfencedSources.add(site.name()));
     }
     unfencedSources.removeIf(site -> context.getDirective().findRemoteSite(site) == null);
@@ -85,10 +87,13 @@ public final class EpochTransitions {
     boolean created = state.history.isEmpty();
     if (created) {
       state.agreementMillis = nowMillis;
+      state.takeover.continuous = true;
     }
     state.history =
         state.history.createBranch(
             epoch, state.coverage.getCompletePosition(partition.position()), nowMillis);
+    // The count of pending writes is a difference of sequence numbers, so these changes need some.
+    long startSequence = partition.position().sequence() + state.getDivergentChangeCount();
     state.coverage.closeGap(LeafRange.ALL);
     state.seeded = true;
     // An epoch that keeps its identifier is a raised one, and no sink has followed another since.
@@ -110,6 +115,9 @@ public final class EpochTransitions {
       for (SiteDirective.RemoteSite site : context.getDirective().remoteSites()) {
         SinkRecord record = new SinkRecord();
         record.resetId = site.resetId();
+        record.inheritedSequence =
+            Math.min(
+                state.sink.confirmedSequence, state.history.branches().getLast().fork().sequence());
         record.completeThroughMillis =
             Math.min(state.sink.completeThroughMillis, state.agreementMillis);
         state.source.sinks.put(site.name(), record);
@@ -130,11 +138,13 @@ public final class EpochTransitions {
     boolean selfPromoted = directive.epoch() == epoch && directive.ownClaim() != null;
     state.takeover.handedOver =
         takesOver && !selfPromoted && !passesUnknownEpoch && !state.restorePending;
-    if (!state.restorePending) {
-      state.takeover.unreachedSites.addAll(state.source.sinks.keySet());
-      // The predecessor can have started another epoch only after the window's start.
-      state.takeover.unreachedSites.remove(state.sourceSite);
-    }
+    state.takeover.earliestRivalMillis =
+        state.takeover.unreachedSites.isEmpty()
+            ? state.agreementMillis
+            : Math.min(state.takeover.earliestRivalMillis, state.agreementMillis);
+    state.takeover.unreachedSites.addAll(state.source.sinks.keySet());
+    // The predecessor can have started another epoch only after the window's start.
+    state.takeover.unreachedSites.remove(state.sourceSite);
     for (SinkRecord record : state.source.sinks.values()) {
       // A source that raises its epoch may pass that of another site, which its sinks have
       // followed.
@@ -146,8 +156,7 @@ public final class EpochTransitions {
             Math.min(record.completeThroughMillis, state.agreementMillis);
       }
     }
-    PartitionState promoted =
-        partition.withRole(Role.SOURCE, new Version(epoch, partition.position().sequence()));
+    PartitionState promoted = partition.withRole(Role.SOURCE, new Version(epoch, startSequence));
     context.leader().setState(promoted.withRetention(promoted.queueStart(), Version.ZERO));
   }
 
@@ -157,6 +166,8 @@ public final class EpochTransitions {
     SinkRecord successor = state.source.sinks.get(newSource);
     boolean lossless = successor != null && successor.completePosition.equals(partition.position());
     state.sink.completeThroughMillis = state.agreementMillis;
+    state.sink.confirmedSequence =
+        state.source.getConfirmedSequence(partition.position().sequence());
     if (lossless) {
       // It keeps serving reads, so if a third site takes over, it must offer its writes like any
       // sink.

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Maintains and reports the loss window of a partition. Any site that the source has not reached in
  * its epoch may have been promoted too, at the earliest at {@link
- * ReplicationState#agreementMillis}. The window includes that period until the site has answered.
+ * ReplicationState#agreementMillis}. The window includes that period until the site has answered
+ * that it was not, and for good if the site may have forgotten it.
  */
 public final class LossWindows {
   private LossWindows() {}
@@ -26,38 +27,48 @@ public final class LossWindows {
   /** {@code site} has accepted this source's epoch, so it acknowledges no further write. */
   public static void recordHello(LeaderContext context, String site, SinkMessage.Hello hello) {
     ReplicationState state = context.state();
-    boolean hadUnknownEpoch =
+    boolean unfenced = state.takeover.unfencedSources.remove(site);
+    boolean holdsOtherWrites = !state.history.containsVersion(hello.position());
+    // The window of the source that succeeded an unfenced one has never become final.
+    boolean mayHaveEarlierWrites =
         state.takeover.unreachedSites.remove(site)
-            && !state.history.containsEpoch(hello.history().getLastEpoch());
-    if (hadUnknownEpoch) {
-      state.takeover.lossStartMillis =
-          Math.min(state.takeover.lossStartMillis, state.agreementMillis);
+            && (!hello.continuous()
+                || !state.history.containsEpoch(hello.history().getLastEpoch())
+                || (unfenced && holdsOtherWrites));
+    if (mayHaveEarlierWrites) {
+      state.takeover.lossStartMillis = getWidestStartMillis(state);
     }
-    if (state.takeover.unfencedSources.remove(site) || hadUnknownEpoch) {
+    if (unfenced || mayHaveEarlierWrites) {
       state.takeover.lossEndMillis =
           Math.max(state.takeover.lossEndMillis, context.getClock().getWallTimeMillis());
-      state.takeover.handedOver &= state.history.containsVersion(hello.position());
+      state.takeover.handedOver &= !holdsOtherWrites && !mayHaveEarlierWrites;
     }
+  }
+
+  private static long getWidestStartMillis(ReplicationState state) {
+    return Math.min(state.takeover.lossStartMillis, state.takeover.earliestRivalMillis);
+  }
+
+  /** Returns whether every site that may have been a source has accepted this source's epoch. */
+  public static boolean hasFencedAllSites(ReplicationState state) {
+    return state.takeover.unreachedSites.isEmpty() && state.takeover.unfencedSources.isEmpty();
   }
 
   public static @Nullable Promotion describePromotion(ReplicationState state) {
     if (state.takeover.previousSource.isEmpty()) {
       return null;
     }
-    boolean allReached =
-        state.takeover.unreachedSites.stream().noneMatch(state.source.sinks::containsKey);
-    boolean fenced = allReached && state.takeover.unfencedSources.isEmpty();
     boolean lossless =
         state.takeover.handedOver
             && !state.takeover.unfencedSources.contains(state.takeover.previousSource);
     return new Promotion(
         state.takeover.previousSource,
         state.takeover.lossStartMillis,
-        allReached
+        state.takeover.unreachedSites.isEmpty()
             ? state.takeover.lossStartMillis
-            : Math.min(state.takeover.lossStartMillis, state.agreementMillis),
+            : getWidestStartMillis(state),
         state.takeover.lossEndMillis,
-        fenced,
+        hasFencedAllSites(state),
         lossless,
         state.takeover.adoptedKeyCount,
         state.source.sinks.entrySet().stream()

@@ -52,6 +52,7 @@ class StatusAggregatorTest {
     assertThat(sink.path("state").asText()).isEqualTo("disconnected");
     assertThat(sink.path("lag_seconds").doubleValue()).isEqualTo(7.2);
     assertThat(sink.path("slowest_partition").asInt()).isEqualTo(1);
+    assertThat(sink.has("pending_writes")).isFalse();
   }
 
   @Test
@@ -61,6 +62,7 @@ class StatusAggregatorTest {
     assertThat(sink.path("state").asText()).isEqualTo("disconnected");
     assertThat(sink.path("lag_seconds").doubleValue()).isEqualTo(NOW_MILLIS / 1000.0);
     assertThat(sink.path("complete_through").asText()).isEqualTo("1970-01-01T00:00:00.000Z");
+    assertThat(sink.has("pending_writes")).isFalse();
   }
 
   /** Aggregates a source of two partitions, the first of which have {@code samples}. */
@@ -103,6 +105,7 @@ class StatusAggregatorTest {
             1,
             "a",
             Version.ZERO,
+            true,
             true,
             null,
             true,

@@ -39,18 +39,11 @@ final class EpochHistory {
     changeCounts.add(source.changeHashes.size());
   }
 
-  /**
-   * Returns whether the loss window of this epoch must cover the writes of {@code other}. An
-   * unordered epoch whose source has lost its disks may have left no trace at any site.
-   */
+  /** Returns whether the loss window of this epoch must cover the writes of {@code other}. */
   boolean coversEpoch(EpochHistory other) {
     long epoch = other.start.epoch();
-    long dataEpoch = previousEpochs.getLast();
-    boolean concurrent = epoch != dataEpoch && other.previousEpochs.getLast() < dataEpoch;
-    return (previousEpochs.contains(epoch) && !(concurrent && other.sourceDataLost))
-        || (!other.sourceDataLost
-            && epoch < start.epoch()
-            && Epochs.getNumber(epoch) == Epochs.getNumber(start.epoch()))
+    return previousEpochs.contains(epoch)
+        || (epoch < start.epoch() && Epochs.getNumber(epoch) == Epochs.getNumber(start.epoch()))
         || (passesEpochs && epoch > previousEpochs.getFirst() && epoch < start.epoch());
   }
 

@@ -4,19 +4,24 @@ import io.headwater.cluster.model.SiteStatus;
 import io.headwater.record.Epochs;
 import io.headwater.replication.state.ReplicationStatus;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Promise 5, first half. A sink holds every write that the source of the reported epoch had
  * acknowledged at the reported {@code complete_through}, and at the time of the report minus the
- * reported lag. A time that survives a restart is a wall-clock time, so jumps of some clocks are
- * tolerated; see {@link CommitHistory.Partition#getClockToleranceNanos}. Offsets between sites get
- * no tolerance. A source cannot know that a sink has lost its disks before it has reconnected;
- * until then its report may advance to the first write after the loss.
+ * reported lag, and lacks at most {@code pending_writes} of those acknowledged before the request.
+ * A time that survives a restart is a wall-clock time, so jumps of some clocks are tolerated; see
+ * {@link CommitHistory.Partition#getClockToleranceNanos}. Offsets between sites get no tolerance. A
+ * source cannot know that a sink has lost its disks before it has reconnected; until then its
+ * report may advance to the first write after the loss.
  */
 final class LagNeverUnderstated {
   private final Deployment deployment;
+  private final long requestNanos;
 
   /** A report may describe any moment since its request, such as one before a sink reconnected. */
   private final Map<PartitionLog, Long> epochsAtRequest = new HashMap<>();
@@ -24,6 +29,7 @@ final class LagNeverUnderstated {
   /** Call it when the report is requested. */
   LagNeverUnderstated(Deployment deployment) {
     this.deployment = deployment;
+    this.requestNanos = deployment.simulator.getNanoTime();
     for (CommitHistory.Partition partition : deployment.history.partitions) {
       partition.logs.forEach(log -> epochsAtRequest.put(log, log.position.epoch()));
     }
@@ -36,7 +42,50 @@ final class LagNeverUnderstated {
     for (SiteStatus.Sink sink : status.sinks()) {
       deployment.sites.stream()
           .filter(site -> site.name.equals(sink.name()))
-          .forEach(site -> checkProgress(reporter, site, status.epochId(), sink.progress()));
+          .forEach(
+              site -> {
+                checkProgress(reporter, site, status.epochId(), sink.progress());
+                checkPendingWrites(reporter, site, status.epochId(), sink);
+              });
+    }
+  }
+
+  private void checkPendingWrites(
+      Site reporter, Site sink, String epochId, SiteStatus.Sink report) {
+    if (report.pendingWrites() == null) {
+      return;
+    }
+    deployment.log.countEvent("counts of pending writes checked");
+    Set<SourceWrite> missing = new LinkedHashSet<>();
+    for (CommitHistory.Partition partition : deployment.history.partitions) {
+      for (EpochHistory epoch : partition.epochs.values()) {
+        if (!Epochs.formatEpoch(epoch.start.epoch()).equals(epochId)) {
+          continue;
+        }
+        boolean lossKnown =
+            !mayPrecedeContact(partition, epoch, sink, report.progress().state(), 0);
+        for (KeyHistory key : partition.keys) {
+          Stream.concat(
+                  Stream.ofNullable(epoch.findAcknowledgedWrite(key, requestNanos)),
+                  key.writes.stream().filter(write -> write.version.epoch() == epoch.start.epoch()))
+              .filter(
+                  write -> write.acknowledgedNanos < requestNanos && !key.hasReceived(sink, write))
+              .filter(write -> lossKnown || write.committedNanos > sink.dataLossNanos)
+              .forEach(missing::add);
+        }
+      }
+    }
+    if (report.pendingWrites() < missing.size()) {
+      deployment.log.reportViolation(
+          LagNeverUnderstated.class,
+          "%s reports pending_writes=%d in epoch=%s for %s, which lacks %d writes, such as %s"
+              .formatted(
+                  reporter,
+                  report.pendingWrites(),
+                  epochId,
+                  sink,
+                  missing.size(),
+                  missing.iterator().next()));
     }
   }
 

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.SiteStatus;
+import io.headwater.cluster.operations.SiteOperations;
+import io.headwater.partition.Role;
 import io.headwater.record.Epochs;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /** A deployment that a test drives step by step, with all checkers active. */
 final class ScriptedSites {
@@ -151,16 +155,45 @@ final class ScriptedSites {
     return operator.awaitResult(operator.forcePromotion(site, aboveEpoch)).orElseThrow();
   }
 
+  /** Returns once {@code target} is the source. */
+  void switchSource(Site source, Site target) {
+    var _ =
+        deployment
+            .operator
+            .awaitResult(deployment.operator.switchSource(source, target))
+            .orElseThrow();
+    waitUntil(() -> getLog(target).role == Role.SOURCE);
+  }
+
+  <T> T runCommand(Site site, Function<SiteOperations, CompletableFuture<T>> command) {
+    return deployment
+        .operator
+        .awaitResult(deployment.operator.submitCommand(site, command))
+        .orElseThrow();
+  }
+
   SiteStatus getStatus(Site site) {
     return deployment.operator.awaitResult(deployment.operator.requestStatus(site)).orElseThrow();
   }
 
   SiteStatus.Progress getSinkProgress(Site source, Site sink) {
+    return getSinkStatus(source, sink).progress();
+  }
+
+  SiteStatus.Sink getSinkStatus(Site source, Site sink) {
     return getStatus(source).sinks().stream()
         .filter(report -> report.name().equals(sink.name))
         .findFirst()
-        .orElseThrow()
-        .progress();
+        .orElseThrow();
+  }
+
+  /** Restarts all nodes of {@code site} with empty disks. */
+  void wipeSite(Site site) {
+    site.nodes.forEach(SiteNode::losePower);
+    List.copyOf(site.nodes).forEach(SiteNode::decommissionNode);
+    deployment.history.recordDataLoss(site);
+    site.installNodes(deployment);
+    site.nodes.forEach(SiteNode::startProcess);
   }
 
   /** Returns the write identifiers of the lost writes of {@code site}; -1 stands for a delete. */

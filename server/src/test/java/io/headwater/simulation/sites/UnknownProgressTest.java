@@ -1,0 +1,115 @@
+package io.headwater.simulation.sites;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.cluster.model.SiteStatus;
+import io.headwater.partition.Role;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A sink's progress is reported with its worst value unless the reporter has evidence. */
+final class UnknownProgressTest {
+  @Test
+  void pendingWritesOfAnUnreachableSinkSurviveSwitchovers() {
+    var sites = ScriptedSites.startSites(1);
+    writeKeys(sites, sites.siteA, 3);
+    sites.runForSeconds(2);
+    sites.isolateSite(sites.siteC);
+    writeKeys(sites, sites.siteA, 5);
+
+    sites.switchSource(sites.siteA, sites.siteB);
+    assertThat(sites.getSinkStatus(sites.siteB, sites.siteC).pendingWrites()).isEqualTo(5);
+
+    sites.runForSeconds(5);
+    sites.switchSource(sites.siteB, sites.siteA);
+    assertThat(sites.getSinkStatus(sites.siteA, sites.siteC).pendingWrites()).isEqualTo(5);
+  }
+
+  @Test
+  void leaderWithoutAMajorityReportsNoPendingWrites() {
+    var sites = ScriptedSites.startSites(3);
+    SiteNode leader = sites.findLeader(sites.siteA);
+    assertThat(sites.getSinkStatus(sites.siteA, sites.siteB).pendingWrites()).isZero();
+
+    sites.siteA.nodes.stream().filter(node -> !node.equals(leader)).forEach(SiteNode::killProcess);
+
+    assertThat(sites.getSinkStatus(sites.siteA, sites.siteB).pendingWrites()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pausedSinkIsCompleteOnlyIfItKeepsItsDisks(boolean wiped) {
+    var sites = ScriptedSites.startSites(1);
+    writeKeys(sites, sites.siteA, 5);
+    Instant writeTime = sites.getWallTime(sites.siteA);
+    sites.runForSeconds(2);
+    pauseSink(sites, sites.siteA, sites.siteB);
+
+    if (wiped) {
+      sites.wipeSite(sites.siteB);
+    } else {
+      restartSite(sites.siteB);
+    }
+    sites.runForSeconds(10);
+    sites.isolateSite(sites.siteA);
+    restartSite(sites.siteA);
+    sites.runForSeconds(5);
+
+    SiteStatus.Sink sink = sites.getSinkStatus(sites.siteA, sites.siteB);
+    assertThat(sink.pendingWrites()).isEqualTo(wiped ? 5 : 0);
+    assertThat(sink.progress().completeThrough().isAfter(writeTime)).isEqualTo(!wiped);
+  }
+
+  @Test
+  void pausedSinkFencesItsFormerSource() {
+    var sites = ScriptedSites.startSites(1);
+    pauseSink(sites, sites.siteA, sites.siteC);
+    sites.isolateSite(sites.siteA);
+    sites.promoteSite(sites.siteB, 0);
+    sites.waitUntilPositionInEpoch(sites.siteC, 2);
+
+    sites.deployment.healLink(sites.siteA, sites.siteC);
+
+    sites.waitUntil(() -> sites.getLog(sites.siteA).role != Role.SOURCE);
+  }
+
+  @Test
+  void storedTimeInTheFutureIsUnknownEvenAfterItHasPassed() {
+    var sites = ScriptedSites.startSites(1);
+    SiteNode node = sites.siteB.nodes.getFirst();
+    node.jumpClock(Duration.ofSeconds(20).toMillis());
+    sites.runForSeconds(2);
+    sites.isolateAllSites();
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    node.jumpClock(-Duration.ofSeconds(20).toMillis());
+    Instant writeTime = sites.getWallTime(sites.siteB);
+    assertThat(sites.getStatus(sites.siteB).upstream().completeThrough()).isBefore(writeTime);
+
+    restartSite(sites.siteB);
+    sites.runForSeconds(30);
+    restartSite(sites.siteB);
+    sites.runForSeconds(5);
+
+    assertThat(sites.getStatus(sites.siteB).upstream().lagSeconds()).isGreaterThan(35);
+    assertThat(sites.promoteSite(sites.siteB, 0).completeThrough()).isBefore(writeTime);
+  }
+
+  private static void writeKeys(ScriptedSites sites, Site source, int keyCount) {
+    for (int index = 0; index < keyCount; index++) {
+      sites.writeKey(source, sites.getKey(index));
+    }
+  }
+
+  private static void restartSite(Site site) {
+    site.nodes.forEach(SiteNode::killProcess);
+    site.nodes.forEach(SiteNode::startProcess);
+  }
+
+  private static void pauseSink(ScriptedSites sites, Site source, Site sink) {
+    sites.runCommand(source, operations -> operations.setSinkPaused(sink.name, true));
+    sites.runForSeconds(1);
+  }
+}
