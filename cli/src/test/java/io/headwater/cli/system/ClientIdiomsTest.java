@@ -21,6 +21,8 @@ import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.function.Executable;
 import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.exceptions.JedisMovedDataException;
 import redis.clients.jedis.params.SetParams;
 
 /** The scripts, locks, caches and subscriptions of unmodified libraries, on one deployment. */
@@ -130,28 +132,44 @@ class ClientIdiomsTest {
     }
   }
 
-  /** A write to another slot of the same partition runs between the script's start and end. */
+  /**
+   * A write to another slot of the same partition runs between a slow script's start and end.
+   * {@code TIME} is constant within a script, so the next script of its transaction reads the end.
+   */
   private void checkSlowScript() {
-    String script =
-        """
-    local function get_micros() local time = redis.call('time') return time[1] * 1e6 + time[2] end
-    local run_count, start_micros = redis.call('incr', KEYS[1]), get_micros()
-    while get_micros() < start_micros + ARGV[1] do end
-    return {run_count, start_micros, get_micros()}
-    """;
+    String readTime = "local time = redis.call('time') return time[1] * 1e6 + time[2]";
+    String script = "redis.call('incr', KEYS[1]) for _ = 1, ARGV[1] do end " + readTime;
     try (var client = connectJedis(sourceAddress)) {
       boolean overlapped = false;
       for (long runCount = 1; !overlapped; runCount++) {
         var slowCall =
-            CompletableFuture.supplyAsync(() -> (List<?>) client.eval(script, 1, "a", "300000"));
+            CompletableFuture.supplyAsync(
+                () -> {
+                  try (var connection = new Jedis(findSourceLeader("a"));
+                      var transaction = connection.multi()) {
+                    transaction.eval(script, List.of("a"), List.of("20000000"));
+                    transaction.eval(readTime, List.of("a"), List.of());
+                    return transaction.exec();
+                  }
+                });
         TreeSet<Long> writeMicros = new TreeSet<>();
         while (!slowCall.isDone()) {
-          writeMicros.add((Long) ((List<?>) client.eval(script, 1, "x", "0")).get(1));
+          writeMicros.add((Long) client.eval(script, 1, "x", "0"));
         }
         List<?> result = slowCall.join();
-        assertThat(result.getFirst()).isEqualTo(runCount);
-        overlapped = !writeMicros.subSet((Long) result.get(1) + 1, (Long) result.get(2)).isEmpty();
+        assertThat(client.get("a")).isEqualTo(Long.toString(runCount));
+        overlapped = !writeMicros.subSet((Long) result.get(0) + 1, (Long) result.get(1)).isEmpty();
       }
+    }
+  }
+
+  private HostAndPort findSourceLeader(String key) {
+    HostAndPort address = HostAndPort.from(sourceAddress);
+    try (var connection = new Jedis(address)) {
+      connection.get(key);
+      return address;
+    } catch (JedisMovedDataException redirect) {
+      return redirect.getTargetNode();
     }
   }
 
