@@ -197,7 +197,7 @@ public final class ControlPlane {
             calls,
             new RemoteKeyCounts(remoteCalls, collector),
             new KeyLookup(context, metadata, dataOperations, remoteCalls),
-            new MembershipOperations(context, metadata, metadataClient, directory),
+            new MembershipOperations(context, metadata, metadataClient, directory, calls),
             dataOperations,
             copyOperations,
             switchover);

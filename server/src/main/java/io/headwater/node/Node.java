@@ -1,6 +1,7 @@
 package io.headwater.node;
 
 import io.headwater.admin.AdminServer;
+import io.headwater.cluster.metadata.StoredMetadata;
 import io.headwater.cluster.model.SiteMarker;
 import io.headwater.config.Address;
 import io.headwater.config.ConfigException;
@@ -230,7 +231,17 @@ public final class Node implements AutoCloseable {
             Math.max(MIN_STORE_BYTES, storeBytes),
             Math.ceilDiv(
                 cluster.partitionCount() * cluster.replicationFactor(), cluster.nodes().size()),
-            cluster.replicationFactor() > 1));
+            cluster.replicationFactor() > 1),
+        StoredMetadata.STORE_ID,
+        store -> readReplicationFactor(store, cluster) > 1);
+  }
+
+  /** The configured default depends on the list of nodes, which may have grown since creation. */
+  private static int readReplicationFactor(NodeStore store, NodeConfig.Cluster cluster) {
+    StoredMetadata stored = StoredMetadata.loadFrom(store);
+    return stored == null
+        ? cluster.replicationFactor()
+        : stored.document().layout().getReplicationFactor();
   }
 
   private static NodeResources createResources(

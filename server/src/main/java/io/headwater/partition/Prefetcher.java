@@ -4,6 +4,7 @@ import io.headwater.keyspace.Operation;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.KeyReads;
 import io.headwater.storage.PartitionStore;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -18,12 +19,18 @@ final class Prefetcher {
   /** Decoding more would delay the consensus thread. */
   private static final int MAX_INLINE_PAYLOAD_BYTES = 16 << 10;
 
+  /**
+   * A task then reads by itself, so that a hung read shows as a stall of the partition's thread.
+   */
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
   private record WaitingTask(CompletableFuture<Void> prefetch, Runnable task) {}
 
   private final PartitionStore store;
   private final Scheduler scheduler;
   private final Executor readExecutor;
   private final Queue<WaitingTask> waitingTasks = new ArrayDeque<>();
+  private boolean timeoutScheduled;
 
   Prefetcher(PartitionStore store, Scheduler scheduler, Executor readExecutor) {
     this.store = store;
@@ -53,7 +60,25 @@ final class Prefetcher {
       runReadyTasks();
     } else {
       var _ = prefetch.thenRun(() -> scheduler.execute(this::runReadyTasks));
+      scheduleTimeout();
     }
+  }
+
+  /** One timer covers all waiting tasks, so a task waits for at most two timeouts. */
+  private void scheduleTimeout() {
+    if (timeoutScheduled || waitingTasks.isEmpty()) {
+      return;
+    }
+    timeoutScheduled = true;
+    var prefetches = waitingTasks.stream().map(WaitingTask::prefetch).toList();
+    scheduler.schedule(
+        TIMEOUT,
+        () -> {
+          timeoutScheduled = false;
+          prefetches.forEach(prefetch -> prefetch.complete(null));
+          runReadyTasks();
+          scheduleTimeout();
+        });
   }
 
   /** Starts loading the base records of the log entries with {@code payloads}. Thread-safe. */

@@ -44,6 +44,9 @@ public interface Engine extends EngineView {
   /** Deletes all rows and files, durably. Open snapshots and cursors keep their contents. */
   void clear();
 
+  /** Replaces all rows and files with {@code mutations}, atomically and durably. Ends damage. */
+  void replaceRows(List<Mutation> mutations);
+
   /** Starts a copy of the durable rows, which {@code describer} may read before it returns. */
   Export openExport(BiFunction<EngineView, DatabaseExporter, Export> describer);
 

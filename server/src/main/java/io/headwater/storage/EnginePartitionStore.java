@@ -222,6 +222,16 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   }
 
   @Override
+  public void replaceWithHeader() {
+    byte[] header = getHeader();
+    replaceContents(
+        () -> {
+          buffer.publishBatch(header, getQueueRange());
+          engine.replaceRows(encodeState());
+        });
+  }
+
+  @Override
   public byte[] beginImport() {
     var resumeToken = new ByteWriter();
     replaceContents(() -> resumeToken.writeBytes(engine.beginImport()));

@@ -71,6 +71,12 @@ public interface PartitionStore extends PartitionView {
   void clear();
 
   /**
+   * Replaces all files, atomically and durably, with new ones that hold only the current header.
+   * This repairs a store that has no other contents.
+   */
+  void replaceWithHeader();
+
+  /**
    * Like {@link #clear}, but keeps what an interrupted import received, and sets the former files
    * aside until {@link #finishImport}. Returns the token for {@link Exporter#resumeFrom}.
    */

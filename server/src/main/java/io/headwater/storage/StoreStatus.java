@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param fileBytes the size of the data files, including those that only snapshots retain
  * @param compactionDebtBytes the estimated bytes that overdue compactions must rewrite
  * @param writeStallSeconds the total time that writers have waited since the process started
+ * @param maxReplicaCount the number of replicas for which the limit on open files suffices
  */
 public record StoreStatus(
     @Nullable String writeFailure,
@@ -18,4 +19,5 @@ public record StoreStatus(
     boolean corruptFile,
     long fileBytes,
     long compactionDebtBytes,
-    double writeStallSeconds) {}
+    double writeStallSeconds,
+    int maxReplicaCount) {}

@@ -26,6 +26,7 @@ public final class FileDisk implements Disk {
   /** The JDK copies each transfer through a cached direct buffer of the same size. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
+  private static final int EIO = 5;
   private static final int ENOSPC = 28;
   private static final int EDQUOT = System.getProperty("os.name").equals("Linux") ? 122 : 69;
   private static final LibcFunction STRERROR =
@@ -124,6 +125,11 @@ public final class FileDisk implements Disk {
    */
   public static boolean isDiskFull(String message) {
     return message.contains(describeError(ENOSPC)) || message.contains(describeError(EDQUOT));
+  }
+
+  /** Returns whether {@code message} reports {@code EIO}; see {@link #isDiskFull}. */
+  public static boolean isDeviceError(String message) {
+    return message.contains(describeError(EIO));
   }
 
   @SuppressWarnings("restricted")

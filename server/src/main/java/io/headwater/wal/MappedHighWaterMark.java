@@ -15,11 +15,15 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,10 +35,13 @@ import org.slf4j.LoggerFactory;
  * <p>The file holds three native longs: a hash of the format version and the boot identifier, the
  * run identifier, and the location. It is never synced, so a file from another boot may be stale
  * and is ignored. The log directory's path, a zero byte and the node's identity follow in UTF-8.
- * Opening a mark deletes those of the node's other directories, which become outdated, and those
- * whose directory is gone. That is safe: a missing mark proves nothing.
+ * Opening a mark deletes those of the node's other directories, which become outdated. The mark of
+ * an absent directory stays, because it detects an older copy that is being restored there; only
+ * the oldest beyond {@link #MAX_ORPHANED_MARK_COUNT} are deleted.
  */
 public final class MappedHighWaterMark implements HighWaterMark {
+  static final int MAX_ORPHANED_MARK_COUNT = 1024;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(MappedHighWaterMark.class);
   private static final VarHandle LONG_HANDLE = ValueLayout.JAVA_LONG.varHandle();
   private static final int FORMAT_VERSION = 1;
@@ -87,6 +94,7 @@ public final class MappedHighWaterMark implements HighWaterMark {
 
   private static void deleteObsoleteMarks(Path directory, String logPath, String nodeIdentity)
       throws IOException {
+    Map<Path, FileTime> orphanedMarks = new HashMap<>();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.mark")) {
       for (Path file : files) {
         try {
@@ -97,14 +105,24 @@ public final class MappedHighWaterMark implements HighWaterMark {
           String[] owner =
               new String(content, FILE_BYTES, content.length - FILE_BYTES, UTF_8).split("\0", 2);
           boolean sameNode = owner.length == 2 && owner[1].equals(nodeIdentity);
-          if ((sameNode && !owner[0].equals(logPath)) || Files.notExists(Path.of(owner[0]))) {
+          if (sameNode && !owner[0].equals(logPath)) {
             Files.delete(file);
+          } else if (Files.notExists(Path.of(owner[0]))) {
+            orphanedMarks.put(file, Files.getLastModifiedTime(file));
           }
         } catch (IOException | InvalidPathException exception) {
           // Another node may be deleting the same file.
           LOGGER.debug("cannot check the mark {}: {}", file, exception.toString());
         }
       }
+    }
+    List<Path> oldestFirst =
+        orphanedMarks.entrySet().stream()
+            .sorted(Map.Entry.comparingByValue())
+            .map(Map.Entry::getKey)
+            .toList();
+    for (int index = 0; index < oldestFirst.size() - MAX_ORPHANED_MARK_COUNT; index++) {
+      Files.deleteIfExists(oldestFirst.get(index));
     }
   }
 

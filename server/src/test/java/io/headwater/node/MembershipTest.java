@@ -74,6 +74,19 @@ class MembershipTest {
   }
 
   @Test
+  void removalIsRefusedIfARemainingNodeLacksDescriptors() {
+    startSite(4, 4, "");
+    deployment.hosts.get("a-2").engine.setMaxReplicaCount(7);
+
+    assertThatThrownBy(() -> removeNodes("a-1", "a-4"))
+        .hasMessageContaining("a-2 would have 8 replicas");
+    assertThat(listNodes("a-1")).extracting(NodeEntry::plannedReplicaCount).containsOnly(6);
+
+    deployment.hosts.get("a-2").engine.setMaxReplicaCount(8);
+    assertThat(removeNodes("a-1", "a-4").nodes()).hasSize(3);
+  }
+
+  @Test
   void deadNodeIsReplacedInSiteOfThree() {
     startSite(3, 3, "");
     var writes = new BackgroundWrites(deployment, "a");

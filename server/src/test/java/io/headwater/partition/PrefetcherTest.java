@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class PrefetcherTest {
   private final Deque<Runnable> deviceReads = new ArrayDeque<>();
+  private final Deque<Runnable> timers = new ArrayDeque<>();
   private final MemoryEngineProvider engines = new MemoryEngineProvider(1, deviceReads::add);
   private final List<Integer> finishedTasks = new ArrayList<>();
   private final Prefetcher prefetcher =
@@ -46,6 +47,22 @@ class PrefetcherTest {
     assertThat(finishedTasks).containsExactly(1, 2, 3);
   }
 
+  @Test
+  void hungReadsDelayTasksOnlyUntilTheTimeout() {
+    engines.openEngine(0).setReadingFromDevice(true);
+    submitTask(1);
+    submitTask(2);
+    assertThat(finishedTasks).isEmpty();
+
+    while (!timers.isEmpty()) {
+      timers.remove().run();
+    }
+    assertThat(finishedTasks).containsExactly(1, 2);
+
+    deviceReads.forEach(Runnable::run);
+    assertThat(finishedTasks).containsExactly(1, 2);
+  }
+
   private void submitTask(int number) {
     var operation = new KeyAccess(List.of(new Key(new byte[] {(byte) number})));
     prefetcher.runAfterPrefetch(List.of(operation), () -> finishedTasks.add(number));
@@ -62,7 +79,7 @@ class PrefetcherTest {
     public void onFailure(Failure failure) {}
   }
 
-  private static final class InlineScheduler implements Scheduler {
+  private final class InlineScheduler implements Scheduler {
     @Override
     public void execute(Runnable task) {
       task.run();
@@ -70,7 +87,7 @@ class PrefetcherTest {
 
     @Override
     public void schedule(Duration delay, Runnable task) {
-      throw new UnsupportedOperationException();
+      timers.add(task);
     }
   }
 }

@@ -202,6 +202,12 @@ public final class MemoryEngine implements Engine {
   }
 
   @Override
+  public synchronized void replaceRows(List<Mutation> mutations) {
+    current = Image.EMPTY.applyMutations(mutations);
+    durable = current;
+  }
+
+  @Override
   public boolean isReadingFromDevice() {
     return readingFromDevice;
   }

@@ -19,6 +19,7 @@ public final class MemoryEngineProvider implements EngineProvider {
   private final Image initialImage;
   private final SplittableRandom random;
   private final Executor flushExecutor;
+  private int maxReplicaCount = Integer.MAX_VALUE;
   private long writeBufferBytes;
 
   /** Creates a provider of empty engines. */
@@ -61,7 +62,11 @@ public final class MemoryEngineProvider implements EngineProvider {
 
   @Override
   public StoreStatus getStatus() {
-    return new StoreStatus(null, false, false, 0, 0, 0);
+    return new StoreStatus(null, false, false, 0, 0, 0, maxReplicaCount);
+  }
+
+  public void setMaxReplicaCount(int maxReplicaCount) {
+    this.maxReplicaCount = maxReplicaCount;
   }
 
   /** Returns 0, so that every read sees injected damage at once. */

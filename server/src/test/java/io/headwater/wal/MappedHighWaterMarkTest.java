@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,7 +55,22 @@ class MappedHighWaterMarkTest {
   }
 
   @Test
-  void deletesMarkOnlyWhenItsDirectoryIsGone() throws IOException {
+  void keepsTheMarkOfADirectoryThatIsBrieflyAbsent() throws IOException {
+    Files.delete(markRoot.resolve("first"));
+    openMark("second");
+    Files.createDirectory(markRoot.resolve("first"));
+
+    assertEquals(new Mark(5, 77), openMark("first").loadMark());
+  }
+
+  @Test
+  void deletesTheOldestMarkBeyondTheBoundOnlyWhenItsDirectoryIsGone() throws IOException {
+    Files.setLastModifiedTime(markFile, FileTime.fromMillis(0));
+    for (int index = 0; index < MappedHighWaterMark.MAX_ORPHANED_MARK_COUNT; index++) {
+      Files.writeString(
+          markFile.resolveSibling(index + ".mark"), "0".repeat(24) + markRoot.resolve("absent"));
+    }
+    Files.createDirectory(markRoot.resolve("second"));
     openMark("second");
     assertTrue(Files.exists(markFile));
 

@@ -13,12 +13,16 @@ import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.model.SiteEntry;
 import io.headwater.cluster.model.SiteLayout;
 import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.rpc.CallClient;
+import io.headwater.cluster.rpc.CallResults;
+import io.headwater.cluster.rpc.Procedure;
 import io.headwater.config.Address;
 import io.headwater.config.Addresses;
 import io.headwater.config.NodeConfig.ClusterNode;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -55,6 +59,11 @@ public final class MembershipOperations {
   /** The sinks after a change. */
   public record SinkList(List<String> sinks) {}
 
+  public static final Procedure<String, Integer> GET_MAX_REPLICA_COUNT =
+      new Procedure<>("get_max_replica_count", String.class, Integer.class);
+
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
+
   /** Stands for no timeout: moves last as long as their data needs. */
   private static final Duration WAIT_TIMEOUT = Duration.ofDays(365);
 
@@ -62,16 +71,19 @@ public final class MembershipOperations {
   private final MetadataGroup group;
   private final MetadataClient metadata;
   private final LeaderDirectory directory;
+  private final CallClient calls;
 
   public MembershipOperations(
       ControlContext context,
       MetadataGroup group,
       MetadataClient metadata,
-      LeaderDirectory directory) {
+      LeaderDirectory directory,
+      CallClient calls) {
     this.context = context;
     this.group = group;
     this.metadata = metadata;
     this.directory = directory;
+    this.calls = calls;
   }
 
   /** Lists the nodes as this node knows them, or with {@code wait} once the site has settled. */
@@ -106,8 +118,15 @@ public final class MembershipOperations {
   public CompletableFuture<NodeList> removeNodes(List<String> names, boolean wait) {
     return context.runOperation(
         () ->
-            metadata
-                .updateDocument(current -> current.withLayout(markLeaving(current.layout(), names)))
+            queryMaxReplicaCounts()
+                .thenCompose(
+                    maxReplicaCounts ->
+                        metadata.updateDocument(
+                            current -> {
+                              SiteLayout next = markLeaving(current.layout(), names);
+                              requireCapacity(current.layout(), next, maxReplicaCounts);
+                              return current.withLayout(next);
+                            }))
                 .thenCompose(
                     _ ->
                         awaitLayout(
@@ -257,6 +276,37 @@ public final class MembershipOperations {
         member -> names.contains(member.name()) ? member.withState(State.LEAVING) : member);
   }
 
+  /** Nodes that do not answer are omitted, so that a failed node prevents no removal. */
+  private CompletableFuture<Map<Integer, Integer>> queryMaxReplicaCounts() {
+    List<Integer> nodeIds =
+        group.getDocument().members().stream()
+            .map(Member::nodeId)
+            .filter(directory::isReachable)
+            .toList();
+    return calls
+        .callNodes(GET_MAX_REPLICA_COUNT, "", nodeIds, QUERY_TIMEOUT)
+        .thenApply(CallResults::values);
+  }
+
+  private static void requireCapacity(
+      SiteLayout current, SiteLayout next, Map<Integer, Integer> maxReplicaCounts) {
+    for (Member member : next.members()) {
+      int replicaCount = countPlannedReplicas(next, member);
+      int maxReplicaCount = maxReplicaCounts.getOrDefault(member.nodeId(), Integer.MAX_VALUE);
+      if (replicaCount > Math.max(maxReplicaCount, countPlannedReplicas(current, member))) {
+        throw new OperationException(
+            REFUSED,
+            "%s would have %d replicas, but its limit on open files (ulimit -n) suffices for %d; restart it with a higher limit first"
+                .formatted(member.name(), replicaCount, maxReplicaCount));
+      }
+    }
+  }
+
+  private static int countPlannedReplicas(SiteLayout layout, Member member) {
+    return (int)
+        layout.plan().stream().filter(planned -> planned.contains(member.nodeId())).count();
+  }
+
   private Member requireNode(SiteLayout layout, String name) {
     return layout
         .findNode(member -> member.name().equals(name))
@@ -295,10 +345,7 @@ public final class MembershipOperations {
                         member.state(),
                         directory.isReachable(member.nodeId()),
                         layout.placement().getHostedPartitions(member.nodeId()).size(),
-                        (int)
-                            layout.plan().stream()
-                                .filter(planned -> planned.contains(member.nodeId()))
-                                .count()))
+                        countPlannedReplicas(layout, member)))
             .toList(),
         layout.moves().size(),
         layout.countRemainingMoves(),

@@ -8,6 +8,7 @@ import io.headwater.cluster.model.LocalNode;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.NodeStore;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -26,6 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReplicaReconciler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaReconciler.class);
+  private static final Duration REPAIR_PERIOD = Duration.ofSeconds(1);
 
   private final ControlContext context;
   private final MetadataGroup metadata;
@@ -71,8 +73,9 @@ public final class ReplicaReconciler {
     return durableDocument != null;
   }
 
-  /** Starts the replicas of the stored document. */
+  /** Starts the replicas of the stored document, and the repair of the stores that hold it. */
   public void startReplicas() {
+    storeScheduler.scheduleRepeatedly(REPAIR_PERIOD, () -> StoredMetadata.repairStores(store));
     if (durableDocument != null) {
       adoptFirstDocument(durableDocument);
     }

@@ -9,6 +9,8 @@ import io.headwater.storage.NodeStore;
 import io.headwater.storage.PartitionStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a node restarts from. It is the header of a store of its own: a version byte and this record
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param partitions those of which this node may have data
  */
 public record StoredMetadata(int nodeId, SiteMetadata document, List<Integer> partitions) {
-  private static final int STORE_ID = SiteLayout.METADATA_GROUP_ID + 1;
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoredMetadata.class);
+  public static final int STORE_ID = SiteLayout.METADATA_GROUP_ID + 1;
   private static final int FORMAT_VERSION = 1;
 
   /** Returns null for a node that has not yet joined its site, or has lost its store. */
@@ -30,6 +33,21 @@ public record StoredMetadata(int nodeId, SiteMetadata document, List<Integer> pa
     var reader = new ByteReader(header);
     reader.readFormatVersion("stored metadata", FORMAT_VERSION);
     return Json.decodeValue(reader.readSizedBytes(), StoredMetadata.class);
+  }
+
+  /**
+   * Rewrites this store and the metadata group's from memory if their files are damaged. Call it on
+   * the scheduler that writes them.
+   */
+  public static void repairStores(NodeStore store) {
+    for (int storeId : List.of(SiteLayout.METADATA_GROUP_ID, STORE_ID)) {
+      PartitionStore partition = store.openPartition(storeId);
+      String damage = partition.getDamage();
+      if (damage != null) {
+        LOGGER.error("metadata store {} is damaged and will be rewritten: {}", storeId, damage);
+        partition.replaceWithHeader();
+      }
+    }
   }
 
   /** Writes this record, and runs {@code onDurable} on any thread once it survives a crash. */

@@ -1,5 +1,6 @@
 package io.headwater.cluster.operations;
 
+import io.headwater.cluster.membership.MembershipOperations;
 import io.headwater.cluster.metadata.MetadataClient;
 import io.headwater.cluster.metadata.MetadataGroup;
 import io.headwater.cluster.model.ControlContext;
@@ -69,6 +70,9 @@ public final class Procedures {
     server.registerProcedure(
         StatusCollector.GET_NODE_REPORT,
         (_, _) -> CompletableFuture.completedFuture(createNodeReport()));
+    server.registerProcedure(
+        MembershipOperations.GET_MAX_REPLICA_COUNT,
+        (_, _) -> CompletableFuture.completedFuture(node.getStoreStatus().maxReplicaCount()));
     LostWriteOperations.registerHandlers(server, this::getControl);
     server.registerProcedure(
         TakeoverRecords.LIST_ADOPTED_KEYS,

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableDBOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -62,6 +63,7 @@ final class RocksDatabase implements Snapshot {
   private final Set<NativeResource> openResources = ConcurrentHashMap.newKeySet();
   private final RocksSpaceReclaimer spaceReclaimer = new RocksSpaceReclaimer();
   private boolean closed;
+  private volatile int maxOpenFiles;
   private volatile @Nullable String damage;
 
   /**
@@ -79,6 +81,7 @@ final class RocksDatabase implements Snapshot {
     readOnly = mode == RocksOptions.Mode.READ_ONLY;
     this.parallelReader = parallelReader;
     options = sharedOptions.createDatabaseOptions();
+    maxOpenFiles = options.options().maxOpenFiles();
     List<ColumnFamilyDescriptor> families = sharedOptions.getDescriptors(mode);
     try {
       database =
@@ -146,6 +149,18 @@ final class RocksDatabase implements Snapshot {
 
   Snapshot openSnapshot() {
     return callDatabase(RocksSnapshot::new);
+  }
+
+  /** Changes the limit on this database's descriptors. One thread calls this. */
+  void limitOpenFiles(int fileCount) {
+    if (fileCount != maxOpenFiles) {
+      callDatabase(
+          () -> {
+            database.setDBOptions(MutableDBOptions.builder().setMaxOpenFiles(fileCount).build());
+            return true;
+          });
+      maxOpenFiles = fileCount;
+    }
   }
 
   /** Returns false during a write stall. Throws the error of a failed flush or compaction. */

@@ -22,6 +22,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.WriteBatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -70,8 +71,7 @@ final class RocksEngine implements Engine {
   private volatile boolean uncompactedImport;
 
   /**
-   * Whether {@link #damage} prevents recovery, so that only {@link #clear} makes the engine
-   * writable.
+   * Whether {@link #damage} prevents recovery, so that only new contents make the engine writable.
    */
   private boolean unrecoverable;
 
@@ -218,6 +218,21 @@ final class RocksEngine implements Engine {
   }
 
   @Override
+  public void replaceRows(List<Mutation> mutations) {
+    provider.retryWrite(() -> tryReplace(target -> writeDatabase(target, mutations)));
+  }
+
+  private void writeDatabase(Path target, List<Mutation> mutations) {
+    try (RocksDatabase created = provider.openDatabase(target, RocksOptions.Mode.NO_COMPACTION);
+        WriteBatch batch = RocksRedoLog.encodeBatch(mutations).nativeBatch()) {
+      if (!created.tryWrite(batch)) {
+        throw new IllegalStateException("the new database in %s refused a write".formatted(target));
+      }
+      created.flushMemtables();
+    }
+  }
+
+  @Override
   public Export openExport(BiFunction<EngineView, DatabaseExporter, Export> describer) {
     synchronized (lifecycleLock) {
       RocksDatabase current = database;
@@ -336,6 +351,23 @@ final class RocksEngine implements Engine {
     }
   }
 
+  boolean hasDatabase() {
+    return database != null;
+  }
+
+  void limitOpenFiles(int fileCount) {
+    RocksDatabase current = database;
+    if (current != null && failure == null) {
+      try {
+        current.limitOpenFiles(fileCount);
+      } catch (UncheckedIOException
+          | DamagedDataException
+          | RocksDatabase.ClosedException exception) {
+        // RocksDB could not write its options file, or was replaced. The next call repeats this.
+      }
+    }
+  }
+
   void deleteObsoleteDatabases() {
     for (RocksDatabase obsolete : List.copyOf(obsoleteDatabases)) {
       if (obsolete.closeIfUnused()) {
@@ -397,7 +429,8 @@ final class RocksEngine implements Engine {
   private boolean tryReplace(RocksDirectory.DatabaseWriter writer) {
     synchronized (lifecycleLock) {
       try {
-        replaceDatabase(openGeneration(directory.createGeneration(writer), /* replay= */ false));
+        Path generation = directory.createGeneration(writer);
+        replaceContents(openGeneration(generation, RocksOptions.Mode.NORMAL, /* replay= */ false));
         return true;
       } catch (UncheckedIOException exception) {
         recordFailure(exception);
@@ -423,12 +456,7 @@ final class RocksEngine implements Engine {
         recordFailure(exception);
         return false;
       }
-      synchronized (this) {
-        replaceDatabase(null);
-        damage = null;
-        unrecoverable = false;
-        scheduleFlush();
-      }
+      replaceContents(null);
       return true;
     }
   }
@@ -511,17 +539,16 @@ final class RocksEngine implements Engine {
 
   /** Opens {@code generation} and makes the redo log durable in it; deletes it if that fails. */
   private RocksDatabase openGeneration(Path generation) {
-    return openGeneration(generation, /* replay= */ true);
+    // The next compaction would fail on the same damage.
+    RocksOptions.Mode mode =
+        damage == null ? RocksOptions.Mode.NORMAL : RocksOptions.Mode.NO_COMPACTION;
+    return openGeneration(generation, mode, /* replay= */ true);
   }
 
-  private RocksDatabase openGeneration(Path generation, boolean replay) {
+  private RocksDatabase openGeneration(Path generation, RocksOptions.Mode mode, boolean replay) {
     RocksDatabase opened = null;
     try {
-      // The next compaction would fail on the same damage.
-      opened =
-          provider.openDatabase(
-              generation,
-              damage == null ? RocksOptions.Mode.NORMAL : RocksOptions.Mode.NO_COMPACTION);
+      opened = provider.openDatabase(generation, mode);
       // RocksDB does not sync the parent of a directory that it creates.
       RocksFiles.runOnDirectory(generation, () -> RocksFiles.syncPath(directory.getPath()));
       if (replay) {
@@ -553,6 +580,14 @@ final class RocksEngine implements Engine {
     if (current != null) {
       current.stopBackgroundWork(true);
     }
+  }
+
+  /** {@code next} shares no file with the current database, so it has none of its damage. */
+  private synchronized void replaceContents(@Nullable RocksDatabase next) {
+    replaceDatabase(next);
+    damage = null;
+    unrecoverable = false;
+    scheduleFlush();
   }
 
   private synchronized void replaceDatabase(@Nullable RocksDatabase next) {

@@ -1,5 +1,6 @@
 package io.headwater.storage.rocks;
 
+import io.headwater.record.Slots;
 import io.headwater.storage.CheckpointScheduler;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.Engine;
@@ -12,6 +13,7 @@ import io.headwater.storage.StoreStatus;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -32,6 +34,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,16 +79,12 @@ public final class RocksEngineProvider implements EngineProvider {
   private final LongAdder stallNanos = new LongAdder();
   private volatile boolean closing;
   private volatile boolean closed;
-  private volatile StoreStatus status = new StoreStatus(null, false, false, 0, 0, 0);
+  private volatile StoreStatus status;
+  private volatile boolean replicated;
 
-  /**
-   * Opens the existing partitions.
-   *
-   * @throws DamagedDataException if a partition is damaged and not {@link Config#replicated}
-   * @throws io.headwater.binary.MalformedDataException if a stored format version is unknown
-   */
   RocksEngineProvider(Config config, RocksOptions.Adjuster adjuster) {
     this.config = config;
+    replicated = config.replicated;
     budget = new MemoryBudget(config.memoryBytes).subtractDatabases(config.replicaCount);
     RocksFiles.runOnDirectory(
         config.directory,
@@ -94,28 +93,35 @@ public final class RocksEngineProvider implements EngineProvider {
           RocksFiles.loadLibrary(config.directory);
         });
     options = new RocksOptions(budget, config.replicaCount, adjuster);
+    status = new StoreStatus(null, false, false, 0, 0, 0, options.getMaxReplicaCount());
     scheduleRepeatedly(MONITOR_INTERVAL, this::updateStatus);
+    scheduleRepeatedly(MONITOR_INTERVAL, this::divideDescriptors);
     scheduleRepeatedly(MONITOR_INTERVAL, this::deleteObsoleteDatabases);
     scheduleRepeatedly(MONITOR_INTERVAL, () -> options.getWriteRate().adjustRate(MONITOR_INTERVAL));
     scheduleRepeatedly(RECLAIM_INTERVAL, () -> engines.values().forEach(RocksEngine::reclaimSpace));
-    try {
-      runInParallel(
-          RocksFiles.listNumbers(config.directory),
-          groupId -> engines.put(groupId, createEngine(groupId)));
-    } catch (RuntimeException exception) {
-      close();
-      throw exception;
-    }
   }
 
   /**
-   * Opens a node's store, after migrating one of release 0.1.0. Throws what the constructor does.
+   * Opens a node's store and its partitions, after migrating one of release 0.1.0.
+   *
+   * @param metadataGroupId the partition that is opened first, for {@code isReplicated}
+   * @param isReplicated reads only that partition; its result replaces {@link Config#replicated}
+   * @throws DamagedDataException if a partition is damaged and not replicated
+   * @throws io.headwater.binary.MalformedDataException if a stored format version is unknown
    */
-  public static NodeStore openStore(Config config) {
+  public static NodeStore openStore(
+      Config config, int metadataGroupId, Predicate<NodeStore> isReplicated) {
     var provider = new RocksEngineProvider(config, RocksOptions.Adjuster.NONE);
     NodeStore store = new EngineNodeStore(provider);
     try {
-      new RocksMigration(provider, store::openPartition).migrateStore();
+      var migration = new RocksMigration(provider, store::openPartition);
+      migration.copyPartitionEarly(metadataGroupId);
+      provider.replicated = isReplicated.test(store);
+      List<Integer> groupIds = new ArrayList<>(RocksFiles.listNumbers(config.directory));
+      groupIds.removeAll(provider.engines.keySet());
+      runInParallel(
+          groupIds, groupId -> provider.engines.put(groupId, provider.createEngine(groupId)));
+      migration.migrateStore();
       return store;
     } catch (RuntimeException exception) {
       store.close();
@@ -144,7 +150,8 @@ public final class RocksEngineProvider implements EngineProvider {
             engines.values().stream().anyMatch(engine -> engine.getDamage() != null),
             sumDatabases(RocksDatabase::getFileBytes),
             getPropertySum("rocksdb.estimate-pending-compaction-bytes"),
-            stallNanos.sum() / 1e9);
+            stallNanos.sum() / 1e9,
+            options.getMaxReplicaCount());
   }
 
   @Override
@@ -170,6 +177,10 @@ public final class RocksEngineProvider implements EngineProvider {
       parallelReader.close();
       options.close();
     }
+  }
+
+  boolean isReplicated() {
+    return replicated;
   }
 
   Config getConfig() {
@@ -258,7 +269,7 @@ public final class RocksEngineProvider implements EngineProvider {
 
   /** Throws unless other nodes have a copy of the data that {@code damage} affects. */
   void requireOtherReplicas(DamagedDataException damage) {
-    if (!config.replicated) {
+    if (!replicated) {
       throw new DamagedDataException(
           "the store in %s is damaged, and with cluster.replication_factor = 1 no node has a copy: %s"
               .formatted(config.directory, damage.getMessage()));
@@ -294,6 +305,16 @@ public final class RocksEngineProvider implements EngineProvider {
 
   private long sumDatabases(Function<RocksDatabase, Long> reader) {
     return engines.values().stream().mapToLong(engine -> engine.readDatabase(reader, 0L)).sum();
+  }
+
+  /** Moves can give a node more replicas than its configuration implies. */
+  private void divideDescriptors() {
+    long replicaCount =
+        engines.entrySet().stream()
+            .filter(entry -> entry.getKey() < Slots.SLOT_COUNT && entry.getValue().hasDatabase())
+            .count();
+    int fileCount = options.computeMaxOpenFiles((int) replicaCount);
+    engines.values().forEach(engine -> engine.limitOpenFiles(fileCount));
   }
 
   private void deleteObsoleteDatabases() {

@@ -35,7 +35,9 @@ final class RocksErrors {
     Matcher openError = OPEN_ERROR.matcher(cause);
     return hasCode(exception, Status.Code.Corruption)
             || READ_ERROR.matcher(cause).find()
-            || (openError.find() && Files.notExists(directory.resolve(openError.group(1))))
+            || (openError.find()
+                && (FileDisk.isDeviceError(cause)
+                    || Files.notExists(directory.resolve(openError.group(1)))))
         ? new DamagedDataException(message)
         : new UncheckedIOException(message, new IOException(exception));
   }

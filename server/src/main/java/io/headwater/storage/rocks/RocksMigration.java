@@ -46,6 +46,21 @@ final class RocksMigration {
     directory = provider.getConfig().directory();
   }
 
+  /** Copies one partition, if an old database has it, and leaves that database unchanged. */
+  void copyPartitionEarly(int groupId) {
+    try {
+      if (RocksFiles.containsDatabase(directory)) {
+        try (RocksDatabase source = provider.openDatabase(directory, RocksOptions.Mode.READ_ONLY)) {
+          if (source.getValue(Family.STATE, Format1Partition.getStateKey(groupId)) != null) {
+            copyPartition(source, groupId);
+          }
+        }
+      }
+    } catch (DamagedDataException damage) {
+      // migrateStore meets the same damage, and handles it.
+    }
+  }
+
   /** Returns once no old database remains. */
   void migrateStore() {
     try {
@@ -79,7 +94,7 @@ final class RocksMigration {
         groupIds.size(),
         directory,
         RowKeys.FORMAT_VERSION);
-    if (!provider.getConfig().replicated()) {
+    if (!provider.isReplicated()) {
       // Damage must stop the migration while the previous release can still open the only copy.
       groupIds.forEach(groupId -> new Format1Partition(source, groupId).verifyRows());
     }
@@ -98,7 +113,7 @@ final class RocksMigration {
     try {
       new Format1Partition(source, groupId).copyRows(store);
     } catch (DamagedDataException damage) {
-      if (!provider.getConfig().replicated()) {
+      if (!provider.isReplicated()) {
         throw damage;
       }
       LOGGER.error(

@@ -38,6 +38,10 @@ final class RocksOptions implements AutoCloseable {
   interface Adjuster {
     Adjuster NONE = new Adjuster() {};
 
+    default DescriptorBudget getDescriptorBudget() {
+      return DescriptorBudget.readProcessLimit();
+    }
+
     default void adjustDatabase(DBOptions options) {}
 
     default void adjustFamily(
@@ -110,6 +114,7 @@ final class RocksOptions implements AutoCloseable {
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
   private final MemoryBudget budget;
   private final int replicaCount;
+  private final DescriptorBudget descriptorBudget;
   private final int maxOpenFiles;
   private final Cache cache;
   private final RocksWriteRate writeRate = new RocksWriteRate();
@@ -121,6 +126,15 @@ final class RocksOptions implements AutoCloseable {
   RocksOptions(MemoryBudget budget, int replicaCount, Adjuster adjuster) {
     this.budget = budget;
     this.replicaCount = replicaCount;
+    descriptorBudget = adjuster.getDescriptorBudget();
+    if (replicaCount > getMaxReplicaCount()) {
+      throw new IllegalStateException(
+          "the limit of open files (ulimit -n) is %d; a node with %d replicas needs at least %d"
+              .formatted(
+                  descriptorBudget.limit(),
+                  replicaCount,
+                  DescriptorBudget.computeRequiredLimit(MIN_OPEN_FILES * replicaCount)));
+    }
     maxOpenFiles = computeMaxOpenFiles(replicaCount);
     // This cache takes no lock, so a preempted reader delays no other.
     cache = addResource(new HyperClockCache(budget.getBlockCacheBytes(), 0, -1, false));
@@ -192,18 +206,19 @@ final class RocksOptions implements AutoCloseable {
     }
   }
 
-  /** Divides half of the process's descriptor limit among the databases; -1 means no limit. */
-  private static int computeMaxOpenFiles(int replicaCount) {
-    DescriptorBudget descriptors = DescriptorBudget.readProcessLimit();
-    int fileCount = descriptors.getStoreCount() / replicaCount;
-    if (fileCount < MIN_OPEN_FILES) {
-      throw new IllegalStateException(
-          "the limit of open files (ulimit -n) is %d; a node with %d replicas needs at least %d"
-              .formatted(
-                  descriptors.limit(),
-                  replicaCount,
-                  DescriptorBudget.computeRequiredLimit(MIN_OPEN_FILES * replicaCount)));
-    }
+  int getMaxReplicaCount() {
+    return descriptorBudget.getStoreCount() / MIN_OPEN_FILES;
+  }
+
+  /**
+   * Divides the store's descriptors among {@code databaseCount} databases, or the expected number
+   * if that is higher; -1 means no limit.
+   */
+  int computeMaxOpenFiles(int databaseCount) {
+    int fileCount =
+        Math.max(
+            MIN_OPEN_FILES,
+            descriptorBudget.getStoreCount() / Math.max(replicaCount, databaseCount));
     return fileCount >= UNLIMITED_OPEN_FILES ? -1 : fileCount;
   }
 

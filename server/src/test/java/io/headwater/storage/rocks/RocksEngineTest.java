@@ -7,6 +7,7 @@ import static io.headwater.storage.rocks.TestStores.writeRecord;
 import static io.headwater.storage.rocks.TestStores.writeRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 import static org.awaitility.Awaitility.await;
 
 import io.headwater.binary.ByteReader;
@@ -14,6 +15,7 @@ import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
+import io.headwater.runtime.DescriptorBudget;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.Engine;
 import io.headwater.storage.EngineNodeStore;
@@ -44,6 +46,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 class RocksEngineTest {
@@ -161,6 +164,82 @@ class RocksEngineTest {
                 new RocksDBException(
                     "While appending to file: /1/000008.sst: Eingabe-/Ausgabefehler")))
         .isInstanceOf(UncheckedIOException.class);
+  }
+
+  @Test
+  void deviceErrorAtOpenIsDamageButALackOfDescriptorsIsNot() throws IOException {
+    Path table = Files.createFile(directory.resolve("000008.sst"));
+    String prefix = "While open a file for random read: " + table + ": ";
+    // Reading an unmapped address yields EIO, whose text depends on the locale.
+    String deviceError =
+        catchIOException(() -> Files.readAllBytes(Path.of("/proc/self/mem"))).getMessage();
+    assertThat(
+            RocksErrors.translateException(directory, new RocksDBException(prefix + deviceError)))
+        .isInstanceOf(DamagedDataException.class);
+    assertThat(
+            RocksErrors.translateException(
+                directory, new RocksDBException(prefix + "Too many open files")))
+        .isInstanceOf(UncheckedIOException.class);
+  }
+
+  @Test
+  void damagedHeaderStoreIsRewrittenAndCompletesItsFlushes() throws Exception {
+    store.beginBatch().commit(new byte[] {1});
+    waitForFlush(store);
+    for (Path table : TestStores.listFiles(directory, ".sst")) {
+      Files.write(table, new byte[(int) Files.size(table)]);
+    }
+    // After enough flushes, a compaction finds the damage.
+    CompletableFuture<Boolean> flushed = CompletableFuture.completedFuture(true);
+    for (int round = 0; store.getDamage() == null; round++) {
+      assertThat(round).isLessThan(2000);
+      store.beginBatch().commit(new byte[] {2});
+      var roundFlushed = new CompletableFuture<Boolean>();
+      store.flush(() -> roundFlushed.complete(true));
+      await()
+          .pollInterval(Duration.ofMillis(5))
+          .atMost(TIMEOUT)
+          .until(() -> roundFlushed.isDone() || store.getDamage() != null);
+      flushed = roundFlushed;
+    }
+    store.beginBatch().commit(new byte[] {3});
+
+    store.replaceWithHeader();
+
+    await().atMost(TIMEOUT).until(flushed::isDone);
+    assertThat(store.getDamage()).isNull();
+    assertThat(store.getHeader()).containsExactly(3);
+    TestStores.copyDurableFiles(engines, 0, parentDirectory.resolve("copy"));
+    try (NodeStore copy =
+        new EngineNodeStore(TestStores.openEngines(parentDirectory.resolve("copy")))) {
+      assertThat(copy.openPartition(0).getHeader()).containsExactly(3);
+    }
+    store.beginBatch().commit(new byte[] {4});
+    waitForFlush(store);
+  }
+
+  @Test
+  void databasesBeyondTheExpectedNumberShareTheSameDescriptors() throws Exception {
+    closeStore();
+    var lowLimit =
+        new RocksOptions.Adjuster() {
+          @Override
+          public DescriptorBudget getDescriptorBudget() {
+            return new DescriptorBudget(600);
+          }
+        };
+    engines = new RocksEngineProvider(TestStores.createConfig(directory, false), lowLimit);
+    nodeStore = new EngineNodeStore(engines);
+    assertThat(nodeStore.getStatus().maxReplicaCount()).isEqualTo(15);
+    for (int partition = 0; partition < 10; partition++) {
+      writeRecords(nodeStore.openPartition(partition), 1, 10);
+      waitForFlush(nodeStore.openPartition(partition));
+    }
+
+    for (int partition = 0; partition < 10; partition++) {
+      RocksDB database = TestStores.getDatabase(engines, partition).getNativeDatabase();
+      await().atMost(TIMEOUT).until(() -> database.getDBOptions().maxOpenFiles() == 30);
+    }
   }
 
   @Test
@@ -353,7 +432,8 @@ class RocksEngineTest {
 
   private void verifyQuarantineRecovers() {
     assertThatThrownBy(this::openStore).isInstanceOf(DamagedDataException.class);
-    nodeStore = RocksEngineProvider.openStore(TestStores.createConfig(directory, true));
+    nodeStore =
+        RocksEngineProvider.openStore(TestStores.createConfig(directory, true), 1, _ -> true);
     assertThat(directory.resolve("0/damaged")).isNotEmptyDirectory();
     assertThat(nodeStore.openPartition(0).getHeader()).isNull();
     assertThat(nodeStore.openPartition(0).getKeyCount()).isZero();

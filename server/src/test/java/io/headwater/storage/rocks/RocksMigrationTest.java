@@ -128,6 +128,22 @@ class RocksMigrationTest {
   }
 
   @Test
+  void storedReplicationFactorOverridesTheConfiguredOne() throws IOException {
+    TestStores.corruptLargestFile(directory);
+    List<Path> tables = TestStores.listFiles(directory, ".sst");
+
+    assertThatThrownBy(
+            () ->
+                RocksEngineProvider.openStore(
+                    TestStores.createConfig(directory, true),
+                    0,
+                    store -> store.openPartition(0).getHeader() == null))
+        .isInstanceOf(DamagedDataException.class);
+
+    assertThat(TestStores.listFiles(directory, ".sst")).containsAll(tables);
+  }
+
+  @Test
   void damageCostsOnlyItsPartition() throws IOException {
     TestStores.corruptLargestFile(directory);
     try (NodeStore store = openStore(true)) {
@@ -149,7 +165,8 @@ class RocksMigrationTest {
   }
 
   private NodeStore openStore(boolean replicated) {
-    return RocksEngineProvider.openStore(TestStores.createConfig(directory, replicated));
+    return RocksEngineProvider.openStore(
+        TestStores.createConfig(directory, replicated), PARTITION_COUNT, _ -> replicated);
   }
 
   private long measureOldDatabase() throws IOException {
