@@ -27,13 +27,21 @@ final class Gateway {
   private final NodeContext node;
   private final Map<String, SiteContext> sites;
   private final FrameDispatcher dispatcher;
+  private final UnroutablePartitions unroutablePartitions;
   private final Set<AcceptedSocket> sockets = new LinkedHashSet<>();
 
   /** By name, the ticks for which a site that was refused as unknown is still reported. */
   private final ConcurrentNavigableMap<String, Integer> unlistedSites =
       new ConcurrentSkipListMap<>();
 
-  Gateway(NodeContext node, Map<String, SiteContext> sites, FrameDispatcher dispatcher) {
+  private int unroutableCount;
+
+  Gateway(
+      NodeContext node,
+      Map<String, SiteContext> sites,
+      FrameDispatcher dispatcher,
+      UnroutablePartitions unroutablePartitions) {
+    this.unroutablePartitions = unroutablePartitions;
     this.node = node;
     this.sites = sites;
     this.dispatcher = dispatcher;
@@ -46,6 +54,7 @@ final class Gateway {
   }
 
   void handleTick() {
+    unroutableCount = unroutablePartitions.updateCount();
     List.copyOf(sockets).forEach(AcceptedSocket::handleTick);
     unlistedSites.replaceAll((_, tickCount) -> tickCount - 1);
     unlistedSites.values().removeIf(tickCount -> tickCount == 0);
@@ -88,6 +97,7 @@ final class Gateway {
     private final Network.Connection connection;
     private @Nullable InboundConnection inbound;
     private int silentTickCount;
+    private int reportedUnroutableCount;
 
     AcceptedSocket(Network.Connection connection) {
       this.connection = connection;
@@ -126,11 +136,20 @@ final class Gateway {
         close();
       } else if (inbound != null) {
         inbound.handleTick();
+        if (reportedUnroutableCount != unroutableCount) {
+          reportedUnroutableCount = unroutableCount;
+          inbound.reportRouting(unroutableCount);
+        }
       }
     }
 
     private void sendHandshakeReply(String refusal) {
-      connection.send(new ByteWriter().writeString(refusal).toByteArray());
+      var reply = new ByteWriter().writeString(refusal);
+      reportedUnroutableCount = unroutableCount;
+      if (refusal.isEmpty() && unroutableCount > 0) {
+        reply.writeVarint(unroutableCount);
+      }
+      connection.send(reply.toByteArray());
     }
 
     private void close() {

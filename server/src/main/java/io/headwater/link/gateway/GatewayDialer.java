@@ -69,6 +69,13 @@ final class GatewayDialer {
     }
   }
 
+  /** Call this in each tick while the current gateway cannot route some partitions. */
+  void searchBetterGateway() {
+    if (tickCount % (PERIODS_PER_FALLBACK_ATTEMPT * computePeriodTicks()) == 0) {
+      dialFallbackGateway();
+    }
+  }
+
   void dialPreferredGateway() {
     List<String> addresses = site.getAddresses();
     if (!addresses.isEmpty()) {

@@ -107,6 +107,10 @@ final class InboundConnection {
     }
   }
 
+  void reportRouting(int unroutableCount) {
+    sendMessage(new LinkProtocol.RoutingReport(unroutableCount));
+  }
+
   void handleTick() {
     if (!sentSinceTick) {
       sendStatus(Status.NO_ARRIVAL);

@@ -80,7 +80,12 @@ public final class LinkHub {
     router =
         new PacketRouter(
             peers, config.partitionCount(), sites, leaders, receiver, new PacingHandler());
-    gateway = new Gateway(node, sites, new FrameDispatcher(node, links, router));
+    gateway =
+        new Gateway(
+            node,
+            sites,
+            new FrameDispatcher(node, links, router),
+            new UnroutablePartitions(config.partitionCount(), leaders));
     ioScheduler.execute(() -> links.values().forEach(OutboundLink::startDialing));
     ioScheduler.scheduleRepeatedly(LinkConfig.TICK_PERIOD, this::handleTick);
   }

@@ -15,10 +15,11 @@ import java.util.Map;
  * <pre>
  * sender:   "HWLK" | version:u8 | senderSite:string | gatewaySite:string | partitionCount:varint
  *           | relay:u8
- * gateway:  refusal:string, empty if accepted
+ * gateway:  refusal:string, empty if accepted | unroutableCount:varint, absent if 0
  * sender:   chunk = endsFrame:u8 | part of a frame; an empty part is a heartbeat
  * gateway:  status = 0:u8 | undecodedFrameCount:varint | arrivalMicros:varint, absent in a heartbeat
  * gateway:  relay report = 1:u8 | list of (site:string | {@link RelayCredit})
+ * gateway:  routing report = 2:u8 | unroutableCount:varint
  * </pre>
  *
  * The gateway answers each chunk with one status that has its arrival time, counted from the
@@ -67,7 +68,23 @@ final class LinkProtocol {
 
     static GatewayMessage decode(byte[] message) {
       var reader = new ByteReader(message);
-      return reader.readBoolean() ? RelayReport.readFrom(reader) : Status.readFrom(reader);
+      int type = reader.readByte();
+      return switch (type) {
+        case 0 -> Status.readFrom(reader);
+        case 1 -> RelayReport.readFrom(reader);
+        case 2 -> new RoutingReport(reader.readVarintAsInt());
+        default -> throw new MalformedDataException("gateway message has unknown type=" + type);
+      };
+    }
+  }
+
+  /**
+   * A change in the number of partitions whose leader the gateway has long been unable to reach.
+   */
+  record RoutingReport(int unroutableCount) implements GatewayMessage {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().writeByte(2).writeVarint(unroutableCount).toByteArray();
     }
   }
 

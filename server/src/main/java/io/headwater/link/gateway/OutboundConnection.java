@@ -71,6 +71,7 @@ final class OutboundConnection implements Network.Listener {
   private boolean sentSinceTick;
   private boolean timerScheduled;
   private boolean accepted;
+  private int unroutableCount;
   private boolean relayAccepted;
   private boolean closed;
 
@@ -195,6 +196,11 @@ final class OutboundConnection implements Network.Listener {
     unsentFrames.clear();
   }
 
+  /** See {@link LinkProtocol.RoutingReport}. */
+  int getUnroutableCount() {
+    return unroutableCount;
+  }
+
   @Override
   public void onMessage(byte[] message) {
     silentTickCount = 0;
@@ -204,6 +210,7 @@ final class OutboundConnection implements Network.Listener {
       if (accepted) {
         switch (LinkProtocol.GatewayMessage.decode(message)) {
           case Status status -> handleStatus(status);
+          case LinkProtocol.RoutingReport report -> unroutableCount = report.unroutableCount();
           case LinkProtocol.RelayReport report -> {
             Map<String, RelayCredit> previousCredits = relayCredits;
             relayCredits = report.credits();
@@ -212,7 +219,9 @@ final class OutboundConnection implements Network.Listener {
           }
         }
       } else {
-        String refusal = new ByteReader(message).readString();
+        var reader = new ByteReader(message);
+        String refusal = reader.readString();
+        unroutableCount = reader.getRemaining() > 0 ? reader.readVarintAsInt() : 0;
         handleHandshakeReply(
             refusal.isEmpty() ? connection.describeSiteMismatch(site.name()) : refusal);
       }

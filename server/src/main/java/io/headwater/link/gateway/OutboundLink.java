@@ -179,6 +179,8 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
         successor != null || (pump != null && dialer.isPreferred(pump.getConnection())));
     if (successor != null) {
       successor.handleTick();
+    } else if (pump != null && pump.getConnection().getUnroutableCount() > 0) {
+      dialer.searchBetterGateway();
     }
     if (pump != null) {
 
@@ -266,6 +268,11 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
 
   @Override
   public void onAccepted(OutboundConnection connection) {
+    if (isUselessReplacement(connection)) {
+      dialer.removeAttempt(connection);
+      connection.close();
+      return;
+    }
     dialer.cancelAttempts(connection);
     failuresByAddress.clear();
     failure = null;
@@ -273,12 +280,22 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
     if (pump == null) {
       activateConnection(connection);
     } else {
+      if (successor != null) {
+        successor.close();
+      }
       successor = connection;
       if (pump.getConnection().isUnresponsive()) {
         node.ioScheduler().schedule(REPLACEMENT_DELAY, this::replaceUnresponsiveGateway);
       }
       advance();
     }
+  }
+
+  private boolean isUselessReplacement(OutboundConnection connection) {
+    return pump != null
+        && !pump.getConnection().isUnresponsive()
+        && connection.getUnroutableCount()
+            >= Math.max(1, pump.getConnection().getUnroutableCount());
   }
 
   private void dialIfUnresponsive() {

@@ -108,6 +108,29 @@ class LinkHubTest {
   }
 
   @Test
+  void leavesAGatewayThatReachesNoLeaderUntilItDoesAgain() {
+    sites.leaderOverrides.put("b1", _ -> -1);
+    simulator.runFor(Duration.ofSeconds(4));
+
+    for (int offset = 0; offset < 100; offset++) {
+      link.send(createPacket(0, offset), Traffic.STREAM);
+      simulator.runFor(Duration.ofMillis(200));
+    }
+
+    assertThat(deliveries).map(Delivery::hostName).hasSize(100).containsOnly("b0");
+    sites.leaderOverrides.remove("b1");
+    simulator.runUntil(() -> getGateway().equals("b1:link"), Duration.ofSeconds(6));
+  }
+
+  @Test
+  void keepsItsGatewayIfNoneReachesALeader() {
+    sites.getHosts("b").forEach(host -> sites.leaderOverrides.put(host, _ -> -1));
+    simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(getGateway()).isEqualTo("b1:link");
+  }
+
+  @Test
   void detectsSilentCutAndReconnectsAfterHeal() {
     for (int cutMillis : new int[] {100, 1730, 20_410, 5_000}) {
       long connectionNumber = link.getConnectionNumber();
