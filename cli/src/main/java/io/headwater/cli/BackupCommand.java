@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -68,12 +69,18 @@ final class BackupCommand extends AdminCommand {
     public Integer call() throws IOException {
       ObjectNode result = createOptions();
       ArrayNode backups = result.putArray("backups");
+      ArrayNode damagedBackups = result.putArray("damaged_backups");
       try (var directory = BackupDirectory.openDirectory(path, Access.READ)) {
         for (int number : directory.listNumbers()) {
-          backups.add(BackupReports.describeBackup(number, directory.readManifest(number)));
+          try {
+            backups.add(BackupReports.describeBackup(number, directory.readManifest(number)));
+          } catch (IOException e) {
+            damagedBackups.addObject().put("backup", number).put("error", e.getMessage());
+          }
         }
       }
-      return printResult(result, BackupReports::formatList);
+      int exitCode = printResult(result, BackupReports::formatList);
+      return damagedBackups.isEmpty() ? exitCode : ExitCode.SOFTWARE;
     }
   }
 

@@ -53,7 +53,10 @@ final class BackupReports {
         report.path("complete_through").asText());
   }
 
-  /** Formats the results of {@link #describeBackup} in the array {@code backups} as a table. */
+  /**
+   * Formats the results of {@link #describeBackup} in {@code backups}, and then the errors in
+   * {@code damaged_backups}, as a table.
+   */
   static String formatList(JsonNode report) {
     var text =
         new StringBuilder(
@@ -69,6 +72,14 @@ final class BackupReports {
               backup.path("key_count").asLong(),
               backup.path("bytes").asLong(),
               backup.path("backup_site").asText()));
+    }
+    for (JsonNode backup : report.path("damaged_backups")) {
+      text.append(
+          String.format(
+              Locale.ROOT,
+              "%6d  unreadable: %s%n",
+              backup.path("backup").asInt(),
+              backup.path("error").asText()));
     }
     return text.toString();
   }

@@ -555,6 +555,27 @@ class BackupTest {
     runOnDirectory("verify").assertSuccess();
   }
 
+  @Test
+  void listsIntactBackupsBesideADamagedManifest() throws Exception {
+    startSites(1, 1, false);
+    runTransfer(SOURCE, "backup").assertSuccess();
+    runTransfer(SOURCE, "backup").assertSuccess();
+    Files.writeString(getBackupDirectory().resolve("backups/1/manifest.json"), "{}");
+
+    CommandResult result = runOnDirectory("list");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.parseOutput().path("backups").findValuesAsText("backup"))
+        .containsExactly("2");
+    assertThat(result.parseOutput().path("damaged_backups").findValuesAsText("backup"))
+        .containsExactly("1");
+    assertThat(
+            CommandResult.runCommand(List.of("backup", "list", getBackupDirectory().toString()))
+                .output())
+        .containsPattern("2 .* " + SOURCE)
+        .containsPattern("1  unreadable: .*manifest.json does not match");
+  }
+
   /** Returns the address of a proxy for the source's admin port that records each copy request. */
   private String startRecordingProxy(List<JsonNode> copyRequests) throws IOException {
     String target = "http://" + getAdminAddress(SOURCE);
