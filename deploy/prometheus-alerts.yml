@@ -43,8 +43,8 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} sites accept writes. Stop the clients of the site with the lower epoch."
-          runbook: docs/runbooks.md#failover
+          summary: "{{ $value }} sites accept writes. Stop the writers at each until only one is the source; the lower epoch can win."
+          runbook: docs/operations.md#two-sources-meet
       - alert: HeadwaterNoWritableSource
         expr: sum(max by (site) (headwater_accepting_writes)) == 0
         for: 1m
