@@ -32,6 +32,10 @@ final class PromotionFormatter {
     if (!awaitedSites.isEmpty()) {
       text.append("Not yet heard from: " + String.join(", ", awaitedSites) + "\n");
     }
+    if (report.path("revocable").asBoolean()) {
+      text.append(
+          "No other site has accepted this promotion yet; a source that a sink follows can still undo it.\n");
+    }
     return text.toString();
   }
 

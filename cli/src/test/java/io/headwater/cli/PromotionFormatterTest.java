@@ -24,7 +24,8 @@ class PromotionFormatterTest {
             "site-a had lost data",
             "Loss window: 1970-01-01T00:00:01.000Z to 1970-01-01T00:00:03.000Z (provisional",
             "it starts at 1970-01-01T00:00:02.000Z",
-            "Not yet heard from: site-a, site-c");
+            "Not yet heard from: site-a, site-c",
+            "No other site has accepted this promotion yet");
   }
 
   private static String formatReport(DrainResult drain) {
@@ -37,6 +38,7 @@ class PromotionFormatterTest {
             false,
             drain,
             drain == DrainResult.DRAINED,
+            drain != DrainResult.DRAINED,
             Instant.ofEpochSecond(2),
             window,
             0,

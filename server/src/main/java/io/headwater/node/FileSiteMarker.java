@@ -2,6 +2,7 @@ package io.headwater.node;
 
 import io.headwater.cluster.model.SiteMarker;
 import io.headwater.config.NodeConfig;
+import io.headwater.replication.state.ServedIncarnations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,16 +14,18 @@ import org.slf4j.LoggerFactory;
 /** A {@link SiteMarker} that is the empty file {@code SITE.NODE.joined}. */
 final class FileSiteMarker implements SiteMarker {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileSiteMarker.class);
-  private static final String DIRECTORY_VARIABLE = "HEADWATER_MARKER_DIRECTORY";
+  static final String DIRECTORY_VARIABLE = "HEADWATER_MARKER_DIRECTORY";
 
   private final Path directory;
   private final Path file;
   private final AtomicBoolean present;
+  private final ServedIncarnationsFile servedFile;
 
   FileSiteMarker(Path directory, NodeConfig config) {
     this.directory = directory;
-    file =
-        directory.resolve("%s.%s.joined".formatted(config.cluster().site(), config.node().name()));
+    String prefix = config.cluster().site() + "." + config.node().name();
+    file = directory.resolve(prefix + ".joined");
+    servedFile = new ServedIncarnationsFile(directory, prefix + ".served");
     present = new AtomicBoolean(Files.exists(file));
   }
 
@@ -49,6 +52,11 @@ final class FileSiteMarker implements SiteMarker {
   @Override
   public String getLocation() {
     return file.toString();
+  }
+
+  @Override
+  public ServedIncarnations getServedIncarnations() {
+    return servedFile.getIncarnations();
   }
 
   private void writeFile() {

@@ -174,7 +174,8 @@ public final class NodeCore implements KeyValueService {
                 new ReadAdmission(),
                 new SessionBudgets(poolBytes, shareBytes),
                 new RepairCache(config.node().memoryBytes() / 64),
-                new ReplyCredit()));
+                new ReplyCredit(),
+                resources.siteMarker().getServedIncarnations()));
     mesh.listen(config.node().listenAddresses().peer().toString());
     links.listen(config.node().listenAddresses().link().toString());
     controlPlane.start();

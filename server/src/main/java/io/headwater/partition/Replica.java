@@ -11,6 +11,7 @@ import io.headwater.runtime.Scheduler;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.StoreBatch;
+import io.headwater.wal.GroupLog;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ public final class Replica {
   private final ReplicaContext context;
   private final Function<Leader, LeaderListener> listenerFactory;
   private final ReplicationStateFormat stateFormat;
+  private final ServingGuard guard;
   private final ChangeQueue queue;
   private final RetainedSnapshot retainedSnapshot;
   private final RemovedKeys removedKeys = new RemovedKeys();
@@ -49,6 +51,7 @@ public final class Replica {
   private final CompletableFuture<RaftGroup> group = new CompletableFuture<>();
   private volatile StoreHeader header;
   private volatile boolean valid = true;
+  private volatile boolean withheld;
   private boolean damaged;
   private boolean deleted;
   private volatile @Nullable Leadership leadership;
@@ -66,12 +69,14 @@ public final class Replica {
       ReplicaContext context,
       LongSupplier retainedMaxBytes,
       ReplicationStateFormat stateFormat,
+      ServingGuard guard,
       Function<Leader, LeaderListener> listenerFactory) {
     this.partition = partition;
     this.store = store;
     this.scheduler = scheduler;
     this.context = context;
     this.stateFormat = stateFormat;
+    this.guard = guard;
     this.listenerFactory = listenerFactory;
     this.queue = new ChangeQueue(store);
     this.retainedSnapshot = new RetainedSnapshot(store, retainedMaxBytes);
@@ -120,6 +125,9 @@ public final class Replica {
           readBarrier.failExpiredWaiters();
           if (!deleted) {
             replaceDamagedStore();
+            if (withheld && valid) {
+              publishHeader(header);
+            }
             if (hasHeldData()) {
               store.getRestoreArea().deleteCopies();
             }
@@ -177,9 +185,17 @@ public final class Replica {
    */
   public boolean isServing() {
     StoreHeader current = header;
-    return valid
-        && current.state().role() != Role.REJOINING
-        && stateFormat.hasData(current.replicationState());
+    return valid && !withheld && isReadable(current);
+  }
+
+  /** Returns whether the {@link ServingGuard} refuses the applied state. Thread-safe. */
+  public boolean isWithheld() {
+    return withheld;
+  }
+
+  private boolean isReadable(StoreHeader candidate) {
+    return candidate.state().role() != Role.REJOINING
+        && stateFormat.hasData(candidate.replicationState());
   }
 
   /** Returns whether the applied state rules out a restore. Thread-safe. */
@@ -285,6 +301,10 @@ public final class Replica {
   }
 
   private void publishHeader(StoreHeader newHeader) {
+    int incarnation =
+        group.isDone() ? getRaftGroup().getStatus().incarnation() : GroupLog.NO_INCARNATION;
+    withheld =
+        isReadable(newHeader) && !guard.admitState(incarnation, newHeader.replicationState());
     header = newHeader;
     reads.setReadable(isServing());
     readBarrier.setAppliedIndex(newHeader.applied().index());

@@ -1,6 +1,7 @@
 package io.headwater.raft;
 
 import io.headwater.transport.Network;
+import io.headwater.wal.GroupLog;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -19,7 +20,17 @@ final class GroupHandle implements RaftGroup {
     this.requests = requests;
 
     this.status =
-        new Status(0, NO_LEADER, initialMembership, false, List.of(), true, false, false, null);
+        new Status(
+            GroupLog.NO_INCARNATION,
+            0,
+            NO_LEADER,
+            initialMembership,
+            false,
+            List.of(),
+            true,
+            false,
+            false,
+            null);
   }
 
   void setReplica(GroupReplica replica) {

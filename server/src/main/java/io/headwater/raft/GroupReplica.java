@@ -453,6 +453,7 @@ final class GroupReplica {
             || (role instanceof Follower follower && follower.hasAcceptedAppend());
     statusListener.accept(
         new RaftGroup.Status(
+            log.getIncarnation(),
             getTerm(),
             leaderNodeId,
             membership,

@@ -14,6 +14,7 @@ public interface RaftGroup {
   /**
    * What this replica last knew about its group.
    *
+   * @param incarnation see {@link io.headwater.wal.GroupLog#getIncarnation}
    * @param membershipCommitted whether this replica knows that {@code membership} is committed
    * @param currentNodeIds on the leader, the replicas that respond and have nearly all entries
    * @param recovering whether this replica must catch up before it counts toward a quorum, or needs
@@ -23,6 +24,7 @@ public interface RaftGroup {
    * @param electionFailure null while the group has a leader
    */
   record Status(
+      int incarnation,
       long term,
       int leaderNodeId,
       Membership membership,

@@ -99,7 +99,7 @@ final class PartitionReplicator implements LeaderListener {
 
   @Override
   public @Nullable Failure getWriteFailure() {
-    if (!state.isReadable()) {
+    if (!state.isReadable() || context.getReplica().isWithheld()) {
       return Failure.LOADING;
     }
     if (context.getDirective().epoch() > state.epoch || state.epoch == Epochs.NONE) {
@@ -332,7 +332,7 @@ final class PartitionReplicator implements LeaderListener {
         durable.sourceSite,
         applied.position(),
         leadershipConfirmed,
-        durable.hasData(),
+        durable.hasData() && !context.getReplica().isWithheld(),
         loadingCause,
         getWriteFailure() == null || writeInProgress,
         context.getStore().getKeyCount(),

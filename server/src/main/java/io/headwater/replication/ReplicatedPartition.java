@@ -54,6 +54,8 @@ public final class ReplicatedPartition implements ReplicationControl {
                     ? 0
                     : replicationContext.config().get().queueMaxBytes(),
             ReplicationState.FORMAT,
+            new IncarnationGuard(
+                partition, replicationContext.served(), replicaContext.clock().getWallTimeMillis()),
             leader -> {
               PartitionReplicator created =
                   new PartitionReplicator(leader, replicationContext, () -> replicator = null);

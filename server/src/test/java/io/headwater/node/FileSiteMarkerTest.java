@@ -23,5 +23,17 @@ class FileSiteMarkerTest {
 
     await().until(() -> new FileSiteMarker(directory, config).isPresent());
     assertThat(directory.resolve("a.a-1.joined")).isEmptyFile();
+
+    marker.getServedIncarnations().recordIncarnation(3, 70_000);
+    marker.getServedIncarnations().recordIncarnation(3, 5);
+
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(
+                        new FileSiteMarker(directory, config)
+                            .getServedIncarnations()
+                            .getIncarnations(3))
+                    .containsExactly(70_000, 5));
   }
 }

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param drain what this command did about the previous source; null in a status, in a dry run, and
  *     if the site was the source already
  * @param lossless whether the previous source has handed over all its writes
+ * @param revocable whether no other site has accepted the promotion yet, so that another source can
+ *     still undo it
  * @param completeThrough the start of {@code lossWindow} if no awaited site was promoted too; null
  *     in a report that 0.1.0 has stored
  * @param lossWindow spans the windows of all partitions
@@ -27,6 +29,7 @@ public record PromotionReport(
     boolean dryRun,
     @Nullable DrainResult drain,
     boolean lossless,
+    boolean revocable,
     @Nullable Instant completeThrough,
     LossWindow lossWindow,
     long adoptedKeyCount,
@@ -46,7 +49,7 @@ public record PromotionReport(
 
   /** Combines {@code promotions}, which has an entry for every partition. */
   public static PromotionReport combinePartitions(
-      long epoch, boolean dryRun, SortedMap<Integer, Promotion> promotions) {
+      long epoch, boolean dryRun, boolean revocable, SortedMap<Integer, Promotion> promotions) {
     boolean lossless = promotions.values().stream().allMatch(Promotion::lossless);
     boolean fenced = promotions.values().stream().allMatch(Promotion::sourceFenced);
     long endMillis =
@@ -68,6 +71,7 @@ public record PromotionReport(
         dryRun,
         null,
         lossless,
+        revocable,
         Instant.ofEpochMilli(
             promotions.values().stream()
                 .mapToLong(Promotion::completeThroughMillis)
@@ -99,6 +103,7 @@ public record PromotionReport(
         dryRun,
         drainResult,
         lossless,
+        revocable,
         completeThrough,
         lossWindow,
         adoptedKeyCount,

@@ -1,5 +1,7 @@
 package io.headwater.cluster.model;
 
+import io.headwater.replication.state.ServedIncarnations;
+
 /**
  * Records, outside the data directory, that this node's site has had a member that its
  * configuration does not list. The listed nodes being empty then no longer proves that the site is
@@ -12,4 +14,7 @@ public interface SiteMarker {
 
   /** Returns where an operator finds the marker. */
   String getLocation();
+
+  /** Returns the record of served data that is kept beside the marker. */
+  ServedIncarnations getServedIncarnations();
 }

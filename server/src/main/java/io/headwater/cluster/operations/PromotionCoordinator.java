@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +102,7 @@ final class PromotionCoordinator {
       SortedMap<Integer, Promotion> forecasts = new TreeMap<>();
       statuses.forEach(status -> forecasts.put(forecasts.size(), status.forecast()));
       return CompletableFuture.completedFuture(
-          PromotionReport.combinePartitions(claim.epoch(), true, forecasts));
+          PromotionReport.combinePartitions(claim.epoch(), true, false, forecasts));
     }
     if (isLocalSource(known) || options.force()) {
       return commitEpoch(
@@ -223,18 +224,24 @@ final class PromotionCoordinator {
                         .formatted(
                             promotions.size(), partitionCount, PROMOTION_TIMEOUT.toSeconds()));
               }
-              return storeReport(
-                  latestEpoch, PromotionReport.combinePartitions(latestEpoch, false, promotions));
+              return storeReport(latestEpoch, promotions);
             })
         .thenApply(report -> report.withDetail(drain, List.of(), report.partitions()));
   }
 
-  private CompletableFuture<PromotionReport> storeReport(long epoch, PromotionReport report) {
+  private CompletableFuture<PromotionReport> storeReport(
+      long epoch, SortedMap<Integer, Promotion> promotions) {
+    Function<SiteMetadata, PromotionReport> createReport =
+        document ->
+            PromotionReport.combinePartitions(
+                epoch, false, !document.getClaim().isFollowed(), promotions);
     return metadata
         .updateDocument(
             current ->
-                current.epoch() == epoch ? current.withPromotion(report.withoutDetail()) : current)
-        .thenApply(_ -> report);
+                current.epoch() == epoch
+                    ? current.withPromotion(createReport.apply(current).withoutDetail())
+                    : current)
+        .thenApply(createReport);
   }
 
   /** Returns the highest epoch from {@code epoch} on. Throws if another site is its source. */

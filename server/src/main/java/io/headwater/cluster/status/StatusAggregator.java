@@ -177,7 +177,9 @@ public final class StatusAggregator {
           }
         });
     return promotions.size() == partitionCount
-        ? PromotionReport.combinePartitions(epoch, false, promotions).withoutDetail()
+        ? PromotionReport.combinePartitions(
+                epoch, false, !directive.getClaim().isFollowed(), promotions)
+            .withoutDetail()
         : null;
   }
 

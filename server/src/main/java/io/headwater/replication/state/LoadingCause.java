@@ -13,6 +13,8 @@ public enum LoadingCause {
   BEHIND_SINK("a sink holds writes that this source has lost; promote that sink"),
   FIRST_FULLSYNC("waiting for the first fullsync from the source"),
   REPLICAS_LOST("most replicas have lost their data; waiting to catch up with the source"),
+  FORMER_DISKS(
+      "these are former disks, whose replacement has served newer data; waiting to catch up with the source. To use them as they are, stop the nodes, delete their marker files SITE.NODE.served, and start them"),
   REJOINING("waiting for a fullsync to replace the data that the source lacks"),
   RESTORING("a restore is loading a backup"),
   ADOPTING(
@@ -33,6 +35,9 @@ public enum LoadingCause {
   /** Returns null if the partition, whose applied state is {@code durable}, answers clients. */
   public static @Nullable LoadingCause findCause(LeaderContext context, ReplicationState durable) {
     SiteDirective directive = context.getDirective();
+    if (context.getReplica().isWithheld()) {
+      return FORMER_DISKS;
+    }
     if (durable.hasData() && durable.isAdoptingOverBackup()) {
       return ADOPTING;
     }

@@ -23,7 +23,8 @@ public record ReplicationContext(
     ReadAdmission readAdmission,
     SessionBudgets budgets,
     RepairCache repairCache,
-    ReplyCredit replyCredit) {
+    ReplyCredit replyCredit,
+    ServedIncarnations served) {
   /** Learns of epochs above that of the directive. */
   public interface EpochListener {
     /** Called on any thread, and again until the directive has caught up. */

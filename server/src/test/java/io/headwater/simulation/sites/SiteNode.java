@@ -9,6 +9,7 @@ import io.headwater.config.NodeConfig;
 import io.headwater.node.NodeCore;
 import io.headwater.node.NodeResources;
 import io.headwater.raft.RaftConfig;
+import io.headwater.replication.state.ServedIncarnations;
 import io.headwater.runtime.Scheduler;
 import io.headwater.simulation.MemoryEngineProvider;
 import io.headwater.simulation.SimulatedDisk;
@@ -50,6 +51,7 @@ final class SiteNode {
   boolean leaving;
 
   private final Deployment deployment;
+  private final ServedIncarnations served = new ServedIncarnations(() -> {});
   private MemoryEngineProvider.Image image = MemoryEngineProvider.Image.EMPTY;
   private HighWaterMark mark = new SimulatedHighWaterMark();
   private Scheduler clientScheduler;
@@ -102,7 +104,7 @@ final class SiteNode {
                 process.createScheduler(),
                 process.createExecutor()),
             ObservedStores.observeStore(new EngineNodeStore(engine), site, deployment),
-            new SimulatedSiteMarker(),
+            new SimulatedSiteMarker(served),
             deployment.network.attach(process),
             deployment.simulator.splitRandom(),
             process.createScheduler(),

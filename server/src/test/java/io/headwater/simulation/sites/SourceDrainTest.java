@@ -81,6 +81,18 @@ final class SourceDrainTest {
   }
 
   @Test
+  void promotionIsRevocableUntilASiteAcceptsIt() {
+    sites.isolateAllSites();
+    assertThat(sites.promoteSite(sites.siteB, 0).revocable()).isTrue();
+    assertThat(sites.getStatus(sites.siteB).promotion().revocable()).isTrue();
+
+    sites.connectOnly(sites.siteB, sites.siteC);
+    sites.waitUntilPositionInEpoch(sites.siteC, 2);
+
+    sites.waitUntil(() -> !sites.getStatus(sites.siteB).promotion().revocable());
+  }
+
+  @Test
   void promotionContinuesIfTheSourceCrashesDuringTheDrain() {
     dropAcknowledgements();
     var promotion = operator.promoteSite(sites.siteB, 0);

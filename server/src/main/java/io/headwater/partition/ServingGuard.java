@@ -1,0 +1,11 @@
+package io.headwater.partition;
+
+/** Decides whether one replica may answer clients from a state that holds the partition's data. */
+public interface ServingGuard {
+  /**
+   * Called on the partition's scheduler for each applied state, and periodically while it refuses.
+   *
+   * @param incarnation that of the Raft group, or 0 while it is unknown
+   */
+  boolean admitState(int incarnation, byte[] replicationState);
+}

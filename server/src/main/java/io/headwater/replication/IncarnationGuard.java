@@ -1,0 +1,54 @@
+package io.headwater.replication;
+
+import io.headwater.partition.ServingGuard;
+import io.headwater.record.Epochs;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.ServedIncarnations;
+import io.headwater.wal.GroupLog;
+import java.util.List;
+
+/**
+ * Keeps a replica on remounted disks from answering with older values than this node has served
+ * from their replacement. It answers again once it has caught up with a source.
+ */
+final class IncarnationGuard implements ServingGuard {
+  private final int partition;
+  private final ServedIncarnations served;
+  private final long startMillis;
+  private long initialEpoch = Epochs.NONE;
+  private int admittedIncarnation = GroupLog.NO_INCARNATION;
+
+  /** {@code startMillis} is a wall time after this node last served from other disks. */
+  IncarnationGuard(int partition, ServedIncarnations served, long startMillis) {
+    this.partition = partition;
+    this.served = served;
+    this.startMillis = startMillis;
+  }
+
+  @Override
+  public boolean admitState(int incarnation, byte[] replicationState) {
+    if (incarnation == GroupLog.NO_INCARNATION) {
+      if (initialEpoch == Epochs.NONE) {
+        initialEpoch = ReplicationState.decodeState(replicationState).epoch;
+      }
+      return served.getIncarnations(partition).size() < 2;
+    }
+    if (incarnation != admittedIncarnation) {
+      List<Integer> incarnations = served.getIncarnations(partition);
+      if (incarnations.contains(incarnation)
+          && incarnations.getLast() != incarnation
+          && !hasCaughtUp(ReplicationState.decodeState(replicationState))) {
+        return false;
+      }
+      served.recordIncarnation(partition, incarnation);
+      admittedIncarnation = incarnation;
+    }
+    return true;
+  }
+
+  /** The other replicas may have caught up, and been promoted, while this one was down. */
+  private boolean hasCaughtUp(ReplicationState state) {
+    return state.sink.completeThroughMillis > startMillis
+        || (state.epoch != initialEpoch && state.takeover.isOwnEpoch(state.epoch));
+  }
+}
