@@ -6,3 +6,6 @@
 - **Fix.** `ReplyMemory` reserves each page from a budget of the node, and keeps it charged until the source has answered.
 - **Test.** `ReplyMemoryTest`
 - **Cost.** At most a twentieth of the heap is in flight in each round trip.
+
+The same run showed a former source that ended during its rejoin: a small repair exports a large lost write, and only the repair was reserved.
+`InboundSession` and `StagedChangePublisher` now reserve for the replaced records too.

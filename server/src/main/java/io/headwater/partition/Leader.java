@@ -96,6 +96,12 @@ public final class Leader implements KeyStates {
     return mutation.next() == null ? null : mutation.next().metadata();
   }
 
+  /** Returns the length of the evaluated record of {@code key}, or 0, without reading it. */
+  public int getRecordBytes(Key key) {
+    KeyMetadata metadata = getKeyMetadata(key);
+    return metadata == null ? 0 : metadata.recordBytes();
+  }
+
   /** Reads {@code keys} in one storage call, for the {@link #getKeyState} calls of this entry. */
   public void prefetchKeys(List<Key> keys) {
     prefetchKeys(new KeyReads(keys, List.of()));

@@ -91,8 +91,11 @@ public final class StagedChangePublisher {
     }
   }
 
-  private static long countBytes(Key key, StagedChange change) {
-    return (long) key.getBytes().length + change.metadata().recordBytes();
+  /** A former source also exports the replaced record. */
+  private long countBytes(Key key, StagedChange change) {
+    long replacedBytes =
+        leader.getState().role() == Role.REJOINING ? leader.getRecordBytes(key) : 0;
+    return replacedBytes + key.getBytes().length + change.metadata().recordBytes();
   }
 
   private NavigableMap<Key, StagedChange> readChanges(LeafRange leaves) {

@@ -4,6 +4,8 @@ import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Packet;
 import io.headwater.link.Statement;
 import io.headwater.partition.EntryReservation;
+import io.headwater.record.Key;
+import io.headwater.record.Records;
 import io.headwater.replication.fullsync.FullsyncReceiver;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.lostwrites.LostWriteRestore;
@@ -28,6 +30,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -209,7 +212,22 @@ final class InboundSession {
     Received next = inbox.element();
     return !next.hasChanges()
         || entryMemory.tryReserve(
-            next.packet.statements().size(), Math.max(announcedBytes, next.packet.estimateBytes()));
+            next.packet.statements().size(),
+            Math.max(announcedBytes, next.packet.estimateBytes()) + estimateExportedBytes(next));
+  }
+
+  /** At a former source, a small statement can export a large lost write. */
+  private long estimateExportedBytes(Received received) {
+    if (context.state().incidents.export == null) {
+      return 0;
+    }
+    KeyReads reads = listReads(received);
+    List<Key> keys =
+        Stream.concat(reads.recordKeys().stream(), reads.metadataKeys().stream()).toList();
+    context.leader().prefetchKeys(new KeyReads(List.of(), keys));
+    long byteCount = keys.stream().mapToLong(context.leader()::getRecordBytes).sum();
+    return Math.min(
+        byteCount, StatementApplier.MAX_REJOINING_ENTRY_BYTES + Records.MAX_RECORD_BYTES);
   }
 
   /**

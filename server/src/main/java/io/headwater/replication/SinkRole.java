@@ -135,7 +135,12 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
     StreamLiveness liveness = session.getLiveness();
     return List.of(
         new TakeoverStatus.Peer(
-            context.state().sourceSite, liveness.isLive(), liveness.isEstablished(), false, false));
+            context.state().sourceSite,
+            liveness.isLive(),
+            liveness.isEstablished(),
+            false,
+            false,
+            false));
   }
 
   long getClockStepMillis() {

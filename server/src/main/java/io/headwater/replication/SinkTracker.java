@@ -276,7 +276,8 @@ final class SinkTracker implements SessionOwner {
         session != null && session.getLiveness().isLive(),
         session != null && session.getLiveness().isEstablished(),
         session != null && session.isDrainConfirmed(),
-        record.aheadOfSource);
+        record.aheadOfSource,
+        record.awaitingAdoption && isReachable());
   }
 
   void stopTracking(String cause) {

@@ -5,10 +5,12 @@ import static io.headwater.replication.state.UnresolvedWrite.Kind.CONFLICT;
 import static io.headwater.replication.state.UnresolvedWrite.Kind.LOST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.headwater.node.TakeoverScript.Backup;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -190,6 +192,28 @@ class AdoptionHorizonTest {
     sites.deployment.wipeNode("a-1");
     sites.waitUntilStreaming("b");
     assertThat(keys).allMatch(key -> sites.readKeys("c", key).equals(List.of(value)));
+  }
+
+  @Test
+  void refusesAnUnforcedResetDuringAnAdoption() {
+    sites = new TakeoverScript("");
+    IntStream.range(0, 20).forEach(index -> sites.writeKeys("a", "key" + index + "=old"));
+    sites.runForSeconds(5);
+    sites.cutSites("b");
+    // Each record is one part of the offer, and takes one round trip.
+    String value = "x".repeat(600 << 10);
+    IntStream.range(0, 20).forEach(index -> sites.writeKeys("a", "key" + index + "=" + value));
+    sites.promoteIsolatedSite("b");
+    sites.deployment.crashNode("a-1");
+    sites.deployment.network.setLatency("b-1", "c-1", Duration.ofMillis(200), Duration.ZERO);
+    sites.deployment.network.healAll();
+    sites.runForSeconds(5);
+
+    assertThatThrownBy(
+            () ->
+                sites.deployment.awaitResult(
+                    sites.deployment.getOperations("b-1").resetSink("c", true, false)))
+        .hasMessageContaining("is still adopting");
   }
 
   /** Leaves site b as the source of all sites, with {@code key} adopted from site c. */

@@ -50,6 +50,33 @@ class ReplyMemoryTest {
     assertThat(deployment.awaitResult(result).appliedCount()).isEqualTo(PARTITION_COUNT);
   }
 
+  @Test
+  void boundsTheExportedRecordsOfAllPartitions() {
+    writeRecordsWithout("a");
+    deployment.awaitResult(deployment.getOperations("b-1").promoteSite(false, 0));
+    var partitions =
+        IntStream.range(0, PARTITION_COUNT)
+            .mapToObj(deployment.getCore("a-1")::findPartition)
+            .toList();
+    var entries =
+        new ReachableBytes(
+            "io.headwater.(replication.(ReplicatedPartition|PartitionReplicator|state.LeaderContext)|partition.(Leader|LogEntry))");
+    long[] peakBytes = {0};
+    deployment.hosts.get("a-1").process.setSyncDelay(Duration.ofMillis(200));
+
+    deployment.network.healAll();
+    deployment.simulator.runUntil(
+        () -> {
+          peakBytes[0] = Math.max(peakBytes[0], entries.countArrayBytes(partitions));
+          return partitions.stream()
+              .allMatch(partition -> partition.getReplica().getStore().getKeyCount() == 0);
+        },
+        CoreDeployment.TIMEOUT);
+
+    assertThat(peakBytes[0])
+        .isBetween((long) RECORD_BYTES, (long) RECORD_BYTES * PARTITION_COUNT / 4);
+  }
+
   /**
    * Writes one incompressible record to each partition of site a while {@code cutSite} is cut off.
    */

@@ -14,8 +14,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sinkKeyCount see {@link SinkResetReport}
  * @param partitions the status of each partition of the source
+ * @param adopting whether some partition has yet to adopt or list changes of the sink
  */
-record SinkResetPlan(String sink, @Nullable Long sinkKeyCount, List<ReplicationStatus> partitions) {
+record SinkResetPlan(
+    String sink,
+    @Nullable Long sinkKeyCount,
+    List<ReplicationStatus> partitions,
+    boolean adopting) {
   SinkResetReport createReport(boolean paused) {
     long sourceKeyCount = partitions.stream().mapToLong(ReplicationStatus::keyCount).sum();
     return new SinkResetReport(sink, paused, sinkKeyCount, sourceKeyCount);
@@ -25,6 +30,16 @@ record SinkResetPlan(String sink, @Nullable Long sinkKeyCount, List<ReplicationS
   boolean isSinkFollowing() {
     return partitions.stream()
         .allMatch(partition -> partition.sinks().stream().anyMatch(this::isFollowingTarget));
+  }
+
+  /** One partition can refuse the sink, and advise a reset, before the others have finished. */
+  void requireNoAdoption() {
+    if (adopting) {
+      throw new OperationException(
+          REFUSED,
+          "the source is still adopting changes that only %s may hold; wait until it has finished, or add --force to discard them"
+              .formatted(sink));
+    }
   }
 
   /** Throws if the queue holds changes that another sink has not confirmed. */

@@ -227,13 +227,21 @@ public final class SiteOperations {
                 new SinkResetPlan(
                     sink,
                     sinkCount.exact() ? sinkCount.value() : null,
-                    statuses.requireAll().stream().map(status -> status.replication()).toList()))
+                    statuses.requireAll().stream().map(status -> status.replication()).toList(),
+                    statuses.requireAll().stream()
+                        .anyMatch(
+                            status ->
+                                status.hasPeer(
+                                    peer -> peer.site().equals(sink) && peer.adopting()))))
         .thenCompose(
             plan -> {
               SinkResetReport report = plan.createReport(isPaused(document, sink));
               report.requireConsent(confirmed, force);
               if (!force && plan.isSinkFollowing()) {
                 return startFullsync(sink).thenApply(_ -> report);
+              }
+              if (!force) {
+                plan.requireNoAdoption();
               }
               if (!force && context.config().replication().catchUp() == CatchUp.REPLAY) {
                 plan.requireNoOtherBacklog();

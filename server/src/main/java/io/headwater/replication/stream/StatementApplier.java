@@ -34,7 +34,7 @@ public final class StatementApplier {
    * A small statement can export a large lost write, so the source's packet limits do not bound a
    * former source's log entry. Above this size, statements wait for the next comparison.
    */
-  private static final long MAX_REJOINING_ENTRY_BYTES = 4 << 20;
+  public static final long MAX_REJOINING_ENTRY_BYTES = 4 << 20;
 
   /** A key's state after {@code statement}, and whether that must be staged. */
   private record Result(Key key, Statement statement, KeyState state, boolean staged) {}
