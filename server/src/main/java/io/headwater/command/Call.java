@@ -6,10 +6,15 @@ import io.headwater.record.Key;
 import io.headwater.record.Records;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link DataHandler} works with: its arguments, keys, keyspace and reply. */
 final class Call extends Arguments {
+  /** On another value, these would remove elements that the client has neither named nor read. */
+  private static final Set<String> POSITIONAL_COMMANDS =
+      Set.of("lrem", "ltrim", "zremrangebylex", "zremrangebyrank", "zremrangebyscore");
+
   final String commandName;
   final List<Key> keys;
   final Keyspace keyspace;
@@ -86,7 +91,12 @@ final class Call extends Arguments {
 
   /** Notes that this command has found its effect on the first key already present. */
   void confirmWrite() {
-    confirmWrite(getKey(), getBytes(0), getRemaining(2));
+    if (POSITIONAL_COMMANDS.contains(commandName)) {
+      keyspace.putReplayableWrite(
+          getKey(), keyspace.getRecord(getKey()), ReplayableWrite.UNREPEATABLE);
+    } else {
+      confirmWrite(getKey(), getBytes(0), getRemaining(2));
+    }
   }
 
   /** Like {@link #confirmWrite()}, for the command {@code name key arguments}. */

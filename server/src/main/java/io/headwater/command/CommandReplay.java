@@ -2,6 +2,7 @@ package io.headwater.command;
 
 import io.headwater.keyspace.ReplayableWrite;
 import io.headwater.record.Key;
+import io.headwater.record.Records;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +27,10 @@ public final class CommandReplay extends NoKeyspace {
    */
   public static byte @Nullable [] replayWrite(
       Key key, byte @Nullable [] record, ReplayableWrite write, long timeMillis) {
-    var keyspace = new CommandReplay(record, timeMillis);
-    for (ByteBuffer command : Objects.requireNonNull(write.commands())) {
+    byte[] renewed = replayExpiry(record, write);
+    boolean expired = renewed != null && Records.getExpiryMillis(renewed) <= timeMillis;
+    var keyspace = new CommandReplay(expired ? null : renewed, timeMillis);
+    for (ByteBuffer command : Objects.requireNonNullElse(write.commands(), List.<ByteBuffer>of())) {
       List<byte[]> values = new ArrayList<>(ReplayableWrite.decodeCommand(command));
       values.add(1, key.getBytes());
       var arguments = new Arguments(values.toArray(byte[][]::new));
@@ -35,11 +38,16 @@ public final class CommandReplay extends NoKeyspace {
           .evaluateTask(keyspace, new ReplyWriter(false))
           .commitChanges();
     }
-    byte[] result = keyspace.record;
+    // An expired record that no command has replaced is left to the source's expiry.
+    return expired && keyspace.record == null ? renewed : replayExpiry(keyspace.record, write);
+  }
+
+  /** Returns {@code record} with the expiry time that {@code write} has set, if any. */
+  public static byte @Nullable [] replayExpiry(byte @Nullable [] record, ReplayableWrite write) {
     Long expiryMillis = write.expiryMillis();
-    return result == null || expiryMillis == null
-        ? result
-        : Call.replaceExpiry(result, expiryMillis);
+    return record == null || expiryMillis == null
+        ? record
+        : Call.replaceExpiry(record, expiryMillis);
   }
 
   @Override

@@ -14,12 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param changesRecord whether they have changed the expiry time
  * @param expiryMillis the last expiry time that they have set, or null
  * @param commands the encoded commands that found their effect present, oldest first; null if they
- *     have exceeded the bounds and cannot be repeated
+ *     have exceeded the bounds, or one of them cannot be repeated
  */
 public record ReplayableWrite(
     boolean changesRecord, @Nullable Long expiryMillis, @Nullable List<ByteBuffer> commands) {
   private static final int MAX_COMMAND_COUNT = 32;
   private static final int MAX_COMMAND_BYTES = 4 << 10;
+
+  /** A write whose effect on another value the client has not asked for. */
+  public static final ReplayableWrite UNREPEATABLE = new ReplayableWrite(false, null, null);
 
   public static ReplayableWrite createExpiryWrite(long expiryMillis, boolean changesRecord) {
     return new ReplayableWrite(changesRecord, expiryMillis, List.of());
@@ -28,7 +31,7 @@ public record ReplayableWrite(
   /** {@code arguments} are the command's name and its arguments after the key. */
   public static ReplayableWrite createCommandWrite(List<byte[]> arguments) {
     if (arguments.stream().mapToLong(argument -> argument.length + 1L).sum() > MAX_COMMAND_BYTES) {
-      return new ReplayableWrite(false, null, null);
+      return UNREPEATABLE;
     }
     var command = new ByteWriter();
     command.writeList(arguments, (argument, output) -> output.writeSizedBytes(argument));

@@ -11,10 +11,7 @@ public interface LeaderListener {
   /** Returns why writes are refused now, or null if they are accepted. */
   @Nullable Failure getWriteFailure();
 
-  /**
-   * Returns whether a write that changes no byte, such as the delete of a missing key, must give
-   * its key a new version.
-   */
+  /** Returns whether the delete of a missing key must leave a tombstone. */
   boolean isEveryDeleteRecorded();
 
   /**

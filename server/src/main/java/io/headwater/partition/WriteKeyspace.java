@@ -232,8 +232,8 @@ final class WriteKeyspace implements Keyspace {
         (key, record) -> {
           ReplayableWrite write = replayableWrites.get(key);
           KeyMetadata previous = write == null ? null : leader.getKeyMetadata(key);
-          boolean writtenInEpoch = previous != null && previous.origin().epoch() == getEpoch();
-          if (changesRecord(key) || (everyWriteRecorded && (write == null || !writtenInEpoch))) {
+          // A new origin would make a stale value win over the newer one of a sink.
+          if (changesRecord(key) || (everyWriteRecorded && write == null)) {
             leader.writeRecord(
                 key,
                 record,

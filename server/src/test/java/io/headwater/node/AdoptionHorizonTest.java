@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.headwater.node.TakeoverScript.Backup;
+import io.headwater.record.Version;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
 import java.time.Duration;
@@ -207,7 +208,10 @@ class AdoptionHorizonTest {
     sites.deployment.crashNode("a-1");
     sites.deployment.network.setLatency("b-1", "c-1", Duration.ofMillis(200), Duration.ZERO);
     sites.deployment.network.healAll();
-    sites.runForSeconds(5);
+    Version promoted = sites.getReplica("b").getAppliedState().position();
+    sites.deployment.simulator.runUntil(
+        () -> sites.getReplica("b").getAppliedState().position().isAfter(promoted),
+        CoreDeployment.TIMEOUT);
 
     assertThatThrownBy(
             () ->

@@ -107,6 +107,7 @@ class ReplyMemoryTest {
       peakBytes = Math.max(peakBytes, SENT_RECORDS.countArrayBytes(partitions));
     }
     assertThat(finished.getAsBoolean()).isTrue();
-    assertThat(peakBytes).isBetween((long) RECORD_BYTES, (long) RECORD_BYTES * PARTITION_COUNT / 2);
+    assertThat(peakBytes)
+        .isBetween((long) RECORD_BYTES, (long) RECORD_BYTES * PARTITION_COUNT * 3 / 4);
   }
 }

@@ -26,24 +26,29 @@ class UnchangedWriteTest {
   /** Site b has the initial commands, and site c also the older ones. Commands end with ";". */
   @ParameterizedTest
   @CsvSource({
-    "SADD k a b, SREM k a;SADD k c, SADD k a, SMEMBERS k, *3 a b c",
-    "SADD k a, SADD k b c, SREM k b, SMEMBERS k, *2 a c",
-    "DEL k, HSET k a 1 b 2, HDEL k a, HKEYS k, *1 b",
-    "ZADD k 1 a, ZADD k 9 a 2 b, ZADD k 1 a, ZRANGE k 0 -1, *2 a b",
-    "RPUSH k a, RPUSH k b c d, LTRIM k 0 2;LREM k 0 b, LRANGE k 0 -1, *2 a c",
-    "DEL k, SET k v, EXPIRE k 0, EXISTS k, :0",
-    "DEL k, SET k v, GETEX k EXAT 1, EXISTS k, :0",
-    "SET k 1, SET k 2, DELIFEQ k 2, EXISTS k, :0",
-    "SET k 1, SET k 2, DELIFEQ k 3, GET k, 2",
-    "DEL k, SET k v, SREM k a, GET k, v",
-    "SET k 1, SET k 2 EXAT 4000000000, PERSIST k, EXPIRETIME k, :-1",
-    "SET k 1, SET k 2, PERSIST k, GET k, 2",
-    "SET k 1, SET k 2, EXPIRE k 9000;EXPIRE k 9001, GET k, 2",
-    "SET k 1, SET k 2, EXPIREAT k 4000000000, EXPIRETIME k, :4000000000",
-    "SET k 1, DEL k, GETEX k EX 9000, EXISTS k, :0",
+    "SADD k a b, SREM k a;SADD k c, SADD k a, SMEMBERS k, *3 a b c, true",
+    "SADD k a, SADD k b c, SREM k b, SMEMBERS k, *2 a c, true",
+    "DEL k, HSET k a 1 b 2, HDEL k a, HKEYS k, *1 b, true",
+    "ZADD k 1 a, ZADD k 9 a 2 b, ZADD k 1 a, ZRANGE k 0 -1, *2 a b, true",
+    "SADD k a, PEXPIRE k 8000, SADD k a, SMEMBERS k, *1 a, true",
+    "DEL k, SET k v, EXPIRE k 0, EXISTS k, :0, true",
+    "DEL k, SET k v, GETEX k EXAT 1, EXISTS k, :0, true",
+    "SET k 1, SET k 2, DELIFEQ k 2, EXISTS k, :0, true",
+    "SET k 1, SET k 2, DELIFEQ k 3, GET k, 2, false",
+    "DEL k, SET k v, SREM k a, GET k, v, false",
+    "SET k 1, SET k 2 EXAT 4000000000, PERSIST k, EXPIRETIME k, :-1, false",
+    "SET k 1, SET k 2, PERSIST k, GET k, 2, false",
+    "SET k 1, SET k 2, EXPIRE k 9000;EXPIRE k 9001, GET k, 2, false",
+    "SET k 1, SET k 2, EXPIREAT k 4000000000, EXPIRETIME k, :4000000000, false",
+    "SET k 1, DEL k, GETEX k EX 9000, EXISTS k, :0, false",
   })
   void adoptionKeepsBothTheSinksValueAndTheNewerWrite(
-      String initial, String older, String newer, String read, String expectedReply) {
+      String initial,
+      String older,
+      String newer,
+      String read,
+      String expectedReply,
+      boolean listsSinksValue) {
     promoteLaggingSite(initial, older);
     runCommands("b", newer);
     sites.restartSite("b");
@@ -52,7 +57,7 @@ class UnchangedWriteTest {
 
     assertThat(sites.runTransaction("b", read)).isEqualTo(expectedReply);
     assertThat(sites.runTransaction("c", read)).isEqualTo(expectedReply);
-    assertThat(sites.listWrites("b", CONFLICT)).isEmpty();
+    assertThat(sites.listWrites("b", CONFLICT)).hasSize(listsSinksValue ? 1 : 0);
   }
 
   @Test
@@ -66,17 +71,43 @@ class UnchangedWriteTest {
     assertThat(sites.listGroups("b", CONFLICT)).containsExactly("k");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "RPUSH k a b, LTRIM k 100 -1, LLEN k",
+    "RPUSH k a b, LREM k 0 a, LLEN k",
+    "ZADD k 1 a 2 b, ZREMRANGEBYSCORE k 0 9, ZCARD k"
+  })
+  void listsARemovalByPositionInsteadOfRepeatingIt(String older, String newer, String read) {
+    promoteLaggingSite("DEL k", older);
+    runCommands("b", newer);
+
+    sites.healLinks("b");
+
+    assertThat(sites.runTransaction("c", read)).isEqualTo(":2");
+    assertThat(sites.listGroups("b", CONFLICT)).containsExactly("k");
+  }
+
   @Test
-  void writeWinsAtALaterSourceThatCannotRepeatIt() {
+  void sinkKeepsItsValueAfterMoreCommandsThanAreRepeated() {
     promoteLaggingSite("SADD k a", "SADD k b");
-    runCommands("b", "SREM k b");
+    IntStream.range(0, 40).forEach(index -> runCommands("b", "SREM k unknown" + index));
+
+    sites.healLinks("b");
+
+    assertThat(sites.runTransaction("c", "SMEMBERS k")).isEqualTo("*2 a b");
+    assertThat(sites.listGroups("b", CONFLICT)).containsExactly("k");
+  }
+
+  @Test
+  void sinkKeepsItsValueAtALaterSource() {
+    promoteLaggingSite("SADD k a", "SADD k b");
+    runCommands("b", "SREM k unknown");
     sites.healLinksExcept("c");
     sites.deployment.awaitResult(sites.deployment.getOperations("a-1").promoteSite(false, 0));
 
     sites.healLinks("a");
 
-    assertThat(sites.runTransaction("c", "SMEMBERS k")).isEqualTo("*1 a");
-    assertThat(sites.listGroups("a", CONFLICT)).containsExactly("k");
+    assertThat(sites.runTransaction("c", "SMEMBERS k")).isEqualTo("*2 a b");
   }
 
   @ParameterizedTest

@@ -237,11 +237,11 @@ public final class SiteOperations {
             plan -> {
               SinkResetReport report = plan.createReport(isPaused(document, sink));
               report.requireConsent(confirmed, force);
-              if (!force && plan.isSinkFollowing()) {
-                return startFullsync(sink).thenApply(_ -> report);
-              }
               if (!force) {
                 plan.requireNoAdoption();
+              }
+              if (!force && plan.isSinkFollowing()) {
+                return startFullsync(sink).thenApply(_ -> report);
               }
               if (!force && context.config().replication().catchUp() == CatchUp.REPLAY) {
                 plan.requireNoOtherBacklog();

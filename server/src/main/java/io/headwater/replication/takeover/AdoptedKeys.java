@@ -26,9 +26,12 @@ public final class AdoptedKeys {
       Version origin,
       boolean transactional) {
     ReplicationState state = context.state();
-    new AdoptionConflicts(context, rule).addIfOverwritten(change, origin);
-    ReplayableWrites.writeAdoptedRecord(
-        context, change.key(), change.record(), origin, transactional);
+    var conflicts = new AdoptionConflicts(context, rule);
+    conflicts.addIfOverwritten(change, origin);
+    if (ReplayableWrites.writeAdoptedRecord(
+        context, change.key(), change.record(), origin, transactional)) {
+      conflicts.addSupersededChange(change);
+    }
 
     ByteWriter value = new ByteWriter();
     origin.writeTo(value);

@@ -7,7 +7,6 @@ import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.UnresolvedWriteTable;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.UnresolvedWrite;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,16 +44,23 @@ final class AdoptionConflicts {
                     && !change.origin().equals(Version.ZERO)
                     && !AdoptedKeys.containsChange(context, change)));
     if (dropped && !isAbsentAtBothSites(change)) {
-      addSingleKey(change.key(), change.getFirstVersion(), change.record());
+      addSupersededChange(change);
     }
+  }
+
+  void addSupersededChange(OfferedChange change) {
+    addSingleKey(change.key(), change.getFirstVersion(), change.record());
   }
 
   /** Lists the source's state of a key if the adopted {@code change} was made without it. */
   void addIfOverwritten(OfferedChange change, Version origin) {
-    KeyMetadata local = ReplayableWrites.findBaseMetadata(context, change.key());
-    if (local != null && !isAbsentAtBothSites(change) && rule.isConcurrentChange(local, origin)) {
-      KeyState replaced = Objects.requireNonNull(context.leader().getKeyState(change.key()));
-      addSingleKey(change.key(), local.origin(), replaced.record());
+    if (!isAbsentAtBothSites(change) && overwritesUnknownWrite(change.key(), origin)) {
+      KeyState replaced = context.leader().getKeyState(change.key());
+      Version version =
+          replaced == null || replaced.metadata().origin().equals(Version.ZERO)
+              ? context.leader().getState().position()
+              : replaced.metadata().origin();
+      addSingleKey(change.key(), version, replaced == null ? null : replaced.record());
     }
   }
 
@@ -62,10 +68,15 @@ final class AdoptionConflicts {
    * Returns an upper bound for the bytes that {@link #addIfOverwritten} lists for {@code change}.
    */
   int estimateOverwrittenBytes(OfferedChange change) {
-    KeyMetadata local = ReplayableWrites.findBaseMetadata(context, change.key());
-    return local != null && rule.isConcurrentChange(local, change.origin())
-        ? local.recordBytes()
+    return overwritesUnknownWrite(change.key(), change.origin())
+        ? context.leader().getRecordBytes(change.key())
         : 0;
+  }
+
+  private boolean overwritesUnknownWrite(Key key, Version origin) {
+    KeyMetadata local = ReplayableWrites.findBaseMetadata(context, key);
+    return (local != null && rule.isConcurrentChange(local, origin))
+        || ReplayableWrites.hasUnrepeatableWrite(context, key, origin);
   }
 
   private boolean isAbsentAtBothSites(OfferedChange change) {
