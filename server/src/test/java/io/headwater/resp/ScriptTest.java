@@ -83,6 +83,10 @@ class ScriptTest {
         "cmsgpack.unpack(('\\145'):rep(1e5)) | ERR user_script:1: Too many nested tables",
         "cmsgpack.unpack(('\\1'):rep(1e5)) | ERR user_script:1: stack overflow",
         "cmsgpack.unpack('\\129\\192\\1') | ERR user_script:1: table index is nil",
+        "struct.pack('>I2147483648', 1) | ERR user_script:1: integral size overflow",
+        "struct.unpack('f', 'abcd', 2 ^ 31) | ERR user_script:1: bad argument #2",
+        "unpack({}, 0, 2 ^ 31 - 1) | ERR user_script:1: too many results to unpack",
+        "unpack({}, 0 / 0, 1) | ERR user_script:1: too many results to unpack",
       })
   void discardsWritesOfFailedScript(String script, String expectedError) throws IOException {
     assertThat(evaluateScript("redis.call('set', KEYS[1], 1) " + script))
@@ -103,6 +107,45 @@ class ScriptTest {
     assertThat(evaluateScript("redis.call('incr', KEYS[1]) return redis.error_reply('NO x')"))
         .isEqualTo("-NO x");
     assertThat(client.callCommands("GET a")).containsExactly("$1");
+  }
+
+  /** A line break would end the reply, and the client would parse the rest as the next one. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "return redis.error_reply(text)",
+        "return redis.status_reply(text)",
+        "error(text)",
+        "error({err = text})",
+        "return redis.call(text)",
+        "return redis.pcall(text)",
+      })
+  void replacesLineBreaksInErrorsAndStatuses(String script) throws IOException {
+    assertThat(evaluateScript("local text = 'NO first\\r\\nsecond' " + script))
+        .contains("first  second");
+    assertThat(evaluateScript("return 1")).isEqualTo(":1");
+  }
+
+  /** The inputs of Valkey's security fixes; see journal/bug-019-lua-security-fixes.md. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "local t = {1} t[-2 ^ 31] = 2 return t[-2 ^ 31] == 2 and t[2 ^ 31 - 1] == nil",
+        "return #cmsgpack.pack(string.byte(('a'):rep(7000), 1, -1)) == 7000",
+        "return not (getmetatable('') or getmetatable(0) or getmetatable(nil) or getmetatable(true)"
+            + " or getmetatable(type) or getmetatable(cjson.null))",
+        "return not (pcall(setmetatable, 0, {}) or pcall(setmetatable, cjson.null, {}))",
+        "local called setmetatable({}, {__gc = function() called = true end}) collectgarbage()"
+            + " return not called",
+      })
+  void handlesBoundaryInput(String script) throws IOException {
+    assertThat(evaluateScript(script)).isEqualTo(":1");
+  }
+
+  @Test
+  void callsNoMetamethodOfResult() throws IOException {
+    assertThat(evaluateScript("return setmetatable({}, {__index = error})"))
+        .isEqualTo(evaluateScript("return {}"));
   }
 
   @Test
