@@ -63,4 +63,4 @@ have to remember their keys until the group's listing, and the bytes would be se
 With the conserved-sum rule, the simulation fails on 0.1.0's repair, and passed 600 of 600 seeds on the first version of this one.
 Its only failure was the observer's: it took a change for visible when the row moved, which is later than the first read that sees it.
 
-Not atomic: `DBSIZE` counts a published key only once it has moved.
+`DBSIZE` at first counted a published key only once it had moved; see [bug 17](bug-017-small-wrong-answers.md).

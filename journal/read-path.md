@@ -53,7 +53,7 @@ intervals of the catch-up, without those in which the generator itself paused.
    Wrong guess: this was the whole cause. Its gain by itself was not measured.
 5. A purge changes nothing that a client sees, so the key is read as the tombstone. Purges begin when the first partitions are
    current, while the others still keep the partition threads busy. The cost: a read-only `EXEC` can abort needlessly if it reads the
-   tombstone after its `WATCH` has read the purged key.
+   tombstone after its `WATCH` has read the purged key. [Bug 17](bug-017-small-wrong-answers.md) removed that cost.
 
 Other wrong guesses were the shared event loop, the read pool on one CPU and the throttle's lower minimum.
 `UnappliedReadTest` reads between any two tasks of the partition thread; both of its cases failed before.

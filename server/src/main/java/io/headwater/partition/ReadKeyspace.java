@@ -12,6 +12,7 @@ import io.headwater.storage.PartitionView;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The keyspace of one read operation on a replica's applied state. */
@@ -23,7 +24,7 @@ final class ReadKeyspace implements Keyspace {
   private final RemovedKeys removedKeys;
   private final byte @Nullable [] cachedRecord;
   private final Map<Key, KeyState> committedStates;
-  private final long keyCount;
+  private final LongSupplier keyCounter;
   private final PartitionState state;
   private final long timeMillis;
   private @Nullable Key lastKey;
@@ -42,14 +43,14 @@ final class ReadKeyspace implements Keyspace {
       RemovedKeys removedKeys,
       byte @Nullable [] cachedRecord,
       Map<Key, KeyState> committedStates,
-      long keyCount,
+      LongSupplier keyCounter,
       PartitionState state,
       long timeMillis) {
     this.cachedRecord = cachedRecord;
     this.committedStates = committedStates;
     this.view = view;
     this.removedKeys = removedKeys;
-    this.keyCount = keyCount;
+    this.keyCounter = keyCounter;
     this.state = state;
     this.timeMillis = timeMillis;
   }
@@ -105,8 +106,12 @@ final class ReadKeyspace implements Keyspace {
   @Override
   public boolean hasChangedSince(Key key, Version token) {
     KeyMetadata metadata = readMetadata(key);
-    return metadata == null
-        ? removedKeys.mayHaveChangedAfter(key, token)
+    if (metadata == null) {
+      return removedKeys.mayHaveChangedAfter(key, token);
+    }
+    // The token of a replica that has purged the tombstone is a later position.
+    return metadata.isTombstone()
+        ? metadata.version().isAfter(token)
         : !metadata.version().equals(token);
   }
 
@@ -173,7 +178,7 @@ final class ReadKeyspace implements Keyspace {
 
   @Override
   public long getKeyCount() {
-    return keyCount;
+    return keyCounter.getAsLong();
   }
 
   @Override

@@ -296,7 +296,7 @@ final class ReadPipeline {
               replica.getRemovedKeys(),
               cachedRecord,
               committedStates,
-              store.getKeyCount(),
+              () -> StagedView.countKeys(store),
               replica.getAppliedState(),
               replica.getContext().clock().getWallTimeMillis());
       lane.runRequest(() -> operation.execute(keyspace));

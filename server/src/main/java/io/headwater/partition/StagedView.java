@@ -1,11 +1,14 @@
 package io.headwater.partition;
 
+import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.HashRange;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
+import io.headwater.storage.PartitionSnapshot;
+import io.headwater.storage.PartitionStore;
 import io.headwater.storage.PartitionView;
 import io.headwater.storage.Table;
 import java.util.ArrayList;
@@ -23,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StagedView implements PartitionView {
   private static final int PAGE_SIZE = 128;
+
+  /** The {@link WorkMeter} cost of reading a key's metadata, which may need the disk. */
+  private static final long KEY_LOOKUP_UNITS = 128 << 10;
 
   private final PartitionView snapshot;
   private final LeafRange leaves;
@@ -90,6 +96,32 @@ public final class StagedView implements PartitionView {
   @Override
   public void scanTable(Table table, byte[] firstKey, BiPredicate<byte[], byte[]> visitor) {
     snapshot.scanTable(table, firstKey, visitor);
+  }
+
+  /** Returns the number of records in {@code store}, as if its running publication had ended. */
+  static long countKeys(PartitionStore store) {
+    PartitionStore.CountedSnapshot counted = store.openCountedSnapshot();
+    try (PartitionSnapshot snapshot = counted.snapshot()) {
+      LeafRange leaves = StoreHeader.decodeHeader(snapshot.readHeader()).state().publishingLeaves();
+      long[] keyCount = {counted.keyCount()};
+      if (leaves != null) {
+        StagedChange.scanChanges(
+            snapshot,
+            leaves,
+            null,
+            (key, change) -> {
+              WorkMeter.chargeWork(KEY_LOOKUP_UNITS);
+              keyCount[0] +=
+                  countRecord(change.metadata()) - countRecord(snapshot.getMetadata(key));
+              return true;
+            });
+      }
+      return keyCount[0];
+    }
+  }
+
+  private static int countRecord(@Nullable KeyMetadata metadata) {
+    return metadata == null || metadata.isTombstone() ? 0 : 1;
   }
 
   private @Nullable StagedChange findChange(Key key) {

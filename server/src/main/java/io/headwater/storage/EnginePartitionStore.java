@@ -193,6 +193,11 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     return new EnginePartitionSnapshot(buffer.openSnapshot(), rowKeys, keyRows, scheduler);
   }
 
+  @Override
+  public synchronized CountedSnapshot openCountedSnapshot() {
+    return new CountedSnapshot(openSnapshot(), keyCount);
+  }
+
   /** Thread-safe. */
   synchronized TreeSnapshot openTreeSnapshot(LeafRange range) {
     List<TreeSummary> leaves = new ArrayList<>(range.getLeafCount());

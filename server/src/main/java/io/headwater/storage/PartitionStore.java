@@ -58,6 +58,12 @@ public interface PartitionStore extends PartitionView {
   /** Thread-safe. */
   PartitionSnapshot openSnapshot();
 
+  /** A {@code snapshot}, which the caller must close, and its number of records. */
+  record CountedSnapshot(PartitionSnapshot snapshot, long keyCount) {}
+
+  /** Thread-safe, but waits for a running commit. */
+  CountedSnapshot openCountedSnapshot();
+
   /** Runs {@code callback}, on any thread, once all batches committed so far are durable. */
   void flush(Runnable callback);
 

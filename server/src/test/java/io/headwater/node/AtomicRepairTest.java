@@ -79,7 +79,52 @@ class AtomicRepairTest {
     assertThat(countStagedChanges()).isZero();
   }
 
+  @Test
+  void keyCountIncludesTheWholeTransactionDuringItsPublication() {
+    int deletedKeyCount = NAMES.size() / 2;
+    int createdKeyCount = NAMES.size() / 6;
+    healAfterWrites(
+        "16KiB",
+        () -> {
+          IntStream.rangeClosed(1, LAST_ROUND).forEach(this::writeRound);
+          List<String> names = new ArrayList<>(NAMES.subList(0, deletedKeyCount));
+          IntStream.range(0, createdKeyCount).forEach(index -> names.add("{guild}:new:" + index));
+          var write =
+              deployment.submitOperation(
+                  "a-1",
+                  names,
+                  true,
+                  keyspace -> {
+                    names
+                        .subList(0, deletedKeyCount)
+                        .forEach(name -> keyspace.deleteRecord(createKey(name)));
+                    names
+                        .subList(deletedKeyCount, names.size())
+                        .forEach(name -> keyspace.putRecord(createKey(name), createRecord(0)));
+                  });
+          assertThat(deployment.awaitResult(write)).isNull();
+        });
+    deployment.simulator.runUntil(this::isPublishing, CoreDeployment.TIMEOUT);
+
+    List<Long> keyCounts = new ArrayList<>();
+    while (isPublishing()) {
+      var read =
+          deployment.submitOperation(
+              "b-1", NAMES.getFirst(), false, keyspace -> keyCounts.add(keyspace.getKeyCount()));
+      assertThat(deployment.awaitResult(read)).isNull();
+    }
+
+    assertThat(keyCounts)
+        .hasSizeGreaterThan(1)
+        .containsOnly((long) NAMES.size() - deletedKeyCount + createdKeyCount);
+  }
+
   private void healAfterTransactions(String queueBound) {
+    healAfterWrites(
+        queueBound, () -> IntStream.rangeClosed(1, LAST_ROUND).forEach(this::writeRound));
+  }
+
+  private void healAfterWrites(String queueBound, Runnable writer) {
     deployment =
         new CoreDeployment(
             1, List.of("a", "b"), 3, 1, "queue_max_bytes = \"" + queueBound + "\"\n");
@@ -93,7 +138,7 @@ class AtomicRepairTest {
     deployment.cutSite("a");
     // The session must have ended, or it would resume its stream after the cut.
     deployment.simulator.runFor(Duration.ofSeconds(10));
-    IntStream.rangeClosed(1, LAST_ROUND).forEach(this::writeRound);
+    writer.run();
     var link = new SimulatedBottleneck(deployment.simulator, 50_000);
     for (String source : deployment.configs.getNodeNames("a")) {
       deployment

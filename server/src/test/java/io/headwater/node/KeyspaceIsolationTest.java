@@ -85,6 +85,20 @@ class KeyspaceIsolationTest {
     assertThat(hasChangedSince(tokenAfter, write)).isFalse();
   }
 
+  /** A replica that has purged a key's tombstone returns its position, as for any absent key. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tombstoneIsUnchangedForALaterPositionAsToken(boolean write) {
+    createTombstone(NAME);
+    deployment.writeKey("a-1", "other");
+    Key absentKey = new Key("absent".getBytes(UTF_8));
+    Version position = runOperation(true, keyspace -> keyspace.getChangeToken(absentKey));
+
+    assertThat(hasChangedSince(position, write)).isFalse();
+    Version tombstoneVersion = runOperation(write, keyspace -> keyspace.getChangeToken(KEY));
+    assertThat(position.isAfter(tombstoneVersion)).as("the tombstone is not purged").isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void purgedKeyHasChangedAfterItsRemovalIsEvicted(boolean restart) {

@@ -1,0 +1,26 @@
+# Bug 17: small wrong answers
+
+**Found by** reasoning in earlier journal entries. The first two were reproduced on the simulated replicas.
+
+## A sink's `DBSIZE` counted part of a repaired transaction
+
+- **Symptom.** A transaction took 3,000 keys to 2,000. While reads already saw all of it, the count was 3,000, 2,947, 2,876 and so on.
+- **Cause.** The store's counter changes only when a published change is moved to the records.
+- **Fix.** `StagedView.countKeys` takes the counter together with a snapshot, and adds the effect of the changes that remain to be moved.
+- **Test.** `AtomicRepairTest.keyCountIncludesTheWholeTransactionDuringItsPublication`
+- **Cost.** `DBSIZE` opens a snapshot of each partition. During a publication it reads the metadata of each remaining key, as a large read beyond 1,024 keys.
+
+## A read-only `EXEC` aborted although its key had not changed
+
+- **Cause.** A replica that has purged a tombstone gives `WATCH` its position. A read that still saw the tombstone required an equal version.
+- **Fix.** As in a writing transaction, a tombstone is a change only if it is newer than the token.
+- **Test.** `KeyspaceIsolationTest.tombstoneIsUnchangedForALaterPositionAsToken`
+
+## Not changed
+
+| Case | Reason |
+|---|---|
+| A cut-off sink serves expired keys. | The source may have extended the expiry time. Hiding the key would then revive it later, which promise 3 forbids. |
+| `WATCH` of an absent key aborts after 1,024 purges in its partition. | The abort is safe, and the client repeats the transaction. An exact answer needs unbounded history, or a registration of each watch at every replica. |
+| Several nodes return the same key from `KEYS` and `SCAN` for 11 minutes. | Otherwise a scan across a leader change omits keys ([client topology](client-topology.md)). |
+| An auto-pipeline of ioredis fails between `MOVED` and its refresh. | The race is inside the library. [Client libraries](../docs/clients.md#library-faults) states it. |
