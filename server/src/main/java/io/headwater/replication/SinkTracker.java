@@ -355,7 +355,8 @@ final class SinkTracker implements SessionOwner {
 
   /** Returns whether writes wait for this sink's newer records. */
   boolean isAwaited() {
-    return !isPaused() && barrier.isAwaitingSink(isRefused());
+    // An empty site has no record to offer.
+    return !isPaused() && !(abstained && isRefused()) && barrier.isAwaitingSink(isRefused());
   }
 
   boolean isRefused() {

@@ -2,10 +2,13 @@ package io.headwater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.cluster.model.SiteStatus;
 import io.headwater.node.TakeoverScript.Backup;
+import io.headwater.replication.state.LoadingCause;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Site a is restored from a backup while site c, which alone has a later write, is down. */
+/** Site a is restored from a backup while site c is down. */
 final class RestoredSourceTest {
   private final TakeoverScript sites = new TakeoverScript("");
 
@@ -30,5 +33,47 @@ final class RestoredSourceTest {
     sites.waitUntilStreaming("a");
     assertThat(sites.readKeys("a", "key")).containsExactly("new");
     assertThat(sites.readKeys("b", "key")).containsExactly("new");
+  }
+
+  @Test
+  void waitsForNoEmptySinkOnceTheOtherIsPaused() {
+    Backup backup = sites.createBackup("a");
+    sites.deployment.crashNode("c-1");
+    sites.cutSites("a");
+    sites.deployment.wipeNode("b-1");
+    sites.restoreSource("a", backup, 0);
+    sites.runForSeconds(10);
+    sites.waitForStatus(
+        "a",
+        status ->
+            status.outages().stream()
+                .noneMatch(
+                    outage ->
+                        outage.cause().equals(LoadingCause.ADOPTION_REFUSED.getDescription())));
+
+    sites.deployment.awaitResult(sites.deployment.getOperations("a-1").setSinkPaused("c", true));
+
+    sites.waitForStatus("a", SiteStatus::acceptingWrites);
+  }
+
+  @Test
+  void sinkGivesABackupWhileTheSourceWaitsForTheOther() {
+    Backup backup = sites.createBackup("a");
+    sites.writeKeys("a", "key=new");
+    sites.runForSeconds(2);
+    sites.deployment.crashNode("c-1");
+    sites.restoreSource("a", backup, 0);
+    sites.waitForStatus("b", status -> status.epoch() == 2);
+    sites.runForSeconds(5);
+
+    Backup sinkBackup = sites.createBackup("b");
+
+    sites.deployment.crashNode("b-1");
+    sites.restoreSource("a", sinkBackup, 2);
+    for (String sink : List.of("b", "c")) {
+      sites.deployment.awaitResult(sites.deployment.getOperations("a-1").setSinkPaused(sink, true));
+    }
+    sites.waitForStatus("a", SiteStatus::acceptingWrites);
+    assertThat(sites.readKeys("a", "key")).containsExactly("new");
   }
 }

@@ -36,8 +36,7 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
         || !state.hasData()
         || partition.role() == Role.REJOINING
         || partition.publishingLeaves() != null
-        || state.takeover.exclusiveAdoption != null
-        || state.epoch != state.history.getLastEpoch()) {
+        || state.takeover.exclusiveAdoption != null) {
       export.exporter().close();
       throw new RequestRefusedException(
           "its data is incomplete until a fullsync has finished; wait, or back up another site");

@@ -133,8 +133,9 @@ public final class ReplicationState {
       state.sink.divergentChangeCount = reader.readVarint();
       state.source.barrier = reader.readEnum(BarrierCause.values());
       state.source.readMembershipFields(reader, formatVersion);
-    } else if (state.restorePending && state.takeover.isOwnEpoch(state.epoch)) {
-      state.source.barrier = BarrierCause.RESTORE;
+    } else if (state.takeover.isOwnEpoch(state.epoch)) {
+      state.source.barrier = state.restorePending ? BarrierCause.RESTORE : BarrierCause.NONE;
+      state.takeover.missedRemovalEpoch = state.epoch;
     }
     return state;
   }

@@ -80,12 +80,21 @@ public final class TakeoverState {
    */
   public boolean continuous;
 
+  /** The last epoch in which a write at this site left no new version, or {@code Epochs.NONE}. */
+  public long missedRemovalEpoch;
+
+  /** Returns whether this source may have acknowledged a delete that left no tombstone. */
+  public boolean hasMissedRemoval() {
+    return isOwnEpoch(missedRemovalEpoch);
+  }
+
   void readAdoptionFields(ByteReader reader) {
     reader
         .readList(input -> Map.entry(input.readString(), ReceivedOffer.readFrom(input)))
         .forEach(offer -> receivedOffers.put(offer.getKey(), offer.getValue()));
     purgedKeysStart = reader.readNullable(Version::readFrom);
     flushEpoch = reader.readVarint();
+    missedRemovalEpoch = reader.readLong();
   }
 
   void writeAdoptionFields(ByteWriter writer) {
@@ -93,6 +102,7 @@ public final class TakeoverState {
         receivedOffers.entrySet(),
         (offer, output) -> offer.getValue().writeTo(output.writeString(offer.getKey())));
     writer.writeNullable(purgedKeysStart, Version::writeTo).writeVarint(flushEpoch);
+    writer.writeLong(missedRemovalEpoch);
   }
 
   public boolean isOwnEpoch(long candidate) {

@@ -203,7 +203,7 @@ public final class Adoption {
 
   private void refuseSink(Key key) {
     sink.refuseSession(
-        "tombstones were purged beyond replication.tombstone_max_bytes or by a reset, so it may have shown a newer state of key "
+        "tombstones were purged beyond replication.tombstone_max_bytes or by a reset, or were not kept before `sink add`, so it may have shown a newer state of key "
             + key
             + "; its changes that the source has not adopted are saved as conflicts in `lost-writes list`; write or delete that key at the source, or run `sink reset`");
   }

@@ -169,7 +169,9 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
       return Decision.SUPERSEDED;
     }
     Version horizon = Version.max(context.state().inheritedHorizon, purge.version());
-    horizon = Version.max(horizon, context.state().source.getAdditionPosition(sinkName));
+    if (context.state().takeover.hasMissedRemoval()) {
+      horizon = Version.max(horizon, context.state().source.getAdditionPosition(sinkName));
+    }
     // A sink that is complete through a horizon has applied every delete below it.
     if ((horizon.isAfter(change.origin())
             && (!basis.includesChange(key, horizon) || isOutsideSinkHistory(context, horizon)))

@@ -114,6 +114,24 @@ final class SinkMembershipTest {
         .contains("saved as conflicts");
   }
 
+  @Test
+  void addedSinkIsAdoptedFromIfNoDeleteWentUnrecorded() {
+    KeyHistory key = sites.getKey(0);
+    sites.isolateSite(sites.siteB);
+    int write = sites.writeKey(sites.siteA, key);
+    sites.runForSeconds(1);
+    sites.isolateAllSites();
+    sites.promoteSite(sites.siteB, 0);
+    removeSink(sites.siteB, sites.siteC);
+    sites.writeKey(sites.siteB, sites.getKey(1));
+
+    sites.deployment.healLink(sites.siteB, sites.siteC);
+    addSink(sites.siteB, sites.siteC);
+
+    assertThat(sites.readKey(sites.siteB, key)).isEqualTo(write);
+    sites.checkConvergence();
+  }
+
   private void addSink(Site source, Site sink) {
     List<Address> addresses =
         sink.nodes.stream().map(node -> node.getClusterNode().addresses().link()).toList();
