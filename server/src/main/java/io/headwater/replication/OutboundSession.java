@@ -99,6 +99,11 @@ final class OutboundSession {
     return hello == null && context.hasElapsed(timeout, openNanos);
   }
 
+  /** Returns whether the sink's position has been compared with this source's. */
+  boolean isHelloAnswered() {
+    return helloAnswered;
+  }
+
   boolean isAnswering() {
     return hello != null && !context.hasElapsed(SinkTracker.SILENCE_TIMEOUT, lastReceiveNanos);
   }

@@ -63,6 +63,7 @@ final class PartitionReplicator implements LeaderListener {
   private final ExclusiveAdoption exclusiveAdoption;
   private final LostWriteRequests lostWrites;
   private final ClaimGate gate;
+  private final long replicaStartMillis;
   private final Runnable onStopped;
   private final LeaderView view;
   private final List<CompletableFuture<?>> openRequests = new ArrayList<>();
@@ -72,7 +73,9 @@ final class PartitionReplicator implements LeaderListener {
 
   private long lastEpochReportNanos;
 
-  PartitionReplicator(Leader leader, ReplicationContext site, Runnable onStopped) {
+  PartitionReplicator(
+      Leader leader, ReplicationContext site, long replicaStartMillis, Runnable onStopped) {
+    this.replicaStartMillis = replicaStartMillis;
     this.state = ReplicationState.decodeState(leader.getReplica().getAppliedReplicationState());
     this.context = new LeaderContext(leader, state, site);
     this.onStopped = onStopped;
@@ -458,6 +461,7 @@ final class PartitionReplicator implements LeaderListener {
     EpochClaim claim = context.findClaim();
     if (!foreign && probe.epoch() < state.epoch && claim != null && !state.restorePending) {
       sendReply(remoteSite, packet, new SinkMessage.Announce(probe.rootEpoch(), claim));
+      return;
     }
     // A deposed leader would report less than its successor has confirmed.
     context
@@ -581,7 +585,7 @@ final class PartitionReplicator implements LeaderListener {
 
   private SiteRole createRole() {
     return context.leader().getState().role() == Role.SOURCE
-        ? new SourceRole(context)
+        ? new SourceRole(context, new RestartBarrier(context, replicaStartMillis))
         : new SinkRole(context);
   }
 

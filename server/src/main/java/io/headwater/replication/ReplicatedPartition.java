@@ -42,6 +42,7 @@ public final class ReplicatedPartition implements ReplicationControl {
       ReplicaContext replicaContext,
       ReplicationContext replicationContext) {
     packetMemory = replicationContext.budgets().getReceiveBudget().openAccount();
+    long startMillis = replicaContext.clock().getWallTimeMillis();
     replica =
         new Replica(
             partition,
@@ -58,7 +59,8 @@ public final class ReplicatedPartition implements ReplicationControl {
                 partition, replicationContext.served(), replicaContext.clock().getWallTimeMillis()),
             leader -> {
               PartitionReplicator created =
-                  new PartitionReplicator(leader, replicationContext, () -> replicator = null);
+                  new PartitionReplicator(
+                      leader, replicationContext, startMillis, () -> replicator = null);
               replicator = created;
               return created;
             });

@@ -50,6 +50,9 @@ final class SinkTracker implements SessionOwner {
   private static final Duration REFUSAL_DELAY = Duration.ofSeconds(2);
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
 
+  /** Writes may wait for the first reply, which a link that is still connecting drops. */
+  private static final Duration FIRST_PROBE_TIMEOUT = Duration.ofMillis(250);
+
   /** How long an operator's request survives without a connected sink. */
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
@@ -75,6 +78,7 @@ final class SinkTracker implements SessionOwner {
   private long nextOpenNanos;
   private long lastConnectedNanos;
   private long nextProbeNanos;
+  private boolean probeAnswered;
 
   /** Identifies the probes since the last session, or is 0. An older reply may be outdated. */
   private long probeId;
@@ -188,7 +192,8 @@ final class SinkTracker implements SessionOwner {
 
   /** A paused sink has no session that would reveal a higher epoch or the loss of its data. */
   private void sendProbe() {
-    nextProbeNanos = context.getNanoTime() + PROBE_INTERVAL.toNanos();
+    nextProbeNanos =
+        context.getNanoTime() + (probeAnswered ? PROBE_INTERVAL : FIRST_PROBE_TIMEOUT).toNanos();
     ReplicationState state = context.state();
     if (probeId == 0) {
       probeId = context.createRandomId();
@@ -201,6 +206,7 @@ final class SinkTracker implements SessionOwner {
   void receiveMessage(Packet packet, SinkMessage message) {
     if (message instanceof SinkMessage.ProbeReply reply) {
       if (probeId != 0 && packet.sessionId() == probeId) {
+        probeAnswered = true;
         checkForLostData(reply.completePosition());
       }
       return;
@@ -357,6 +363,11 @@ final class SinkTracker implements SessionOwner {
   boolean isAwaited() {
     // An empty site has no record to offer.
     return !isPaused() && !(abstained && isRefused()) && barrier.isAwaitingSink(isRefused());
+  }
+
+  /** Returns whether the sink has answered this leader with anything but a higher epoch. */
+  boolean hasAnswered() {
+    return probeAnswered || isRefused() || (session != null && session.isHelloAnswered());
   }
 
   boolean isRefused() {

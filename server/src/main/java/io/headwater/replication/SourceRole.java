@@ -43,13 +43,15 @@ final class SourceRole implements SiteRole {
   private final Map<String, SinkTracker> sinks = new TreeMap<>();
   private final TombstonePurger purger;
   private final ChangeIndex changeIndex;
+  private final RestartBarrier restartBarrier;
   private long lastMarkNanos;
   private Version lastMarkPosition = Version.ZERO;
   private long lastCheckpointNanos;
   private boolean stopped;
 
-  SourceRole(LeaderContext context) {
+  SourceRole(LeaderContext context, RestartBarrier restartBarrier) {
     this.context = context;
+    this.restartBarrier = restartBarrier;
     this.purger = PurgedKeys.createPurger(context);
     this.changeIndex = new ChangeIndex(context, this::findNeededIndexStart);
     this.lastMarkNanos = context.getNanoTime();
@@ -66,6 +68,7 @@ final class SourceRole implements SiteRole {
             .map(SinkTracker::getSkippedThrough)
             .reduce(Version.ZERO, Version::max));
     releaseBarrier();
+    restartBarrier.runTick(sinks.values());
     Version position = context.getAppliedState().position();
     if (context.hasElapsed(
         position.equals(lastMarkPosition) ? IDLE_MARK_INTERVAL : BUSY_MARK_INTERVAL,
@@ -129,7 +132,9 @@ final class SourceRole implements SiteRole {
   }
 
   boolean isAcceptingWrites() {
-    return context.state().source.barrier == BarrierCause.NONE && !isDraining();
+    return context.state().source.barrier == BarrierCause.NONE
+        && !restartBarrier.isHoldingWrites()
+        && !isDraining();
   }
 
   boolean isDraining() {

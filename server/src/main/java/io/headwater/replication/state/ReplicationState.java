@@ -131,6 +131,7 @@ public final class ReplicationState {
       state.sink.confirmedSequence = reader.readVarint();
       state.takeover.earliestRivalMillis = reader.readVarint();
       state.sink.divergentChangeCount = reader.readVarint();
+      state.source.activeMillis = reader.readVarint();
       state.source.barrier = reader.readEnum(BarrierCause.values());
       state.source.readMembershipFields(reader, formatVersion);
     } else if (state.takeover.isOwnEpoch(state.epoch)) {
@@ -176,7 +177,10 @@ public final class ReplicationState {
         (offer, output) -> offer.getValue().writeTo(output.writeString(offer.getKey())));
     takeover.writeAdoptionFields(writer);
     writer.writeBoolean(takeover.continuous).writeVarint(sink.confirmedSequence);
-    writer.writeVarint(takeover.earliestRivalMillis).writeVarint(sink.divergentChangeCount);
+    writer
+        .writeVarint(takeover.earliestRivalMillis)
+        .writeVarint(sink.divergentChangeCount)
+        .writeVarint(source.activeMillis);
     writer.writeEnum(source.barrier);
     source.writeMembershipFields(writer);
     return writer.toByteArray();

@@ -28,6 +28,9 @@ public final class SourceState {
 
   public BarrierCause barrier = BarrierCause.NONE;
 
+  /** When a leader last ran without waiting for the sinks after an outage; 0 if unknown. */
+  public long activeMillis;
+
   /** What its change index covers. */
   public IndexExtent changeIndex = IndexExtent.EMPTY;
 

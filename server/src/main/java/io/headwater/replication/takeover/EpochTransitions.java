@@ -96,6 +96,7 @@ public final class EpochTransitions {
     long startSequence = partition.position().sequence() + state.getDivergentChangeCount();
     state.coverage.closeGap(LeafRange.ALL);
     state.seeded = true;
+    state.source.activeMillis = nowMillis;
     // An epoch that keeps its identifier is a raised one, and no sink has followed another since.
     boolean raisesEpoch =
         partition.role() == Role.SOURCE && Epochs.hasSameIdentifier(epoch, state.epoch);

@@ -16,8 +16,8 @@ import java.util.stream.Stream;
  * reported lag, and lacks at most {@code pending_writes} of those acknowledged before the request.
  * A time that survives a restart is a wall-clock time, so jumps of some clocks are tolerated; see
  * {@link CommitHistory.Partition#getClockToleranceNanos}. Offsets between sites get no tolerance. A
- * source cannot know that a sink has lost its disks before it has reconnected; until then its
- * report may advance to the first write after the loss.
+ * source cannot know that a sink has lost its disks before it hears from it; until then its report
+ * may advance to the first write after the loss.
  */
 final class LagNeverUnderstated {
   private final Deployment deployment;
@@ -96,7 +96,7 @@ final class LagNeverUnderstated {
       Site sink,
       ReplicationStatus.State state,
       long timeNanos) {
-    if (sink.dataLossNanos < 0) {
+    if (sink.dataLossNanos < 0 || hasProbedEmptySink(epoch, sink)) {
       return false;
     }
     PartitionLog sinkLog = partition.logs.get(sink.index);
@@ -110,6 +110,17 @@ final class LagNeverUnderstated {
         && partition.keys.stream()
             .map(key -> epoch.findAcknowledgedWrite(key, timeNanos))
             .allMatch(write -> write == null || write.acknowledgedNanos < sink.dataLossNanos);
+  }
+
+  /** The first reply may have gone to a former leader, and the second needs a commit. */
+  private boolean hasProbedEmptySink(EpochHistory epoch, Site sink) {
+    Site source = epoch.source.site;
+    long startNanos = Math.max(sink.dataLossNanos, source.lastFaultEndNanos);
+    return source.activeFaultCount == 0
+        && deployment.packets.getEmptyReplyTimes(epoch, sink).stream()
+                .filter(replyNanos -> replyNanos > startNanos && replyNanos < requestNanos)
+                .count()
+            > 2;
   }
 
   private void checkProgress(
