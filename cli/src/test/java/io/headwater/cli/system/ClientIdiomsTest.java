@@ -11,7 +11,6 @@ import io.lettuce.core.cluster.RedisClusterClient;
 import io.lettuce.core.pubsub.RedisPubSubAdapter;
 import java.io.IOException;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.DynamicContainer;
@@ -21,8 +20,6 @@ import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.function.Executable;
 import redis.clients.jedis.HostAndPort;
-import redis.clients.jedis.Jedis;
-import redis.clients.jedis.exceptions.JedisMovedDataException;
 import redis.clients.jedis.params.SetParams;
 
 /** The scripts, locks, caches and subscriptions of unmodified libraries, on one deployment. */
@@ -133,43 +130,33 @@ class ClientIdiomsTest {
   }
 
   /**
-   * A write to another slot of the same partition runs between a slow script's start and end.
-   * {@code TIME} is constant within a script, so the next script of its transaction reads the end.
+   * A write to another slot of the same partition starts after a slow script, and commits before
+   * it. The script is not in {@code MULTI}, which would also leave the partition's thread between
+   * two scripts.
    */
   private void checkSlowScript() {
-    String readTime = "local time = redis.call('time') return time[1] * 1e6 + time[2]";
-    String script = "redis.call('incr', KEYS[1]) for _ = 1, ARGV[1] do end " + readTime;
+    String script =
+        """
+    local run_count, time = redis.call('incr', KEYS[1]), redis.call('time')
+    for _ = 1, ARGV[1] do end
+    return {run_count, time[1] * 1e6 + time[2]}
+    """;
     try (var client = connectJedis(sourceAddress)) {
       boolean overlapped = false;
       for (long runCount = 1; !overlapped; runCount++) {
         var slowCall =
-            CompletableFuture.supplyAsync(
-                () -> {
-                  try (var connection = new Jedis(findSourceLeader("a"));
-                      var transaction = connection.multi()) {
-                    transaction.eval(script, List.of("a"), List.of("20000000"));
-                    transaction.eval(readTime, List.of("a"), List.of());
-                    return transaction.exec();
-                  }
-                });
-        TreeSet<Long> writeMicros = new TreeSet<>();
+            CompletableFuture.supplyAsync(() -> (List<?>) client.eval(script, 1, "a", "20000000"));
+        long lastEarlierWriteMicros = 0;
         while (!slowCall.isDone()) {
-          writeMicros.add((Long) client.eval(script, 1, "x", "0"));
+          long startMicros = (Long) ((List<?>) client.eval(script, 1, "x", "0")).get(1);
+          if (!Long.toString(runCount).equals(client.get("a"))) {
+            lastEarlierWriteMicros = startMicros;
+          }
         }
         List<?> result = slowCall.join();
-        assertThat(client.get("a")).isEqualTo(Long.toString(runCount));
-        overlapped = !writeMicros.subSet((Long) result.get(0) + 1, (Long) result.get(1)).isEmpty();
+        assertThat(result.getFirst()).isEqualTo(runCount);
+        overlapped = lastEarlierWriteMicros > (Long) result.get(1);
       }
-    }
-  }
-
-  private HostAndPort findSourceLeader(String key) {
-    HostAndPort address = HostAndPort.from(sourceAddress);
-    try (var connection = new Jedis(address)) {
-      connection.get(key);
-      return address;
-    } catch (JedisMovedDataException redirect) {
-      return redirect.getTargetNode();
     }
   }
 
