@@ -28,20 +28,20 @@ public final class LossWindows {
   public static void recordHello(LeaderContext context, String site, SinkMessage.Hello hello) {
     ReplicationState state = context.state();
     boolean unfenced = state.takeover.unfencedSources.remove(site);
-    boolean holdsOtherWrites = !state.history.containsVersion(hello.position());
-    // The window of the source that succeeded an unfenced one has never become final.
-    boolean mayHaveEarlierWrites =
-        state.takeover.unreachedSites.remove(site)
+    boolean unreached = state.takeover.unreachedSites.remove(site);
+    boolean mayHaveHadUnknownEpoch =
+        unreached
             && (!hello.continuous()
-                || !state.history.containsEpoch(hello.history().getLastEpoch())
-                || (unfenced && holdsOtherWrites));
-    if (mayHaveEarlierWrites) {
+                || !state.history.containsEpoch(hello.history().getLastEpoch()));
+    // An unfenced site other than the predecessor belongs to a window that never became final.
+    if (mayHaveHadUnknownEpoch || (unreached && unfenced)) {
       state.takeover.lossStartMillis = getWidestStartMillis(state);
     }
-    if (unfenced || mayHaveEarlierWrites) {
+    if (unfenced || mayHaveHadUnknownEpoch) {
       state.takeover.lossEndMillis =
           Math.max(state.takeover.lossEndMillis, context.getClock().getWallTimeMillis());
-      state.takeover.handedOver &= !holdsOtherWrites && !mayHaveEarlierWrites;
+      state.takeover.handedOver &=
+          !mayHaveHadUnknownEpoch && state.history.containsVersion(hello.position());
     }
   }
 

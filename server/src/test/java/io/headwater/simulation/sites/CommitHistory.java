@@ -224,7 +224,10 @@ final class CommitHistory {
           .get(partitionLog.partition)
           .epochs
           .computeIfAbsent(
-              state.position().epoch(), _ -> new EpochHistory(partitionLog, state.position()));
+              state.position().epoch(),
+              _ ->
+                  new EpochHistory(
+                      partitionLog, state.position(), partitions.get(partitionLog.partition).logs));
     }
     if (state.role() != partitionLog.role || !replication.equals(partitionLog.replication)) {
       log.traceEvent(

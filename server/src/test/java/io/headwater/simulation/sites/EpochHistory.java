@@ -23,10 +23,18 @@ final class EpochHistory {
   /** Whether {@code --above-epoch} or a skipped number told the source of epochs in between. */
   private final boolean passesEpochs;
 
+  /** The epochs in which other sites were still sources when this one started. */
+  private final List<Long> unfencedEpochs;
+
   /** The size of the source's log at the start and after each position of the epoch. */
   final List<Integer> changeCounts = new ArrayList<>();
 
-  EpochHistory(PartitionLog source, Version start) {
+  EpochHistory(PartitionLog source, Version start, List<PartitionLog> logs) {
+    this.unfencedEpochs =
+        logs.stream()
+            .filter(log -> log.role == Role.SOURCE && !log.equals(source))
+            .map(log -> log.position.epoch())
+            .toList();
     this.source = source;
     this.start = start;
     this.sourcePeriod = source.sourcePeriod;
@@ -43,6 +51,7 @@ final class EpochHistory {
   boolean coversEpoch(EpochHistory other) {
     long epoch = other.start.epoch();
     return previousEpochs.contains(epoch)
+        || (epoch < start.epoch() && unfencedEpochs.contains(epoch))
         || (epoch < start.epoch() && Epochs.getNumber(epoch) == Epochs.getNumber(start.epoch()))
         || (passesEpochs && epoch > previousEpochs.getFirst() && epoch < start.epoch());
   }

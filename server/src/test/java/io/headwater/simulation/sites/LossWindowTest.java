@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.PromotionReport.LossWindow;
+import io.headwater.cluster.model.SiteStatus;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,24 @@ final class LossWindowTest {
     assertThat(window.sourceFenced()).isTrue();
     assertThat(window.start()).isBefore(firstWriteTime);
     assertThat(window.end()).isAfter(lastWriteTime);
+  }
+
+  @Test
+  void windowCoversAnUnfencedSourceThatRejoinsTheReplacedOne() {
+    sites.isolateSite(sites.siteA);
+    sites.promoteSite(sites.siteB, 0);
+    sites.runForSeconds(5);
+    Instant writeTime = writeKey(sites.siteA, sites.siteC);
+    sites.runForSeconds(5);
+    sites.isolateAllSites();
+    sites.forcePromotion(sites.siteC, 0);
+    sites.connectOnly(sites.siteA, sites.siteB);
+    sites.waitUntilPositionInEpoch(sites.siteA, 2);
+    sites.runForSeconds(3);
+
+    sites.checkConvergence();
+
+    assertThat(getReport(sites.siteC).lossWindow().start()).isBefore(writeTime);
   }
 
   @Test
@@ -116,6 +135,8 @@ final class LossWindowTest {
   }
 
   private PromotionReport getReport(Site source) {
-    return sites.getStatus(source).promotion();
+    SiteStatus status = sites.getStatus(source);
+    assertThat(status.role()).isEqualTo(SiteStatus.Role.SOURCE);
+    return status.promotion();
   }
 }
