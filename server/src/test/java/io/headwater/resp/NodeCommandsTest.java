@@ -66,8 +66,8 @@ class NodeCommandsTest {
     server.service.holding = true;
     client.sendCommands("FLUSHALL");
     server.service.takeSubmission().operation().onFailure(Failure.UNAVAILABLE);
-    // Each other partition submits a scan and a write.
-    for (int index = 0; index < 2 * (TestServer.PARTITION_COUNT - 1); index++) {
+    // Each other partition submits the record of the flush, a scan and a write.
+    for (int index = 0; index < 3 * (TestServer.PARTITION_COUNT - 1); index++) {
       server.service.completeSubmission(server.service.takeSubmission());
     }
 
