@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
 
 /** Fills a small file system, which a child process mounts in a mount namespace of its own. */
 final class FullDiskTest {
@@ -51,7 +52,11 @@ final class FullDiskTest {
     Path storeDirectory = Path.of(arguments[0], "store");
     Path fillerFile = Path.of(arguments[0], "filler");
     CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
-    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> fatalError.complete(failure));
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, failure) -> {
+          LoggerFactory.getLogger(FullDiskTest.class).error("{} failed", thread, failure);
+          fatalError.complete(failure);
+        });
     try (NodeStore nodeStore = new EngineNodeStore(TestStores.openEngines(storeDirectory))) {
       PartitionStore store = nodeStore.openPartition(0);
       TestStores.writeRecords(store, KEY_COUNT, PAYLOAD_BYTES);
@@ -93,6 +98,10 @@ final class FullDiskTest {
 
   private static void verifyRecoveryAfterStartWithFullDisk(Path storeDirectory, Path fillerFile)
       throws Exception {
+    // Opening can free space that the earlier recovery left allocated, and then finds no full disk.
+    try (NodeStore nodeStore = new EngineNodeStore(TestStores.openEngines(storeDirectory))) {
+      var _ = nodeStore.openPartition(0);
+    }
     assertThatThrownBy(() -> Files.write(fillerFile, new byte[FILE_SYSTEM_MIB << 20]))
         .isInstanceOf(IOException.class);
     try (NodeStore nodeStore = new EngineNodeStore(TestStores.openEngines(storeDirectory))) {
