@@ -7,12 +7,14 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Random seeds, not scripts, find each fault of release 0.1.0 when one method brings it back. */
 final class ReintroducedFaultTest {
   private static final int MAX_SEED_COUNT = 1000;
+  private static final int PARALLEL_SEED_COUNT = 20;
 
   @Test
   void findsAnEmptySiteThatAnswers() throws ReflectiveOperationException {
@@ -96,15 +98,21 @@ final class ReintroducedFaultTest {
             .loadClass(ReintroducedFaultTest.class.getName())
             .getDeclaredMethod("runSeed", long.class);
     runFaultySeed.setAccessible(true);
-    OptionalLong failingSeed =
-        LongStream.range(0, MAX_SEED_COUNT)
-            .filter(
-                seed ->
-                    catchThrowable(() -> runFaultySeed.invoke(null, seed))
-                            instanceof InvocationTargetException failure
-                        && String.valueOf(failure.getCause().getMessage())
-                            .startsWith(messagePrefix))
-            .findFirst();
+    LongPredicate showsFault =
+        seed ->
+            catchThrowable(() -> runFaultySeed.invoke(null, seed))
+                    instanceof InvocationTargetException failure
+                && String.valueOf(failure.getCause().getMessage()).startsWith(messagePrefix);
+    OptionalLong failingSeed = OptionalLong.empty();
+    for (long first = 0;
+        first < MAX_SEED_COUNT && failingSeed.isEmpty();
+        first += PARALLEL_SEED_COUNT) {
+      failingSeed =
+          LongStream.range(first, first + PARALLEL_SEED_COUNT)
+              .parallel()
+              .filter(showsFault)
+              .findFirst();
+    }
     assertThat(loader.getReplacedCount()).as("replaced methods").isEqualTo(1);
     assertThat(failingSeed).as("a seed that fails with %s", messagePrefix).isPresent();
     runSeed(failingSeed.getAsLong());
