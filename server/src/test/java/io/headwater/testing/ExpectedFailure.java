@@ -1,0 +1,19 @@
+package io.headwater.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+
+/** Marks an assertion that an open bug in the README's known issues violates. */
+public final class ExpectedFailure {
+  private ExpectedFailure() {}
+
+  /** Passes only if {@code check} throws an AssertionError that contains {@code expectedText}. */
+  public static void assertStillFails(int bugNumber, String expectedText, ThrowingCallable check) {
+    assertThat(catchThrowable(check))
+        .as("expected failure of bug %d; remove it and the README entry with the fix", bugNumber)
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining(expectedText);
+  }
+}
