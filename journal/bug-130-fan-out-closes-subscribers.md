@@ -5,4 +5,4 @@
 - **Cause.** All copies were charged before any was sent, so they exhausted the memory for clients.
 - **Fix.** `FanOutPacer` lets subscribers drain after each eighth of that memory.
 - **Test.** The test of bug 129.
-- **Cost.** While stalled clients hold over a quarter of that memory, each eighth of fan-out waits 1 s.
+- **Cost.** While stalled clients hold over a quarter of that memory, each eighth of fan-out waits 1 s. That became [bug 146](bug-146-fan-out-pacing.md).

@@ -82,7 +82,7 @@ final class BlockedCommand {
       throw new CommandException(Routing.MEMORY_ERROR);
     }
     request.argumentBytes += waiterBytes;
-    connection.runBlocking(request, command::startCommand);
+    connection.runBlocking(request, ReadAheadBuffer.Blocker.POP, command::startCommand);
   }
 
   /** One of the keys may have been created. Thread-safe. */

@@ -78,6 +78,9 @@ public final class ClientMetrics {
   final AtomicInteger connectionCount = new AtomicInteger();
   final AtomicLong memoryBytes = new AtomicLong();
 
+  /** The copies of published messages that no socket has accepted yet. */
+  final AtomicLong unsentMessageBytes = new AtomicLong();
+
   private final LongAdder[] counters =
       Stream.generate(LongAdder::new).limit(Counter.values().length).toArray(LongAdder[]::new);
   private final Latencies readLatencies = new Latencies();

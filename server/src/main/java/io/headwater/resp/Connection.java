@@ -87,7 +87,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     admissionShare = dispatcher.admissionControl.createShare();
     channel.config().setRecvByteBufAllocator(dispatcher.inputAllocator);
     output = new ReplyOutput(this, channel);
-    readAhead = new ReadAheadBuffer(memory, server.limits.connectionMemoryBytes());
+    readAhead = new ReadAheadBuffer(memory, server.limits, server.readAheadBytes);
     session = new Session(this);
     parser = new RequestParser(server.limits, memory, session.authentication::isAuthenticated);
     server.sessions.add(session);
@@ -145,6 +145,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     pendingRequests.removeIf(
         request -> request.finished && request.reply.getPublicationBytes() == 0);
+    readAhead.discardChunks();
     closeAccountIfUnused();
     admissionShare.releaseAllBytes();
     input.release();
@@ -217,7 +218,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /** Like {@link #runAlone}, but keeps reading, so that the node notices the client's close. */
-  void runBlocking(Request request, Runnable action) {
+  void runBlocking(Request request, ReadAheadBuffer.Blocker blocker, Runnable action) {
+    readAhead.setBlocker(blocker);
     runAlone(request, action);
     barrierBlocks = true;
   }
@@ -365,7 +367,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     ReplyWriter messages = session.subscriptions.takeBacklog();
     if (messages != null && !closing) {
       memory.chargeBytes(messages.getLength());
-      output.startReplies(messages.getLength());
+      output.startMessages(messages.getLength());
       messages.copyTo(output);
       output.flushReplies();
     }

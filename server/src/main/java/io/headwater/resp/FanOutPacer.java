@@ -14,32 +14,41 @@ final class FanOutPacer {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
 
+  private final LongSupplier unsentMessageBytes;
   private final LongSupplier usedBytes;
-  private final long stepBytes;
-  private long unpacedBytes;
+  private final long totalMemoryBytes;
 
-  FanOutPacer(LongSupplier usedBytes, long totalMemoryBytes) {
+  /** The unsent bytes that have outlasted {@link #DRAIN_TIMEOUT}. They are not awaited again. */
+  private long stalledBytes;
+
+  /** {@code usedBytes} is the memory of all clients, including {@code unsentMessageBytes}. */
+  FanOutPacer(LongSupplier unsentMessageBytes, LongSupplier usedBytes, long totalMemoryBytes) {
+    this.unsentMessageBytes = unsentMessageBytes;
     this.usedBytes = usedBytes;
-    this.stepBytes = totalMemoryBytes / 8;
+    this.totalMemoryBytes = totalMemoryBytes;
   }
 
-  /** Call this before queueing {@code byteCount} for a subscriber. It may block. */
-  void paceBytes(long byteCount) {
-    unpacedBytes += byteCount;
-    if (unpacedBytes < stepBytes) {
-      return;
-    }
-    unpacedBytes = 0;
+  /** Call this before queueing a message for a subscriber. */
+  void awaitCapacity() {
     long minBytes = Long.MAX_VALUE;
-    long progressNanos = System.nanoTime();
-    for (long bytes = usedBytes.getAsLong();
-        bytes > 2 * stepBytes && System.nanoTime() - progressNanos < DRAIN_TIMEOUT.toNanos();
-        bytes = usedBytes.getAsLong()) {
+    long progressNanos = 0;
+    while (!hasCapacity()) {
+      long bytes = unsentMessageBytes.getAsLong();
       if (bytes < minBytes) {
         minBytes = bytes;
         progressNanos = System.nanoTime();
+      } else if (System.nanoTime() - progressNanos >= DRAIN_TIMEOUT.toNanos()) {
+        stalledBytes = bytes;
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
+  }
+
+  /** Messages get a quarter of the memory, and less once all clients approach half of it. */
+  boolean hasCapacity() {
+    long bytes = unsentMessageBytes.getAsLong();
+    stalledBytes = Math.min(stalledBytes, bytes);
+    boolean memoryLow = usedBytes.getAsLong() > totalMemoryBytes / 8 * 3;
+    return bytes - stalledBytes <= totalMemoryBytes / (memoryLow ? 16 : 4);
   }
 }

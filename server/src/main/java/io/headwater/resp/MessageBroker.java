@@ -145,7 +145,7 @@ final class MessageBroker implements AutoCloseable {
     }
     SubscriberVisitor pacedDelivery =
         (subscriber, kind, name) -> {
-          pacer.paceBytes(publication.countBytes());
+          pacer.awaitCapacity();
           delivery.visitSubscriber(subscriber, kind, name);
         };
     queuedMessageCount.incrementAndGet();

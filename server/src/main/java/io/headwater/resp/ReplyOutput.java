@@ -16,6 +16,7 @@ final class ReplyOutput implements ReplyWriter.Output {
   private @Nullable ByteBuf chunk;
   private long expectedBytes;
   private long unsentBytes;
+  private boolean writingMessages;
 
   /** Set by the stall check and cleared by progress. */
   private boolean stalled;
@@ -27,9 +28,17 @@ final class ReplyOutput implements ReplyWriter.Output {
 
   /** Announces that replies of {@code length} bytes follow, and then {@link #flushReplies}. */
   void startReplies(long length) {
+    writingMessages = false;
     expectedBytes = length;
     unsentBytes += length;
     connection.server.metrics.addCount(Counter.BYTES_SENT, length);
+  }
+
+  /** Like {@link #startReplies}, for published messages. */
+  void startMessages(long length) {
+    startReplies(length);
+    writingMessages = true;
+    connection.server.metrics.unsentMessageBytes.addAndGet(length);
   }
 
   @Override
@@ -46,7 +55,8 @@ final class ReplyOutput implements ReplyWriter.Output {
       offset += count;
       if (chunk.maxWritableBytes() == 0) {
         int chunkBytes = chunk.readableBytes();
-        channel.write(chunk).addListener(_ -> releaseBytes(chunkBytes));
+        boolean hasMessages = writingMessages;
+        channel.write(chunk).addListener(_ -> releaseBytes(chunkBytes, hasMessages));
         chunk = null;
       }
     }
@@ -67,7 +77,10 @@ final class ReplyOutput implements ReplyWriter.Output {
     return wasStalled;
   }
 
-  private void releaseBytes(int length) {
+  private void releaseBytes(int length, boolean hasMessages) {
+    if (hasMessages) {
+      connection.server.metrics.unsentMessageBytes.addAndGet(-length);
+    }
     unsentBytes -= length;
     stalled = false;
     connection.memory.chargeBytes(-length);

@@ -81,7 +81,10 @@ public final class RespServer implements AutoCloseable {
             peers,
             topology,
             task -> Dispatcher.executeTask(deliveryLoop, task),
-            new FanOutPacer(metrics.memoryBytes::get, limits.totalMemoryBytes()));
+            new FanOutPacer(
+                metrics.unsentMessageBytes::get,
+                metrics.memoryBytes::get,
+                limits.totalMemoryBytes()));
     return new RespServer(
         address,
         eventLoops,

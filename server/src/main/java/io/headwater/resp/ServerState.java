@@ -36,6 +36,7 @@ final class ServerState {
   final ScriptCache scriptCache = new ScriptCache();
   final ScriptEngine scriptEngine = new ScriptEngine();
   final KeylessScriptRunner keylessScriptRunner = new KeylessScriptRunner();
+  final AtomicLong readAheadBytes = new AtomicLong();
   final AtomicLong lastSessionId = new AtomicLong();
   final Set<Session> sessions = ConcurrentHashMap.newKeySet();
   final long startNanos = System.nanoTime();

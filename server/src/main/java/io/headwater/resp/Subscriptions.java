@@ -114,7 +114,7 @@ final class Subscriptions {
     messages.writeBulk(publication.payload());
     if (messages.getLength() <= MAX_BACKLOG_BYTES
         && connection.memory.tryCharge(messages.getHeapBytes() - backlogBytes, backlogBytes == 0)) {
-      backlogBytes = messages.getHeapBytes();
+      setBacklogBytes(messages.getHeapBytes());
     } else {
       overflowed = true;
       var _ = takeBacklog();
@@ -127,8 +127,13 @@ final class Subscriptions {
     ReplyWriter messages = backlog;
     backlog = null;
     session.connection.memory.chargeBytes(-backlogBytes);
-    backlogBytes = 0;
+    setBacklogBytes(0);
     return messages;
+  }
+
+  private void setBacklogBytes(long bytes) {
+    session.server.metrics.unsentMessageBytes.addAndGet(bytes - backlogBytes);
+    backlogBytes = bytes;
   }
 
   private void removeName(SubscriptionKind kind, Key name) {

@@ -53,7 +53,9 @@ final class WaitCommand {
         Command.KeyPositions.NONE,
         (session, arguments, request) ->
             session.connection.runBlocking(
-                request, new WaitCommand(session, arguments, request)::startWait));
+                request,
+                ReadAheadBuffer.Blocker.WAIT,
+                new WaitCommand(session, arguments, request)::startWait));
   }
 
   private void startWait() {

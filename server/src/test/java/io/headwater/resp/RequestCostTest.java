@@ -164,6 +164,7 @@ class RequestCostTest {
         assertThat(subscriber.readReply().getElement(2).text()).isEqualTo(payload);
       }
       assertThat(findThreads("publish")).anyMatch(thread -> !earlierThreads.contains(thread));
+      await().until(() -> smallServer.metrics.unsentMessageBytes.get() == 0);
     }
   }
 
