@@ -43,9 +43,15 @@ final class TransactionState {
   private final Session session;
   private final Map<Key, WatchedKey> watchedKeys = new LinkedHashMap<>();
   private final UnguardedKeys unguardedKeys = new UnguardedKeys();
+  private final RetriableTransactions retriableTransactions = new RetriableTransactions();
 
   /** Each adds its command to the transaction at {@code EXEC}. */
   private @Nullable List<Consumer<Transaction>> queued;
+
+  private long queueFingerprint;
+
+  /** Whether a {@code WATCH} ran while this node led its slot. */
+  private boolean watchedAtLeader;
 
   private long chargedBytes;
   private boolean aborted;
@@ -165,6 +171,8 @@ final class TransactionState {
     watchedKeys.clear();
     unguardedKeys.removeAllKeys();
     queued = null;
+    queueFingerprint = 0;
+    watchedAtLeader = false;
     aborted = false;
     abortRetriable = false;
     watchFailed = false;
@@ -185,6 +193,8 @@ final class TransactionState {
         }
       } else {
         Task task = session.server.createTask(command, arguments);
+        queueFingerprint =
+            RetriableTransactions.extendFingerprint(queueFingerprint, task.getKeys());
         requireLocalRoute(task);
         if (chargeEntry(request.argumentBytes)) {
           steps.add(transaction -> transaction.addStep(task));
@@ -251,9 +261,13 @@ final class TransactionState {
    * WATCH}.
    */
   private boolean isWatchedAtLeader(int slot) {
-    return !session.readOnly
+    return watchedAtLeader
         && !watchedKeys.isEmpty()
         && Slots.computeSlot(watchedKeys.keySet().iterator().next().getBytes()) == slot;
+  }
+
+  private boolean isLocalLeader(int slot) {
+    return Routing.chooseNode(session.server.topology.get(), slot, false) == Routing.Route.LOCAL;
   }
 
   /** Charges an entry of {@code bytes}, and returns false if it need not be kept. */
@@ -290,13 +304,11 @@ final class TransactionState {
     if (queued == null) {
       throw new CommandException("ERR EXEC without MULTI");
     }
-    List<Key> keys = List.copyOf(watchedKeys.keySet());
     if (aborted) {
-      boolean retriable = abortRetriable;
-      resetState();
-      if (retriable) {
-        unguardedKeys.addKeys(keys);
+      if (abortRetriable && !(watchedKeys.isEmpty() && unguardedKeys.isEmpty())) {
+        retriableTransactions.addTransaction(queueFingerprint);
       }
+      resetState();
       throw new CommandException("EXECABORT Transaction discarded because of previous errors.");
     }
     var transaction = new Transaction(watchedKeys.values());
@@ -305,7 +317,7 @@ final class TransactionState {
         session.connection,
         request,
         () -> addSteps(remainingSteps, transaction, request),
-        () -> startTransaction(request, transaction, keys));
+        () -> startTransaction(request, transaction));
   }
 
   /** A later call continues at the step that has exceeded the limit of the {@link WorkMeter}. */
@@ -320,42 +332,47 @@ final class TransactionState {
     }
   }
 
-  private void startTransaction(Request request, Transaction transaction, List<Key> keys) {
+  private void startTransaction(Request request, Transaction transaction) {
     if (request.reply.isError()) {
       resetState();
       session.connection.finishRequest(request);
       return;
     }
-    boolean unguarded = watchFailed || unguardedKeys.sharesSlot(transaction.getKeys());
+    long fingerprint = queueFingerprint;
+    boolean watching = !watchedKeys.isEmpty();
+    boolean redirectable = !watchedAtLeader;
+    boolean retried = retriableTransactions.removeTransaction(fingerprint);
+    boolean unguarded =
+        (retried && !watching) || watchFailed || unguardedKeys.sharesSlot(transaction.getKeys());
     request.argumentBytes += chargedBytes;
     chargedBytes = 0;
     resetState();
     if (unguarded) {
       request.reply.writeNullArray();
       session.connection.finishRequest(request);
-    } else if (keys.isEmpty()) {
+    } else if (!watching) {
       session.submitTask(request, transaction);
     } else {
-      submitWatchingTransaction(request, transaction, keys);
+      submitWatchingTransaction(request, transaction, fingerprint, redirectable);
     }
   }
 
-  private void submitWatchingTransaction(Request request, Transaction transaction, List<Key> keys) {
+  private void submitWatchingTransaction(
+      Request request, Transaction transaction, long fingerprint, boolean redirectable) {
     int slot = Invocation.computeCommonSlot(transaction.getKeys(), Invocation.NO_SLOT);
-    boolean followerAllowed = session.readOnly;
     Runnable completionHandler =
         () -> {
-          if (request.reply.hasErrorCode("MOVED") && !followerAllowed) {
+          if (request.reply.hasErrorCode("MOVED") && !redirectable) {
             // See isWatchedAtLeader.
             request.dropReply();
             request.reply.writeNullArray();
           } else if (RETRIED_ERROR_CODES.stream().anyMatch(request.reply::hasErrorCode)) {
-            unguardedKeys.addKeys(keys);
+            retriableTransactions.addTransaction(fingerprint);
           }
           session.connection.finishRequest(request);
         };
     session.connection.submitTask(
-        slot, new RoutedTask(request, transaction, followerAllowed, completionHandler));
+        slot, new RoutedTask(request, transaction, session.readOnly, completionHandler));
   }
 
   private void watchKeys(Arguments arguments, Request request) {
@@ -379,6 +396,7 @@ final class TransactionState {
       throw error;
     }
     WatchTask task = new WatchTask(keys, new ArrayList<>());
+    boolean sentToLeader = !session.readOnly || isLocalLeader(slot);
     Runnable completionHandler =
         () -> {
           watchFailed = failedBefore || (request.reply.isError() && connection.hasUnparsedInput());
@@ -386,6 +404,7 @@ final class TransactionState {
             unguardedKeys.addKeys(newKeys);
           } else {
             unguardedKeys.removeKeys(keys);
+            watchedAtLeader |= sentToLeader || isLocalLeader(slot);
             task.result.forEach(watched -> watchedKeys.putIfAbsent(watched.key(), watched));
           }
           connection.finishRequest(request);

@@ -11,8 +11,8 @@ import java.util.Set;
 
 /**
  * The keys that a client may consider watched although the node does not watch them: their {@code
- * WATCH} failed, or their {@code EXEC} got an error that libraries retry. The node cannot tell
- * whether the client had read that error when it sent its next transaction.
+ * WATCH} failed. The node cannot tell whether the client had read that error when it sent its next
+ * transaction.
  */
 final class UnguardedKeys {
   /** Beyond this many keys, every slot counts as unguarded. */
@@ -42,6 +42,10 @@ final class UnguardedKeys {
   void removeAllKeys() {
     slotsByKeyHash.clear();
     coversAllSlots = false;
+  }
+
+  boolean isEmpty() {
+    return !coversAllSlots && slotsByKeyHash.isEmpty();
   }
 
   /** Returns whether an unguarded key may be in the slot of one of {@code keys}. */

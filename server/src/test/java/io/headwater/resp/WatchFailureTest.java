@@ -65,15 +65,38 @@ class WatchFailureTest {
 
   @Test
   void abortsATransactionThatIsRetriedWithoutItsWatch() throws IOException {
-    client.callCommands("WATCH a", "MULTI", "SET a 1");
-    server.connectClient().callCommand("SET a 2");
-    server.service.holding = true;
-    client.sendCommands("EXEC");
-    server.service.takeSubmission().operation().onFailure(Failure.SOURCE_UNREACHABLE);
-    server.service.holding = false;
-    assertThat(client.readReply().text()).startsWith("TRYAGAIN");
+    failWatchingTransaction();
 
     assertThat(runTransaction("SET a 1")).isEqualTo(ABORTED);
+    assertThat(runTransaction("SET a 1")).isEqualTo(COMMITTED);
+  }
+
+  @Test
+  void abortsARetryThatFollowsOtherTransactions() throws IOException {
+    failWatchingTransaction();
+    assertThat(runTransaction("SET b 1")).isEqualTo(COMMITTED);
+    assertThat(runTransaction("SET {a}other 1")).isEqualTo(COMMITTED);
+    client.callCommands("WATCH b", "UNWATCH");
+
+    assertThat(runTransaction("SET a 1")).isEqualTo(ABORTED);
+  }
+
+  @Test
+  void commitsARetryThatWatchesAgain() throws IOException {
+    failWatchingTransaction();
+    client.callCommand("WATCH a");
+
+    assertThat(runTransaction("SET a 1")).isEqualTo(COMMITTED);
+    assertThat(runTransaction("SET a 1")).isEqualTo(COMMITTED);
+  }
+
+  @Test
+  void abortsInsteadOfRedirectingOnAReadOnlyConnectionToTheFormerLeader() throws IOException {
+    client.callCommands("READONLY", "WATCH a");
+    server.setLeaders(false, _ -> 1);
+
+    assertThat(client.callCommands("MULTI", "SET a 1", "EXEC"))
+        .containsExactly("+OK", "+QUEUED", ABORTED);
   }
 
   @Test
@@ -91,6 +114,16 @@ class WatchFailureTest {
 
     assertThat(client.callCommands("READONLY", "WATCH a", "MULTI", "SET a 1"))
         .containsExactly("+OK", "+OK", "+OK", "-MOVED 15495 127.0.0.1:1");
+  }
+
+  private void failWatchingTransaction() throws IOException {
+    client.callCommands("WATCH a", "MULTI", "SET a 1");
+    server.connectClient().callCommand("SET a 2");
+    server.service.holding = true;
+    client.sendCommands("EXEC");
+    server.service.takeSubmission().operation().onFailure(Failure.SOURCE_UNREACHABLE);
+    server.service.holding = false;
+    assertThat(client.readReply().text()).startsWith("TRYAGAIN");
   }
 
   private void failWatch() throws IOException {
