@@ -2,15 +2,16 @@ package io.headwater.partition;
 
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Operation;
+import io.headwater.keyspace.TimeSliceException;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Slots;
 import io.headwater.runtime.LargeAllocations;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,172 +19,257 @@ import org.jspecify.annotations.Nullable;
 /**
  * Executes write operations with large inputs or a high cost on the read pool, so that the
  * partition serves other slots meanwhile. Later operations of the same slot wait, which keeps their
- * order and the inputs unchanged. A node holds one such result at a time.
+ * order and the inputs unchanged. A node holds one such result at a time per {@link RequestLane}.
  */
 final class LargeOperations {
   static final int MIN_INPUT_BYTES = 1 << 20;
 
-  private record Result(
-      Operation operation, OptimisticReads reads, @Nullable WriteKeyspace keyspace) {}
+  private sealed interface Outcome {}
+
+  private record Result(OptimisticReads reads, @Nullable WriteKeyspace keyspace)
+      implements Outcome {}
+
+  private record LimitExceeded(RequestLane nextLane) implements Outcome {}
+
+  /** An operation from its request for the permit of its lane to the release of its result. */
+  private static final class Execution {
+    final Operation operation;
+    final RequestLane lane;
+    boolean running;
+    @Nullable Result result;
+
+    /** Whether expiries in its slot wait, so that they cannot outdate its result again. */
+    boolean repeated;
+
+    Execution(Operation operation, RequestLane lane) {
+      this.operation = operation;
+      this.lane = lane;
+    }
+  }
 
   private final Leader leader;
-  private final LeaderPermit permit;
   private final Consumer<List<Operation>> resumeOperations;
 
-  /** The large operation, then those that wait for it. */
+  /** At most one per lane. */
+  private final List<Execution> executions = new ArrayList<>();
+
+  /** The operations that wait for a lane or a slot, in order of arrival. */
   private final List<Operation> deferred = new ArrayList<>();
 
   private final BitSet blockedSlots = new BitSet();
-  private final Set<Operation> slowOperations = Collections.newSetFromMap(new WeakHashMap<>());
-  private boolean executing;
+  private final Map<Operation, RequestLane> requiredLanes = new WeakHashMap<>();
   private boolean aborted;
-  private @Nullable Result result;
 
-  /** Expiries in its slot wait for this operation, so that they cannot outdate it again. */
-  private @Nullable Operation repeatedOperation;
-
-  /** {@code resumeOperations} gets the deferred operations back once the first has its result. */
+  /** {@code resumeOperations} gets the deferred operations back whenever an execution ends. */
   LargeOperations(Leader leader, Consumer<List<Operation>> resumeOperations) {
     this.leader = leader;
-    this.permit = leader.getReplica().getContext().permits().largeOperation;
     this.resumeOperations = resumeOperations;
   }
 
   boolean isIdle() {
-    return deferred.isEmpty();
+    return executions.isEmpty();
   }
 
   /** Takes {@code operation} if it is large, must follow one that is, or has an outdated result. */
   boolean tryDefer(Operation operation) {
-    if (result != null && !result.reads.areCurrent()) {
-      releaseResult();
-      slowOperations.add(operation);
-      repeatedOperation = operation;
+    Execution execution = findExecution(operation);
+    if (execution != null) {
+      boolean outdated = !Objects.requireNonNull(execution.result).reads.areCurrent();
+      if (outdated) {
+        execution.result = null;
+        execution.repeated = true;
+        getPermit(execution).releasePermit(leader);
+        requestPermit(execution);
+      }
+      return outdated;
     }
-    if (result != null || !(isBlocked(operation) || isLarge(operation))) {
-      return false;
+    if (isBlocked(operation)) {
+      deferOperation(operation);
+      return true;
     }
-    deferOperation(operation);
-    return true;
+    RequestLane lane = selectLane(operation);
+    if (lane != null) {
+      enterLane(operation, lane);
+    }
+    return lane != null;
   }
 
   /** Takes {@code operation}, which has outlasted its time slice. */
   void deferSlowOperation(Operation operation) {
-    slowOperations.add(operation);
-    deferOperation(operation);
+    requiredLanes.put(operation, RequestLane.SLOW);
+    enterLane(operation, RequestLane.SLOW);
   }
 
-  /** Returns whether the next operation was resumed, and so cannot be deferred again. */
-  boolean hasResult() {
-    return result != null;
-  }
-
-  private void deferOperation(Operation operation) {
-    if (deferred.isEmpty()) {
-      permit.acquirePermit(leader, this::startExecution);
-    }
-    deferred.add(operation);
-    operation.onDeferred();
-    // A batch of expiries spans many slots, whose writes need not follow it.
-    if (operation.isAtomic() || deferred.size() == 1) {
-      operation.getKeys().forEach(key -> blockedSlots.set(Slots.computeSlot(key.getBytes())));
-    }
+  /** Returns whether {@code operation} was executed here, and so cannot be deferred again. */
+  boolean hasResult(Operation operation) {
+    return findExecution(operation) != null;
   }
 
   /** Returns the changes of {@code operation}, or null if the caller must execute it. */
   @Nullable WriteKeyspace findResult(Operation operation) {
-    return result != null && result.operation.equals(operation) ? result.keyspace : null;
+    Execution execution = findExecution(operation);
+    return execution == null || execution.result == null ? null : execution.result.keyspace;
   }
 
-  /** Call this once the first resumed operation has been proposed or has failed. */
-  void releaseResult() {
-    if (result != null) {
-      result = null;
-      permit.releasePermit(leader);
+  /** Call this once {@code operation} has been proposed or has failed. It may resume others. */
+  void releaseResult(Operation operation) {
+    Execution execution = findExecution(operation);
+    if (execution != null) {
+      removeExecution(execution);
+      resumeDeferred();
     }
   }
 
   /** Fails the deferred operations, as soon as no other thread executes one of them. */
   void abortOperations() {
     aborted = true;
-    if (!executing) {
+    for (Execution execution : List.copyOf(executions)) {
+      if (!execution.running) {
+        removeExecution(execution);
+        if (execution.result == null) {
+          deferred.addFirst(execution.operation);
+        }
+      }
+    }
+    if (executions.isEmpty()) {
       WritePipeline.failOperations(deferred, Failure.NOT_LEADER);
       deferred.clear();
-      permit.releasePermit(leader);
     }
   }
 
+  private @Nullable Execution findExecution(Operation operation) {
+    for (int index = 0; index < executions.size(); index++) {
+      if (executions.get(index).operation.equals(operation)) {
+        return executions.get(index);
+      }
+    }
+    return null;
+  }
+
+  private void enterLane(Operation operation, RequestLane lane) {
+    if (executions.stream().anyMatch(execution -> execution.lane == lane)) {
+      deferOperation(operation);
+    } else {
+      operation.onDeferred();
+      executions.add(new Execution(operation, lane));
+      requestPermit(executions.getLast());
+    }
+  }
+
+  private void deferOperation(Operation operation) {
+    deferred.add(operation);
+    operation.onDeferred();
+    // A batch of expiries spans many slots, whose writes need not follow it.
+    if (operation.isAtomic()) {
+      blockSlots(operation);
+    }
+  }
+
+  private void requestPermit(Execution execution) {
+    blockSlots(execution.operation);
+    getPermit(execution).acquirePermit(leader, () -> startExecution(execution));
+  }
+
+  private void removeExecution(Execution execution) {
+    executions.remove(execution);
+    getPermit(execution).releasePermit(leader);
+  }
+
+  private LeaderPermit getPermit(Execution execution) {
+    return leader.getReplica().getContext().permits().getLanePermits(execution.lane).write();
+  }
+
+  private void blockSlots(Operation operation) {
+    operation.getKeys().forEach(key -> blockedSlots.set(Slots.computeSlot(key.getBytes())));
+  }
+
   private boolean isBlocked(Operation operation) {
-    return !deferred.isEmpty()
-        && (operation.isAtomic() || deferred.getFirst().equals(repeatedOperation))
+    return !blockedSlots.isEmpty()
+        && (operation.isAtomic() || executions.stream().anyMatch(execution -> execution.repeated))
         && operation.getKeys().stream()
             .anyMatch(key -> blockedSlots.get(Slots.computeSlot(key.getBytes())));
   }
 
-  private boolean isLarge(Operation operation) {
-    if (!slowOperations.isEmpty() && slowOperations.contains(operation)) {
-      return true;
-    }
-    if (!operation.readsRecords()) {
-      return false;
+  /** Returns null if {@code operation} may run on the partition's scheduler. */
+  private @Nullable RequestLane selectLane(Operation operation) {
+    RequestLane requiredLane = requiredLanes.isEmpty() ? null : requiredLanes.get(operation);
+    if (requiredLane != null || !operation.readsRecords()) {
+      return requiredLane;
     }
     long inputBytes = operation.getArgumentBytes();
     for (Key key : operation.getKeys()) {
       KeyMetadata metadata = leader.getKeyMetadata(key);
       inputBytes += metadata == null ? 0 : metadata.recordBytes();
     }
-    return inputBytes >= MIN_INPUT_BYTES;
+    return inputBytes >= MIN_INPUT_BYTES ? RequestLane.LARGE : null;
   }
 
-  private void startExecution() {
-    executing = true;
-    Operation operation = deferred.getFirst();
+  private void startExecution(Execution execution) {
+    execution.running = true;
     Replica replica = leader.getReplica();
     replica
         .getContext()
         .readExecutor()
         .execute(
             () -> {
-              Result executed = executeOperation(operation);
-              replica.getScheduler().execute(() -> finishExecution(executed));
+              Outcome outcome = executeOperation(execution.operation, execution.lane);
+              replica.getScheduler().execute(() -> finishExecution(execution, outcome));
             });
   }
 
-  private Result executeOperation(Operation operation) {
+  private Outcome executeOperation(Operation operation, RequestLane lane) {
     var reads = new OptimisticReads(leader);
     var keyspace =
         new WriteKeyspace(
             leader,
             reads,
             leader.getReplica().getContext().clock().getWallTimeMillis(),
-            /* timeSliced= */ false);
+            lane.isTimeSliced(operation));
     try {
-      LargeAllocations.runLargeRequest(
+      lane.runRequest(
           () -> {
             operation.execute(keyspace);
             if (keyspace.checkLimits() == null) {
+              // Small records are not announced one by one.
+              LargeAllocations.checkLimit(keyspace.countBytes());
               keyspace.encodeChanges();
             }
           });
-      return new Result(operation, reads, keyspace);
+      return new Result(reads, keyspace);
+    } catch (TimeSliceException | LargeAllocations.RefusedException cause) {
+      return new LimitExceeded(lane.selectNextLane(cause instanceof TimeSliceException));
     } catch (RuntimeException _) {
       // The partition's scheduler repeats the operation, and handles the exception if it recurs.
-      return new Result(operation, reads, null);
+      return new Result(reads, null);
     }
   }
 
-  private void finishExecution(Result executed) {
-    executing = false;
+  private void finishExecution(Execution execution, Outcome outcome) {
+    execution.running = false;
     if (aborted) {
       abortOperations();
       return;
     }
-    result = executed;
-    if (executed.operation.equals(repeatedOperation)) {
-      repeatedOperation = null;
+    switch (outcome) {
+      case Result result -> execution.result = result;
+      case LimitExceeded(RequestLane nextLane) -> {
+        requiredLanes.put(execution.operation, nextLane);
+        removeExecution(execution);
+      }
     }
+    deferred.addFirst(execution.operation);
+    resumeDeferred();
+  }
+
+  /** The operations that must still wait are deferred again, in the same order. */
+  private void resumeDeferred() {
     resumeOperations.accept(List.copyOf(deferred));
     deferred.clear();
     blockedSlots.clear();
+    for (Execution execution : executions) {
+      if (execution.result == null) {
+        blockSlots(execution.operation);
+      }
+    }
   }
 }

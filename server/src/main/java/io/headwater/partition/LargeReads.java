@@ -5,18 +5,20 @@ import java.util.Queue;
 import java.util.concurrent.Executor;
 
 /**
- * Runs a node's large and slow reads on at most half of the smallest read pool, so that its other
- * threads stay free for small reads and replication. Thread-safe.
+ * Limits the threads of the read pool that run the reads of one {@link RequestLane}. Thread-safe.
  */
 final class LargeReads {
-  static final int MAX_RUNNING_COUNT = 4;
-
+  private final int maxRunningCount;
   private final Queue<Runnable> waitingReads = new ArrayDeque<>();
   private int runningCount;
 
+  LargeReads(int maxRunningCount) {
+    this.maxRunningCount = maxRunningCount;
+  }
+
   void submitRead(Executor readExecutor, Runnable read) {
     synchronized (this) {
-      if (runningCount == MAX_RUNNING_COUNT) {
+      if (runningCount == maxRunningCount) {
         waitingReads.add(read);
         return;
       }

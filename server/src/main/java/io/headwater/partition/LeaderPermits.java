@@ -4,6 +4,27 @@ package io.headwater.partition;
 public final class LeaderPermits {
   final LeaderPermit expiryBacklog = new LeaderPermit();
   final LeaderPermit purgeBacklog = new LeaderPermit();
-  final LeaderPermit largeOperation = new LeaderPermit();
-  final LargeReads largeReads = new LargeReads();
+
+  /** A lane runs one write at a time, beside its reads. */
+  record LanePermits(LargeReads reads, LeaderPermit write) {
+    LanePermits(int maxReadCount) {
+      this(new LargeReads(maxReadCount), new LeaderPermit());
+    }
+  }
+
+  // The lanes without a limit on work occupy at most five eighths of the read pool.
+  private final int coreCount = Runtime.getRuntime().availableProcessors();
+  private final LanePermits large = new LanePermits(4);
+  private final LanePermits slow = new LanePermits(Math.clamp(coreCount, 2, 32));
+  private final LanePermits unlimited = new LanePermits(Math.clamp(coreCount / 2, 1, 4));
+
+  LanePermits getLanePermits(RequestLane lane) {
+    return switch (lane) {
+      case LARGE -> large;
+      case SLOW -> slow;
+      case UNLIMITED -> unlimited;
+      case EVENT_LOOP, READ_POOL ->
+          throw new IllegalArgumentException("lane=" + lane + " has no permits");
+    };
+  }
 }

@@ -27,6 +27,7 @@ final class ReadKeyspace implements Keyspace {
   private final LongSupplier keyCounter;
   private final PartitionState state;
   private final long timeMillis;
+  private final boolean timeSliced;
   private @Nullable Key lastKey;
   private byte @Nullable [] lastRecord;
   private boolean expiredKeyRead;
@@ -45,7 +46,8 @@ final class ReadKeyspace implements Keyspace {
       Map<Key, KeyState> committedStates,
       LongSupplier keyCounter,
       PartitionState state,
-      long timeMillis) {
+      long timeMillis,
+      boolean timeSliced) {
     this.cachedRecord = cachedRecord;
     this.committedStates = committedStates;
     this.view = view;
@@ -53,6 +55,12 @@ final class ReadKeyspace implements Keyspace {
     this.keyCounter = keyCounter;
     this.state = state;
     this.timeMillis = timeMillis;
+    this.timeSliced = timeSliced;
+  }
+
+  @Override
+  public boolean isTimeSliced() {
+    return timeSliced;
   }
 
   /**

@@ -3,7 +3,6 @@ package io.headwater.partition;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Operation;
 import io.headwater.keyspace.TimeSliceException;
-import io.headwater.keyspace.WorkMeter;
 import io.headwater.raft.RaftGroup;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
@@ -34,25 +33,9 @@ final class ReadPipeline {
     SUCCEEDED,
     EXPIRED_KEY_READ,
     NOT_READABLE,
-    TOO_COSTLY,
+    TOO_SLOW,
+    TOO_LARGE,
     FAILED
-  }
-
-  /** Where an operation runs, which limits its work and memory. */
-  private enum Lane {
-    EVENT_LOOP,
-    READ_POOL,
-    LARGE_READS;
-
-    void runRequest(Runnable request) {
-      switch (this) {
-        case EVENT_LOOP -> WorkMeter.runWithLimit(WorkMeter.EVENT_LOOP_UNITS, request);
-        case READ_POOL ->
-            LargeAllocations.runSmallRequest(
-                () -> WorkMeter.runWithLimit(WorkMeter.SHARED_THREAD_UNITS, request));
-        case LARGE_READS -> LargeAllocations.runLargeRequest(request);
-      }
-    }
   }
 
   /** The states at a log {@code index} of the keys whose changes up to it were not yet applied. */
@@ -159,7 +142,8 @@ final class ReadPipeline {
     byte[] record = replica.getStore().findCachedRecord(operation.getKeys().getFirst());
     return record != null
         && record.length <= MAX_INLINE_RECORD_BYTES
-        && executeOperation(operation, Lane.EVENT_LOOP, record, Overlay.EMPTY, initialAccessNumber)
+        && executeOperation(
+                operation, RequestLane.EVENT_LOOP, record, Overlay.EMPTY, initialAccessNumber)
             == Outcome.SUCCEEDED;
   }
 
@@ -175,7 +159,7 @@ final class ReadPipeline {
         state == null
             ? tryExecuteCached(operation)
             : state.metadata().recordBytes() <= MAX_INLINE_RECORD_BYTES
-                && executeOperation(operation, Lane.EVENT_LOOP, null, overlay, accessNumber)
+                && executeOperation(operation, RequestLane.EVENT_LOOP, null, overlay, accessNumber)
                     == Outcome.SUCCEEDED;
     if (executed) {
       operation.onSuccess();
@@ -238,26 +222,28 @@ final class ReadPipeline {
   }
 
   private void runOperation(Operation operation, Overlay overlay, Consumer<Operation> onExecuted) {
-    runOperation(operation, Lane.READ_POOL, overlay, accessNumber, onExecuted);
+    runOperation(operation, RequestLane.READ_POOL, overlay, accessNumber, onExecuted);
   }
 
   private void runOperation(
       Operation operation,
-      Lane lane,
+      RequestLane lane,
       Overlay overlay,
       int initialAccessNumber,
       Consumer<Operation> onExecuted) {
-    switch (executeOperation(operation, lane, null, overlay, initialAccessNumber)) {
-      case TOO_COSTLY ->
-          replica
-              .getContext()
-              .permits()
-              .largeReads
-              .submitRead(
-                  replica.getContext().readExecutor(),
-                  () ->
-                      runOperation(
-                          operation, Lane.LARGE_READS, overlay, initialAccessNumber, onExecuted));
+    Outcome outcome = executeOperation(operation, lane, null, overlay, initialAccessNumber);
+    switch (outcome) {
+      case TOO_SLOW, TOO_LARGE -> {
+        RequestLane nextLane = lane.selectNextLane(outcome == Outcome.TOO_SLOW);
+        ReplicaContext context = replica.getContext();
+        context
+            .permits()
+            .getLanePermits(nextLane)
+            .reads()
+            .submitRead(
+                context.readExecutor(),
+                () -> runOperation(operation, nextLane, overlay, initialAccessNumber, onExecuted));
+      }
       case SUCCEEDED -> onExecuted.accept(operation);
       case EXPIRED_KEY_READ -> replica.submitWrites(List.of(operation));
       case NOT_READABLE -> operation.onFailure(Failure.LOADING);
@@ -267,7 +253,7 @@ final class ReadPipeline {
 
   private Outcome executeOperation(
       Operation operation,
-      Lane lane,
+      RequestLane lane,
       byte @Nullable [] cachedRecord,
       Overlay overlay,
       int initialAccessNumber) {
@@ -298,14 +284,17 @@ final class ReadPipeline {
               committedStates,
               () -> StagedView.countKeys(store),
               replica.getAppliedState(),
-              replica.getContext().clock().getWallTimeMillis());
+              replica.getContext().clock().getWallTimeMillis(),
+              lane.isTimeSliced(operation));
       lane.runRequest(() -> operation.execute(keyspace));
       if (accessNumber != initialAccessNumber || keyspace.isMetadataUncached()) {
         return Outcome.FAILED;
       }
       return keyspace.isExpiredKeyRead() ? Outcome.EXPIRED_KEY_READ : Outcome.SUCCEEDED;
-    } catch (TimeSliceException | LargeAllocations.RefusedException _) {
-      return Outcome.TOO_COSTLY;
+    } catch (TimeSliceException _) {
+      return Outcome.TOO_SLOW;
+    } catch (LargeAllocations.RefusedException _) {
+      return Outcome.TOO_LARGE;
     } catch (DamagedDataException damage) {
       replica
           .getScheduler()

@@ -118,9 +118,10 @@ final class WritePipeline {
     proposalScheduled = false;
     Failure refusal = listener.getWriteFailure();
     if (refusal != null) {
-      failOperations(waitingOperations, refusal);
+      List<Operation> refused = List.copyOf(waitingOperations);
       waitingOperations.clear();
-      largeOperations.releaseResult();
+      failOperations(refused, refusal);
+      refused.forEach(largeOperations::releaseResult);
       memory.cancelReservation();
     }
     int maxEntryCount =
@@ -173,7 +174,8 @@ final class WritePipeline {
       WriteKeyspace keyspace =
           executed != null
               ? executed
-              : new WriteKeyspace(leader, leader, timeMillis, !largeOperations.hasResult());
+              : new WriteKeyspace(
+                  leader, leader, timeMillis, !largeOperations.hasResult(operation));
       Failure failure;
       try {
         if (executed == null) {
@@ -208,7 +210,7 @@ final class WritePipeline {
         waitingForMemory = true;
         break;
       }
-      largeOperations.releaseResult();
+      largeOperations.releaseResult(operation);
       if (operation.containsScript()
           && clock.getWallTimeMillis() - timeMillis > Operation.SCRIPT_TIME_SLICE.toMillis()) {
         break;

@@ -24,6 +24,10 @@ public final class LargeAllocations {
 
   private static final long MAX_SMALL_TASK_BYTES = 1 << 20;
   private static final long MAX_MEDIUM_TASK_BYTES = 4 << 20;
+
+  /** The limit of {@link #runShortRequest}. It holds the largest record. */
+  public static final long MAX_SHORT_REQUEST_BYTES = 20 << 20;
+
   private static final int HEAP_MULTIPLE =
       Math.clamp(Runtime.getRuntime().maxMemory() / MIN_HEAP_BYTES, 1, 1024);
 
@@ -37,6 +41,9 @@ public final class LargeAllocations {
 
   /** The callers of {@link #runLargeRequest} limit the number of smaller requests. */
   private static final List<Gate> REQUEST_GATES =
+      List.of(new Gate(MAX_MEDIUM_TASK_BYTES, HEAP_MULTIPLE, null));
+
+  private static final List<Gate> SHORT_REQUEST_GATES =
       List.of(new Gate(MAX_MEDIUM_TASK_BYTES, HEAP_MULTIPLE, null));
 
   private static final ThreadLocal<LargeAllocations> CURRENT =
@@ -75,23 +82,37 @@ public final class LargeAllocations {
   /**
    * Runs a client's {@code request}, which never blocks in {@link #announceBytes}.
    *
-   * @throws RefusedException if it needs {@link #runLargeRequest}
+   * @throws RefusedException if it announces more than {@link #MAX_SMALL_TASK_BYTES}
    */
   public static void runSmallRequest(Runnable request) {
-    runRequest(MAX_SMALL_TASK_BYTES, request);
+    runRequest(MAX_SMALL_TASK_BYTES, List.of(), request);
+  }
+
+  /** Like {@link #runSmallRequest}, up to {@link #MAX_MEDIUM_TASK_BYTES}. */
+  public static void runMediumRequest(Runnable request) {
+    runRequest(MAX_MEDIUM_TASK_BYTES, List.of(), request);
+  }
+
+  /**
+   * Runs a client's {@code request} whose work the caller limits. It waits only for such requests.
+   *
+   * @throws RefusedException if it announces more than {@link #MAX_SHORT_REQUEST_BYTES}
+   */
+  public static void runShortRequest(Runnable request) {
+    runRequest(MAX_SHORT_REQUEST_BYTES, SHORT_REQUEST_GATES, request);
   }
 
   /**
    * Runs a client's {@code request}, which may wait for other requests in {@link #announceBytes}.
    */
   public static void runLargeRequest(Runnable request) {
-    runRequest(Long.MAX_VALUE, request);
+    runRequest(Long.MAX_VALUE, REQUEST_GATES, request);
   }
 
-  private static void runRequest(long maxBytes, Runnable request) {
+  private static void runRequest(long maxBytes, List<Gate> gates, Runnable request) {
     LargeAllocations current = CURRENT.get();
     releaseBytes();
-    current.gates = REQUEST_GATES;
+    current.gates = gates;
     current.maxBytes = maxBytes;
     try {
       request.run();
@@ -149,6 +170,13 @@ public final class LargeAllocations {
     if (current.inTask && totalBytes - current.maxWorkingSetBytes >= MIN_COUNTED_BYTES) {
       announceBytes(2 * (totalBytes - current.maxWorkingSetBytes));
       current.maxWorkingSetBytes = totalBytes;
+    }
+  }
+
+  /** Throws {@link RefusedException} if the current request may not hold {@code totalBytes}. */
+  public static void checkLimit(long totalBytes) {
+    if (totalBytes > CURRENT.get().maxBytes) {
+      throw new RefusedException();
     }
   }
 

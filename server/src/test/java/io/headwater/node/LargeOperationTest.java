@@ -14,14 +14,18 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a partition does while another thread executes a write on a large record. */
 class LargeOperationTest {
   private static final String LARGE = "{slot}large";
+  private static final long SLOW_UNITS = 100 * WorkMeter.SHARED_THREAD_UNITS;
   private static final Key KEY = new Key(LARGE.getBytes(UTF_8));
 
   private final CoreDeployment deployment = new CoreDeployment(1, List.of("a"), 3, 1);
@@ -178,6 +182,107 @@ class LargeOperationTest {
 
     assertThat(reads).allSatisfy(read -> assertThat(deployment.awaitResult(read)).isNull());
     assertThat(observedCounts).hasSize(12).contains(4).doesNotContain(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8 << 20})
+  void largeReadDoesNotWaitForSlowReads(int announcedBytes) {
+    var returnedCount = new AtomicInteger();
+    List<CompletableFuture<Failure>> reads = new ArrayList<>();
+    List<String> events = new ArrayList<>();
+    Runnable submitLargeRead =
+        () ->
+            reads.add(
+                deployment.submitOperation(
+                    "a-1",
+                    LARGE,
+                    false,
+                    _ -> {
+                      LargeAllocations.announceBytes(2 << 20);
+                      events.add("large");
+                    }));
+    for (int index = 0; index < 40; index++) {
+      reads.add(
+          deployment.submitOperation(
+              "a-1",
+              LARGE,
+              false,
+              _ -> {
+                WorkMeter.chargeWork(SLOW_UNITS);
+                LargeAllocations.announceBytes(announcedBytes);
+                // The innermost of these nested calls returns first, while all permits are held.
+                deployment.simulator.runFor(Duration.ofMillis(100));
+                if (returnedCount.getAndIncrement() == 0) {
+                  submitLargeRead.run();
+                  deployment.simulator.runFor(Duration.ofMillis(100));
+                }
+                events.add("slow");
+              }));
+    }
+
+    assertThat(deployment.awaitResult(reads.getLast())).isNull();
+    assertThat(events).startsWith("large", "slow");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8 << 20})
+  void largeWriteDoesNotWaitForASlowWriteOfAnotherSlot(int announcedBytes) {
+    List<String> events = new ArrayList<>();
+    List<CompletableFuture<Failure>> later = new ArrayList<>();
+    var slow =
+        deployment.submitOperation(
+            "a-1",
+            "small",
+            true,
+            _ -> {
+              WorkMeter.chargeWork(SLOW_UNITS);
+              LargeAllocations.announceBytes(announcedBytes);
+              later.add(deployment.submitOperation("a-1", "small", true, _ -> events.add("first")));
+              later.add(incrementCounter(() -> {}).whenComplete((_, _) -> events.add("large")));
+              deployment.simulator.runFor(Duration.ofSeconds(1));
+              later.add(
+                  deployment.submitOperation("a-1", "small", true, _ -> events.add("second")));
+              deployment.simulator.runFor(Duration.ofSeconds(1));
+              events.add("slow");
+            });
+
+    assertThat(deployment.awaitResult(slow)).isNull();
+    assertThat(later).allSatisfy(result -> assertThat(deployment.awaitResult(result)).isNull());
+    assertThat(events).containsExactly("large", "slow", "first", "second");
+  }
+
+  @Test
+  void writesOfAllLanesCompleteInTheOrderOfTheirSlot() {
+    var random = new Random(1);
+    List<CompletableFuture<Failure>> writes = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      String name = "key" + index % 5;
+      Key key = new Key(name.getBytes(UTF_8));
+      byte[] counter = {(byte) (index / 5 + 1)};
+      long units = random.nextBoolean() ? SLOW_UNITS : 0;
+      long announcedBytes = random.nextInt(3) * (12L << 20);
+      boolean large = random.nextInt(4) == 0;
+      writes.add(
+          deployment.submitOperation(
+              "a-1",
+              name,
+              true,
+              keyspace -> {
+                WorkMeter.chargeWork(units);
+                LargeAllocations.announceBytes(announcedBytes);
+                byte[] previous = keyspace.getRecord(key);
+                assertThat(previous == null ? 1 : previous[previous.length - 1] + 1)
+                    .isEqualTo(counter[0]);
+                byte[] record =
+                    large
+                        ? createRecord(Records.NO_EXPIRY)
+                        : Records.createRecord(0, Records.NO_EXPIRY, counter, 0, 1);
+                record[record.length - 1] = counter[0];
+                keyspace.putRecord(key, record);
+              }));
+    }
+
+    assertThat(writes).allSatisfy(write -> assertThat(deployment.awaitResult(write)).isNull());
   }
 
   @Test
