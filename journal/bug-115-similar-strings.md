@@ -1,7 +1,11 @@
-# Bug 115: a script times out on similar strings (open)
+# Bug 115: a script timed out on similar strings
 
 - **Found by** an independent model that tested commands.
-- **Symptom.** A script that handles many documents of 250 bytes exceeds its time limit.
-- **Cause.** The prebuilt Lua 5.1.5 interns every string, and hashes only a sample of its bytes.
-- **Fix.** Not attempted; it needs a native build of Lua.
-- **Test.** `known-issues/commands/script_times_out_on_similar_strings.py`, an expected failure.
+- **Symptom.** A script that handled 40,000 documents of 250 bytes exceeded its time limit.
+- **Cause.** The prebuilt Lua 5.1.5 interns every string, and hashes at most 32 of its bytes.
+- **Fix.** `StringHashPatch` changes the shift that gives the hash's step, while the library is extracted from its jar.
+  It checks the original instruction, so another version of the library fails to load until the offsets are updated:
+  `llvm-objdump -d` shows one 64-bit shift right by 5. The patch for AArch64 was checked only by disassembly.
+- **Rejected.** Interning in Java would miss the strings that a script builds. Lua 5.2 and later intern no long strings, but are another language version.
+- **Test.** `ScriptTest.internsManyLongStringsThatDifferInFewBytes`
+- **Cost.** Creating a string reads all of its bytes once more.

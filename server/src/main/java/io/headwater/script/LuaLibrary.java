@@ -23,9 +23,11 @@ public final class LuaLibrary {
             + (System.getProperty("os.arch").equals("aarch64") ? "arm64" : "64")
             + (System.getProperty("os.name").startsWith("Mac") ? ".dylib" : ".so");
     try (InputStream input = LuaLibrary.class.getResourceAsStream("/" + name)) {
+      byte[] contents = Objects.requireNonNull(input, name).readAllBytes();
+      StringHashPatch.applyPatch(name, contents);
       Path file = Files.createTempFile(directory, null, name);
       try {
-        Files.write(file, Objects.requireNonNull(input, name).readAllBytes());
+        Files.write(file, contents);
         System.load(file.toAbsolutePath().toString());
       } finally {
         Files.delete(file);

@@ -46,6 +46,16 @@ class ScriptTest {
     assertThat(evaluateScript("return 1")).isEqualTo(":1");
   }
 
+  /** With a hash of every 16th byte, interning them takes 200 million comparisons. */
+  @Test
+  void internsManyLongStringsThatDifferInFewBytes() throws IOException {
+    assertThat(
+            evaluateScript(
+                "local padding, t = ('a'):rep(500), {}"
+                    + " for i = 1, 20000 do t[i] = padding .. (10000 + i) .. '}' end return #t"))
+        .isEqualTo(":20000");
+  }
+
   @Test
   void abortsCompilationAtTimeLimit() throws IOException {
     assertThat(
