@@ -29,7 +29,7 @@ public final class RaftHost implements Consensus {
   private final Int2ObjectLinkedOpenHashMap<GroupReplica> replicas =
       new Int2ObjectLinkedOpenHashMap<>();
   private final CompletableFuture<Boolean> closeResult = new CompletableFuture<>();
-  private volatile long maxRetainedBytes;
+  private volatile long maxRetainedBytes = Long.MAX_VALUE;
   private long tickCount;
   private boolean closed;
 
@@ -136,7 +136,10 @@ public final class RaftHost implements Consensus {
     return result;
   }
 
-  /** Limits the disk space of the entries that are kept only for lagging replicas; 0 at first. */
+  /**
+   * Limits the disk space of the entries that are kept only for lagging replicas. There is no limit
+   * at first, because a tick can precede this call.
+   */
   public void setMaxRetainedBytes(long maxBytes) {
     maxRetainedBytes = maxBytes;
   }

@@ -37,6 +37,21 @@ class LogRetentionTest {
   }
 
   @Test
+  void tickBeforeTheBoundIsSetKeepsTheArchive() {
+    startSite(DEFAULT_RETAINED_BYTES);
+    site.getNode(2).kill();
+    runLoad(200);
+    SimulatedNode node = site.getNode(0);
+    node.kill();
+    var expectedFiles = listArchiveFiles(node);
+    node.hostCreationHook = () -> site.simulator.runFor(Duration.ofMillis(10));
+
+    node.start();
+
+    assertThat(listArchiveFiles(node)).isNotEmpty().isEqualTo(expectedFiles);
+  }
+
+  @Test
   void transferOfFifteenMinutesIsNotRepeated() {
     startSite(DEFAULT_RETAINED_BYTES);
     HashingMachine machine = site.getNode(2).machines.getFirst();

@@ -36,6 +36,9 @@ final class SimulatedNode {
   /** The extra duration of each read of the log, from the next start on. */
   Duration logReadDelay = Duration.ZERO;
 
+  /** Runs between the creation of the host and its configuration. */
+  Runnable hostCreationHook = () -> {};
+
   private final SimulatedSite site;
   private final RandomGenerator random;
   private PeerNetwork.Receiver batchReceiver;
@@ -74,6 +77,7 @@ final class SimulatedNode {
             process.createBackgroundExecutor(),
             addMessageLoss(mesh),
             site.simulator.splitRandom());
+    hostCreationHook.run();
     host.setMaxRetainedBytes(site.maxRetainedBytes);
     groups.clear();
     machines.clear();
