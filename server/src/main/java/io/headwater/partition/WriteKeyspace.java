@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * at all.
  */
 final class WriteKeyspace implements Keyspace {
+  private static final int MAX_SMALL_REWRITE_BYTES = 64 << 10;
+
   private final Leader leader;
   private final KeyStates states;
   private final long timeMillis;
@@ -207,9 +209,19 @@ final class WriteKeyspace implements Keyspace {
     }
     return leader.getReplica().getContext().diskFull().getAsBoolean()
             && stagedRecords.entrySet().stream()
-                .anyMatch(staged -> staged.getValue() != null && changesRecord(staged.getKey()))
+                .anyMatch(staged -> needsDiskSpace(staged.getKey(), staged.getValue()))
         ? Failure.DISK_FULL
         : null;
+  }
+
+  /** A smaller record frees space, but only after it has been written whole. */
+  private boolean needsDiskSpace(Key key, byte @Nullable [] record) {
+    if (record == null || !changesRecord(key)) {
+      return false;
+    }
+    KeyMetadata previous = states.getKeyMetadata(key);
+    int freedBytes = previous == null ? 0 : previous.recordBytes() - record.length;
+    return freedBytes <= 0 || record.length > Math.max(freedBytes, MAX_SMALL_REWRITE_BYTES);
   }
 
   /** Computes the deltas that {@link #writeChanges} would otherwise compute. */

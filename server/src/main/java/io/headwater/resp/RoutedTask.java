@@ -18,6 +18,9 @@ final class RoutedTask {
   /** Whether the task must not start once its connection is ending. */
   boolean cancelledByClose;
 
+  /** Whether a full disk refused a batch with this task and other writes, so it runs alone. */
+  boolean isolated;
+
   /** Why the last attempt failed, or null. */
   @Nullable Failure failure;
 

@@ -50,6 +50,9 @@ final class SlotQueue {
   void dispatchTasks(Topology topology) {
     boolean blocked = held || retryTasks != null || !connection.isOpen();
     while (!blocked && !waitingTasks.isEmpty() && (lastBatch == null || lastBatch.ordered)) {
+      if (lastBatch != null && lastBatch.tasks.getFirst().isolated) {
+        break;
+      }
       if (waitingTasks.getFirst().cancelledByClose && connection.isEnding()) {
         failTask(waitingTasks.removeFirst(), Routing.CLOSING_ERROR);
         continue;
@@ -130,6 +133,9 @@ final class SlotQueue {
         failTask(waitingTasks.removeFirst(), error);
       } else if (!held) {
         tasks.add(waitingTasks.removeFirst());
+        if (routed.isolated) {
+          break;
+        }
       }
     }
     return tasks;
@@ -166,6 +172,7 @@ final class SlotQueue {
       RoutedTask next = waitingTasks.getFirst();
       argumentBytes += next.request.argumentBytes;
       if (argumentBytes > ForwardedRequestBatch.MAX_ARGUMENT_BYTES
+          || tasks.getFirst().isolated
           || !TaskCodec.isEncodable(next.task)) {
         break;
       }
@@ -181,6 +188,9 @@ final class SlotQueue {
   private @Nullable String admitTask(RoutedTask routed, int partition) {
     if (routed.failure != null && hasTimedOut(routed)) {
       return formatFailure(routed.failure);
+    }
+    if (routed.isolated && routed.task.isWrite() && hasTimedOut(routed)) {
+      return formatFailure(Failure.DISK_FULL);
     }
     if (routed.task.isWrite() && connection.dispatcher.isStalled(partition)) {
       return holdUntilTimeout(routed, Routing.STALL_ERROR);
@@ -249,6 +259,14 @@ final class SlotQueue {
     if (retryTasks != null && (failure == null ? batch.executedCount > 0 : unknown)) {
       retryTasks.forEach(routed -> failTask(routed, Routing.ORDER_ERROR));
       retryTasks = null;
+    }
+    if (failure == Failure.DISK_FULL
+        && batch.tasks.stream().filter(routed -> routed.task.isWrite()).count() > 1) {
+      for (RoutedTask routed : batch.tasks) {
+        routed.isolated = true;
+        scheduleRetry(routed, null);
+      }
+      return;
     }
     // A read cannot be repeated once a later write of its batch may take effect.
     int lastUnknownIndex = -1;

@@ -120,6 +120,17 @@ class PipeliningTest {
   }
 
   @Test
+  void runsADeleteThatSharedABatchWithAWriteToAFullDisk() throws IOException {
+    sendAndTake("SET a 1", "DEL a").operation().onFailure(Failure.DISK_FULL);
+    Submission write = service.takeSubmission();
+    service.holding = false;
+    write.operation().onFailure(Failure.DISK_FULL);
+
+    assertThat(client.readReplies(2))
+        .containsExactly("-ERR disk full: the write was refused", ":0");
+  }
+
+  @Test
   void keepsTheOrderOfEachKeyUnderRandomRefusals() throws IOException {
     Random random = new Random(7);
     int[] counters = new int[5];

@@ -28,6 +28,7 @@ public final class SimulatedDisk implements Disk {
       new ArrayList<>(List.of(new TreeMap<>()));
 
   private boolean full;
+  private long freeBytes = 1L << 40;
   private boolean syncFailing;
   private boolean readFailing;
   private Runnable syncHook = () -> {};
@@ -66,6 +67,11 @@ public final class SimulatedDisk implements Disk {
     inode.sync();
     inode.cached.truncate(size);
     inode.durable.truncate(size);
+  }
+
+  /** Sets the reported free space, which limits no write. */
+  public void setFreeBytes(long freeBytes) {
+    this.freeBytes = freeBytes;
   }
 
   /** While {@code full}, there is no free space, and writes that extend a file fail. */
@@ -137,7 +143,7 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public long getFreeBytes() {
-    return full ? 0 : 1L << 40;
+    return full ? 0 : freeBytes;
   }
 
   private void recordDirectoryChange() {
