@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves the {@link StagedChange}s of {@link PartitionState#publishingLeaves} to the records, one
  * bounded entry at a time. Reads already see them, so the move changes no answer, and any later
- * leader continues it. Nothing else may change a record until it has ended.
+ * leader continues it. Nothing else may change a record until it has ended. A tombstone may be
+ * purged meanwhile, because no staged change is a delta from one.
  */
 public final class StagedChangePublisher {
   private static final int MAX_ENTRY_KEYS = 256;

@@ -7,11 +7,13 @@ import io.headwater.keyspace.Topology;
 import io.headwater.partition.AppliedHeader;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
+import io.headwater.record.Version;
 import io.headwater.simulation.SimulatedBottleneck;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.Table;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -80,6 +82,51 @@ class AtomicRepairTest {
   }
 
   @Test
+  void purgeDuringAPublicationChangesNoAnswer() {
+    healAfterWrites(
+        "16KiB",
+        "tombstone_max_bytes = \"1B\"",
+        () -> {
+          IntStream.rangeClosed(1, LAST_ROUND).forEach(this::writeRound);
+          var write =
+              deployment.submitOperation(
+                  "a-1",
+                  NAMES,
+                  true,
+                  keyspace ->
+                      NAMES
+                          .subList(0, NAMES.size() / 2)
+                          .forEach(name -> keyspace.deleteRecord(createKey(name))));
+          assertThat(deployment.awaitResult(write)).isNull();
+        });
+    // With this commit latency, the publication spans several ticks of the purger.
+    for (String follower : List.of("b-2", "b-3")) {
+      deployment.network.setLatency("b-1", follower, Duration.ofMillis(10), Duration.ZERO);
+    }
+    deployment.network.setLatency("b-2", "b-3", Duration.ofMillis(10), Duration.ZERO);
+    deployment.simulator.runUntil(
+        () ->
+            isPublishing()
+                && AppliedHeader.loadHeader(getSinkStore())
+                    .state()
+                    .purgedThrough()
+                    .isAfter(Version.ZERO),
+        CoreDeployment.TIMEOUT);
+
+    deployment.cutSite("a");
+    deployment.configs.getNodeNames("b").forEach(deployment::crashNode);
+    deployment.configs.getNodeNames("b").forEach(deployment::startNode);
+    promoteSink();
+
+    assertThat(NAMES)
+        .filteredOn(
+            name ->
+                Arrays.equals(getSinkStore().getRecord(createKey(name)), createRecord(LAST_ROUND)))
+        .isEqualTo(NAMES.subList(NAMES.size() / 2, NAMES.size()));
+    assertThat(getSinkStore().getKeyCount()).isEqualTo(NAMES.size() / 2);
+  }
+
+  @Test
   void keyCountIncludesTheWholeTransactionDuringItsPublication() {
     int deletedKeyCount = NAMES.size() / 2;
     int createdKeyCount = NAMES.size() / 6;
@@ -125,9 +172,13 @@ class AtomicRepairTest {
   }
 
   private void healAfterWrites(String queueBound, Runnable writer) {
+    healAfterWrites(queueBound, "", writer);
+  }
+
+  private void healAfterWrites(String queueBound, String settings, Runnable writer) {
     deployment =
         new CoreDeployment(
-            1, List.of("a", "b"), 3, 1, "queue_max_bytes = \"" + queueBound + "\"\n");
+            1, List.of("a", "b"), 3, 1, "queue_max_bytes = \"" + queueBound + "\"\n" + settings);
     deployment.waitUntilStreaming("a-1");
     deployment.waitUntilReady();
     for (String name : NAMES) {

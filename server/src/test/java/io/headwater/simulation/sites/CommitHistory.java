@@ -5,6 +5,7 @@ import io.headwater.partition.PartitionState;
 import io.headwater.partition.Role;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
 import io.headwater.replication.state.StoredReplicationState;
@@ -22,8 +23,20 @@ import java.util.stream.Stream;
 
 /** Records what each site commits, and passes each new change to the checkers. */
 final class CommitHistory {
-  /** A change of a replica's store; a null {@code next} purges a tombstone. */
-  record KeyChange(Key key, KeyState next) {}
+  /**
+   * A change of a replica's store; a null {@code next} removes {@code purgedTombstone}.
+   *
+   * @param superseded whether reads already see a published change instead of that tombstone
+   */
+  record KeyChange(Key key, KeyState next, KeyMetadata purgedTombstone, boolean superseded) {
+    KeyChange(Key key, KeyState next) {
+      this(key, next, null, false);
+    }
+
+    boolean isPurge() {
+      return next == null;
+    }
+  }
 
   /** The record of one partition at all sites. */
   static final class Partition {
@@ -155,7 +168,8 @@ final class CommitHistory {
     }
     Partition partition = partitions.get(partitionLog.partition);
     partition.tombstoneBoundExceeded |= tombstoneBytes > parameters.tombstoneMaxBytes();
-    int recordedCount = durability.checkReplicaAgreement(partitionLog, startIndex, changes, header);
+    List<KeyChange> newChanges =
+        durability.selectNewChanges(partitionLog, startIndex, changes, header);
     if (header.index() <= partitionLog.appliedIndex) {
       return;
     }
@@ -176,8 +190,9 @@ final class CommitHistory {
     adoptedWrites.clear();
     transactions.writesBeforeAdoption.clear();
     List<KeyHistory> changedKeys = new ArrayList<>();
-    for (KeyChange change : changes.subList(recordedCount, changes.size())) {
-      partitionLog.changeHashes.add(DurableLinearizableSource.hashChange(change));
+    for (KeyChange change : newChanges) {
+      (change.isPurge() ? partitionLog.purgeHashes : partitionLog.changeHashes)
+          .add(DurableLinearizableSource.hashChange(change));
       log.traceEvent(
           () ->
               "commit %s key=%s %s"
@@ -185,7 +200,7 @@ final class CommitHistory {
       if (change.next != null) {
         changedKeys.add(keys.get(change.key));
         recordChange(partitionLog, changedKeys.getLast(), change.next, hidden);
-      } else {
+      } else if (!change.superseded) {
         KeyHistory.Timeline timeline = keys.get(change.key).getTimeline(partitionLog.site);
         timeline.purgedDelete = timeline.currentWrite;
       }

@@ -3,6 +3,8 @@ package io.headwater.simulation.sites;
 import io.headwater.partition.AppliedHeader;
 import io.headwater.partition.Role;
 import io.headwater.record.Records;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,26 +29,51 @@ final class DurableLinearizableSource {
 
   static int hashChange(CommitHistory.KeyChange change) {
     return 31 * change.key().hashCode()
-        + (change.next() == null ? 0 : change.next().metadata().hashCode());
+        + (change.isPurge() ? change.purgedTombstone() : change.next().metadata()).hashCode();
   }
 
-  /** Returns how many of {@code changes} another replica has applied already. */
-  int checkReplicaAgreement(
+  /** Returns those of {@code changes} that no other replica has applied yet. */
+  List<CommitHistory.KeyChange> selectNewChanges(
       PartitionLog log,
       long startIndex,
       List<CommitHistory.KeyChange> changes,
       AppliedHeader header) {
+    var purges = changes.stream().filter(CommitHistory.KeyChange::isPurge).toList();
+    var writes = changes.stream().filter(change -> !change.isPurge()).toList();
+    int recordedPurgeCount =
+        checkReplicaAgreement(
+            log, log.purgeHashes, log.purgeCountsByIndex, startIndex, purges, header);
+    int recordedWriteCount =
+        checkReplicaAgreement(
+            log, log.changeHashes, log.changeCountsByIndex, startIndex, writes, header);
+    List<CommitHistory.KeyChange> newChanges = new ArrayList<>();
+    for (CommitHistory.KeyChange change : changes) {
+      if ((change.isPurge() ? recordedPurgeCount-- : recordedWriteCount--) <= 0) {
+        newChanges.add(change);
+      }
+    }
+    return newChanges;
+  }
+
+  /** Returns how many of {@code changes} another replica has applied already. */
+  private int checkReplicaAgreement(
+      PartitionLog log,
+      IntList hashes,
+      Long2IntMap countsByIndex,
+      long startIndex,
+      List<CommitHistory.KeyChange> changes,
+      AppliedHeader header) {
     long endIndex = header.index();
-    int startCount = log.changeCountsByIndex.get(startIndex);
+    int startCount = countsByIndex.get(startIndex);
     int endCount = startCount + changes.size();
-    int recordedCount = Math.min(changes.size(), log.changeHashes.size() - startCount);
+    int recordedCount = Math.min(changes.size(), hashes.size() - startCount);
     boolean agrees =
-        log.changeCountsByIndex.getOrDefault(endIndex, endCount) == endCount
+        countsByIndex.getOrDefault(endIndex, endCount) == endCount
             && (endIndex > log.appliedIndex
-                ? endCount >= log.changeHashes.size()
-                : endCount <= log.changeHashes.size());
+                ? endCount >= hashes.size()
+                : endCount <= hashes.size());
     for (int index = 0; index < recordedCount; index++) {
-      agrees &= log.changeHashes.getInt(startCount + index) == hashChange(changes.get(index));
+      agrees &= hashes.getInt(startCount + index) == hashChange(changes.get(index));
     }
 
     if (!agrees) {
@@ -55,7 +82,7 @@ final class DurableLinearizableSource {
           "a replica of %s applied other changes at indexes (%d, %d] than an earlier one"
               .formatted(log, startIndex, endIndex));
     }
-    log.changeCountsByIndex.put(endIndex, endCount);
+    countsByIndex.put(endIndex, endCount);
     return Math.max(0, recordedCount);
   }
 

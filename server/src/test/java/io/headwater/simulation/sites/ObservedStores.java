@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import static io.headwater.simulation.sites.DurableLinearizableSource.hashChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.partition.AppliedHeader;
@@ -14,8 +15,13 @@ import io.headwater.storage.Table;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Decorates a node's store, so that {@link CommitHistory} sees every batch that it applies. */
@@ -75,31 +81,52 @@ final class ObservedStores {
       StoreBatch batch, PartitionStore store, PartitionLog log, Deployment deployment) {
     long startIndex = AppliedHeader.loadHeader(store).index();
     List<CommitHistory.KeyChange> changes = new ArrayList<>();
-    List<CommitHistory.KeyChange> recorded = listPublishedChanges(store);
+    Deque<CommitHistory.KeyChange> recorded = new ArrayDeque<>(listPublishedChanges(store));
+    Map<Key, KeyState> batchStates = new HashMap<>();
+    Consumer<CommitHistory.KeyChange> addWrite =
+        change -> {
+          if (recorded.isEmpty()) {
+            changes.add(change);
+          } else {
+            assertThat(hashChange(change)).isEqualTo(hashChange(recorded.remove()));
+          }
+        };
     return decorate(
         StoreBatch.class,
         batch,
         (methodName, arguments, proceed) -> {
           Object result = proceed.get();
           switch (methodName) {
-            case "changeKey" ->
-                changes.add(
-                    new CommitHistory.KeyChange((Key) arguments[0], (KeyState) arguments[2]));
+            case "changeKey" -> {
+              var key = (Key) arguments[0];
+              var next = (KeyState) arguments[2];
+              if (next != null) {
+                addWrite.accept(new CommitHistory.KeyChange(key, next));
+              } else {
+                KeyState purged = batchStates.getOrDefault(key, store.getState(key));
+                assertThat(purged.record()).as("the purged record of key=%s", key).isNull();
+                boolean superseded = recorded.stream().anyMatch(change -> change.key().equals(key));
+                changes.add(new CommitHistory.KeyChange(key, null, purged.metadata(), superseded));
+                if (!recorded.isEmpty()) {
+                  deployment.log.countEvent("tombstones purged during a publication");
+                }
+              }
+              batchStates.put(key, next);
+            }
             case "commit" -> {
-              boolean publishing = changes.addAll(listPublishedChanges(store));
-              assertThat(changes.subList(0, recorded.size()))
-                  .map(DurableLinearizableSource::hashChange)
-                  .isEqualTo(recorded.stream().map(DurableLinearizableSource::hashChange).toList());
+              List<CommitHistory.KeyChange> published = listPublishedChanges(store);
+              published.forEach(addWrite);
+              assertThat(recorded).as("published changes that have disappeared").isEmpty();
               deployment.history.recordBatch(
                   log,
                   startIndex,
-                  changes.subList(recorded.size(), changes.size()),
+                  changes,
                   AppliedHeader.loadHeader(store),
                   store.getTombstoneBytes());
-              if (publishing) {
+              if (!published.isEmpty()) {
                 // Random reads would rarely fall between a publication and the last move.
                 deployment.clients.readAtAllNodes(
-                    log.site, deployment.history.getKey(changes.getLast().key()));
+                    log.site, deployment.history.getKey(published.getLast().key()));
               }
             }
             case "deleteRow" -> {
@@ -121,7 +148,8 @@ final class ObservedStores {
 
   /**
    * Returns the staged changes that reads already see. They count as changes of the batch that
-   * publishes them; the next changes of the store must be these, in this order.
+   * publishes them; apart from purges of tombstones, the next changes of the store must be these,
+   * in this order.
    */
   private static List<CommitHistory.KeyChange> listPublishedChanges(PartitionStore store) {
     List<CommitHistory.KeyChange> changes = new ArrayList<>();

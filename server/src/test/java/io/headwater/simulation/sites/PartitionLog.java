@@ -13,11 +13,18 @@ final class PartitionLog {
   final Site site;
   final int partition;
 
-  /** A hash of each change of a key, in log order. */
+  /** A hash of each change of a key that is no purge, in the order in which reads see them. */
   final IntArrayList changeHashes = new IntArrayList();
 
   /** The size of {@link #changeHashes} at each log index at which some replica ended a batch. */
   final Long2IntOpenHashMap changeCountsByIndex = new Long2IntOpenHashMap();
+
+  /**
+   * The same for purges, which can occur while reads already see changes that are not moved yet.
+   */
+  final IntArrayList purgeHashes = new IntArrayList();
+
+  final Long2IntOpenHashMap purgeCountsByIndex = new Long2IntOpenHashMap();
 
   long appliedIndex;
   Role role;
@@ -56,6 +63,8 @@ final class PartitionLog {
   void clearState() {
     changeCountsByIndex.clear();
     changeCountsByIndex.put(0, changeHashes.size());
+    purgeCountsByIndex.clear();
+    purgeCountsByIndex.put(0, purgeHashes.size());
     unappliedWrites.discardWrites();
     appliedIndex = 0;
     role = Role.SINK;
