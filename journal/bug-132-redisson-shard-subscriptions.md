@@ -2,5 +2,13 @@
 
 - **Found by** an independent model that tested client libraries.
 - **Symptom.** After one graceful restart, 5 of 24 listeners received nothing more.
-- **Cause.** The stopping node appears as a primary without slots. In one refresh Redisson subscribes at the new owner and then unsubscribes there. Omitting failed nodes from `CLUSTER NODES` (bug 131) did not change the result.
-- **Test.** `known-issues/clients/redisson_loses_shard_subscriptions.py`, an expected failure.
+- **Cause.** When a slot moves to a known primary, `PublishSubscribeService.reattachPubSub(int)` of Redisson 4.8.0 unsubscribes its sharded channels.
+  Its bytecode then passes the codec of the *unsharded* channel, which is null, to `ssubscribe`. Its trace log shows five `SUNSUBSCRIBE` and no later `SSUBSCRIBE`.
+- **Test.** `known-issues/clients/redisson_loses_shard_subscriptions.py`, an expected failure. It needs no race: all subscriptions stay on running nodes.
+
+| Option at the node | Result |
+|---|---|
+| Omit failed nodes from `CLUSTER NODES` (bug 131) | Measured: no change. |
+| Ignore the `SUNSUBSCRIBE` | By reading, Redisson has already removed the subscription from its tables. |
+| Never show Redisson a moved slot | It would keep sending commands to a stopped node. |
+| Show each move as a failover | A failover moves all slots of a primary to one node, so each partition would need its own address. |

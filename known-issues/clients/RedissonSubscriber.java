@@ -1,4 +1,5 @@
 import org.redisson.Redisson;
+import org.redisson.api.redisnode.RedisNodes;
 import org.redisson.client.codec.StringCodec;
 import org.redisson.config.Config;
 
@@ -16,7 +17,9 @@ public class RedissonSubscriber {
           .getShardedTopic("guild:" + index, StringCodec.INSTANCE)
           .addListener(String.class, (channel, message) -> System.out.println(channel + " " + message));
     }
-    System.out.println("subscribed");
-    Thread.currentThread().join();
+    while (true) {
+      System.out.println("primaries " + client.getRedisNodes(RedisNodes.CLUSTER).getMasters().size());
+      Thread.sleep(200);
+    }
   }
 }

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-"""Restarts one node of three with SIGTERM while Redisson 4.8 listens to 24 sharded topics.
-Expected: 40 s after the restart, each SPUBLISH reaches the listener. --control omits the restart."""
+"""Moves slots to one node of three and back while Redisson 4.8 listens to 24 sharded topics.
+Expected: each SPUBLISH then reaches its listener. --control moves no slot."""
 
-import collections
 import os
 import pathlib
 import signal
@@ -26,34 +25,45 @@ def run_scenario(control: bool) -> str | None:
     with Deployment(1, 3) as deployment:
         output_file = pathlib.Path(deployment.directory, "subscriber.txt")
         source_file = pathlib.Path(__file__).with_name("RedissonSubscriber.java")
-        ports = [str(deployment.get_port(name)) for name in deployment.nodes]
+        ports = [str(deployment.get_port(name)) for name in ("site-a-1", "site-a-3")]
         java = pathlib.Path(os.environ["JAVA_HOME"], "bin/java")
         command = [java, "-Xmx256m", "-cp", class_path, source_file, *ports]
+
+        def read_lines() -> list[str]:
+            return output_file.read_text().splitlines()
+
+        def wait_for_primaries(count: int) -> None:
+            wait_until(
+                lambda: [line for line in read_lines() if line.startswith("primaries")][-1:] == [f"primaries {count}"],
+                f"Redisson knows {count} primaries",
+                timeout_seconds=120,
+            )
+
+        def count_channels_of_second_node() -> int:
+            return sum(deployment.find_leader("site-a-1", channel) == "site-a-2" for channel in CHANNELS)
+
+        # All subscriptions start at the other two nodes, so no reconnection races with the slot moves.
+        deployment.run_local("node", "kill", "site-a-2")
+        wait_until(lambda: count_channels_of_second_node() == 0, "site-a-2 leads no channel's slot")
         client = subprocess.Popen(command, stdout=output_file.open("w"))
-
-        def count_deliveries(message: str) -> dict[str, int]:
-            publisher = deployment.connect_node("site-a-1")
-            publisher.run_pipeline(*(["SPUBLISH", channel, message] for channel in CHANNELS))
-            time.sleep(2)
-            counts = collections.Counter(output_file.read_text().splitlines())
-            return {channel: counts[f"{channel} {message}"] for channel in CHANNELS}
-
         try:
-            wait_until(lambda: "subscribed" in output_file.read_text() or client.poll(), "Redisson has subscribed")
-            require_equal(set(count_deliveries("before").values()), {1}, "the delivery count before the restart")
+            wait_for_primaries(2)
             if not control:
-                os.kill(deployment.nodes["site-a-2"]["pid"], signal.SIGTERM)
-                time.sleep(12)
                 deployment.run_local("node", "start", "site-a-2")
-            time.sleep(40)
-            counts = count_deliveries("after")
-            for name in deployment.nodes:
-                print(name, sorted(deployment.connect_node(name).run_command("PUBSUB", "SHARDCHANNELS")))
+                wait_until(lambda: count_channels_of_second_node() >= 5, "site-a-2 leads its slots", 120)
+                wait_for_primaries(3)
+                time.sleep(12)  # Two refreshes of Redisson's topology.
+                os.kill(deployment.nodes["site-a-2"]["pid"], signal.SIGTERM)
+                wait_for_primaries(2)
+            time.sleep(15)
+            publisher = deployment.connect_node("site-a-1")
+            publisher.run_pipeline(*(["SPUBLISH", channel, "message"] for channel in CHANNELS))
+            wait_until(lambda: any(line.endswith(" message") for line in read_lines()), "a message has arrived")
+            time.sleep(2)
+            lost_count = len({f"{channel} message" for channel in CHANNELS} - set(read_lines()))
         finally:
             client.kill()
-    print(f"channels without exactly one delivery: { {key: count for key, count in counts.items() if count != 1} }")
-    lost_count = list(counts.values()).count(0)
-    return f"{lost_count} of 24 sharded topics receive no message 40 s after the restart" if lost_count else None
+    return f"{lost_count} of 24 sharded topics receive no message after their slots moved" if lost_count else None
 
 
 if __name__ == "__main__":

@@ -195,6 +195,13 @@ final class NodeScan {
 
   /** Reads all partitions at once, so that they share one round trip to the peers. */
   private void countKeys() {
+    // GLIDE adds up the replies of the nodes that it is connected to, and silently omits the
+    // others.
+    if (connection.session.libraryName.startsWith("Glide")
+        && connection.server.scanScope.hasNewOwnerSince(connection.session.startNanos)) {
+      finishWithError("TRYAGAIN DBSIZE could omit a node that has recently taken over partitions");
+      return;
+    }
     List<SlotRange> ranges =
         new ClusterLayout(topology)
             .ranges.stream()

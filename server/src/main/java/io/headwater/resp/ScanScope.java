@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -38,6 +39,7 @@ final class ScanScope {
     }
   }
 
+  private final OwnerHistory owners = new OwnerHistory();
   private final Supplier<Topology> topologies;
   private final PartitionScan.Forwarder forwarder;
   private final LongSupplier nanoClock;
@@ -62,10 +64,18 @@ final class ScanScope {
     return partitions;
   }
 
+  /** Returns whether a client that connected at {@code connectNanos} may not know every leader. */
+  synchronized boolean hasNewOwnerSince(long connectNanos) {
+    long nowNanos = nanoClock.getAsLong();
+    owners.recordTopology(topologies.get(), nowNanos);
+    return owners.hasNewOwnerSince(connectNanos, nowNanos);
+  }
+
   /** Stops covering the partitions that no running scan can need. Call it periodically. */
   synchronized void releasePartitions() {
     Topology topology = topologies.get();
     long nowNanos = nanoClock.getAsLong();
+    owners.recordTopology(topology, nowNanos);
     for (int index = 0; index < topology.partitions().size(); index++) {
       Partition partition = topology.partitions().get(index);
       if (!hasRemoteLeader(topology, partition)) {
@@ -77,7 +87,10 @@ final class ScanScope {
         endedTerms.put(index, ended);
       }
       ended.released |= nowNanos - ended.endNanos > RETENTION.toNanos();
-      if (!ended.released && !ended.probed) {
+      // A scan that starts later can omit a leader that its client does not know yet.
+      if (!ended.released
+          && !ended.probed
+          && !owners.hasRecentlyJoined(Objects.requireNonNull(partition.leader()), nowNanos)) {
         releaseIfEmpty(index, ended);
       }
     }

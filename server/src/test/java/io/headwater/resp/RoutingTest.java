@@ -200,6 +200,18 @@ class RoutingTest {
   }
 
   @Test
+  void refusesDbsizeToGlideWhileItMayOmitAReturnedNode() throws IOException {
+    WireClient earlier = server.connectClient();
+    assertThat(earlier.callCommands("CLIENT SETINFO LIB-NAME GlideJS", "DBSIZE")).endsWith(":0");
+    server.setLeaders(false, partition -> partition % 2);
+
+    assertThat(earlier.callCommand("DBSIZE").toString()).startsWith("-TRYAGAIN");
+    assertThat(client.callCommands("DBSIZE")).containsExactly(":0");
+    assertThat(server.connectClient().callCommands("CLIENT SETINFO LIB-NAME GlideJS", "DBSIZE"))
+        .endsWith(":0");
+  }
+
+  @Test
   void failedNodeWithoutSlotsIsNotListedAsAPrimary() throws IOException {
     server.setLeaders(false, _ -> 0, 1);
 

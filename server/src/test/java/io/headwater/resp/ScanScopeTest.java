@@ -56,6 +56,20 @@ class ScanScopeTest {
     assertThat(isCoveredAfter(Duration.ZERO)).isFalse();
   }
 
+  @Test
+  void coversAnEmptyPartitionUntilClientsKnowItsReturnedLeader() {
+    for (Node leader : List.of(REMOTE, LOCAL, REMOTE)) {
+      setLeader(leader, probes.isEmpty() ? 0 : 3);
+      scope.releasePartitions();
+    }
+    probes.forEach(probe -> probe.complete(EMPTY_PAGE));
+    assertThat(isCoveredAfter(Duration.ofSeconds(60))).isTrue();
+
+    assertThat(isCoveredAfter(Duration.ofSeconds(30))).isTrue();
+    probes.getLast().complete(EMPTY_PAGE);
+    assertThat(isCoveredAfter(Duration.ZERO)).isFalse();
+  }
+
   private void setLeader(Node leader, long lastLocalTerm) {
     List<Node> nodes = List.of(LOCAL, REMOTE);
     topology =
