@@ -54,6 +54,12 @@ public interface SiteLink {
    */
   void flushPackets();
 
+  /**
+   * States that a session expects replies, and whether it has had one since its last report. Repeat
+   * it with every poll. A relay is abandoned if no session gets replies through it.
+   */
+  void reportSessionProgress(boolean answered);
+
   /** Returns the link bytes per second that this node may currently send, if that is limited. */
   default double getBytesPerSecond() {
     return Double.POSITIVE_INFINITY;

@@ -7,7 +7,6 @@ import io.headwater.partition.EntryReservation;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.replication.fullsync.FullsyncReceiver;
-import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.lostwrites.LostWriteRestore;
 import io.headwater.replication.protocol.KeyReferences;
 import io.headwater.replication.protocol.SessionChannel;
@@ -18,7 +17,6 @@ import io.headwater.replication.session.InboundBatches;
 import io.headwater.replication.session.SessionScope;
 import io.headwater.replication.session.StreamLiveness;
 import io.headwater.replication.state.LeaderContext;
-import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.stream.DivergentTombstones;
 import io.headwater.replication.stream.StagingArea;
 import io.headwater.replication.stream.StatementApplier;
@@ -140,18 +138,12 @@ final class InboundSession {
   void closeSession() {
     scope.closeScope();
     entryMemory.closeReservation();
-    if (restore != null) {
-      restore.failRestore("the session with the source has ended");
-    }
   }
 
-  /** Returns a restore that receives this session's replies and fails when it ends. */
-  LostWriteRestore createRestore(boolean overwrite, CompletableFuture<ApplyResult> result) {
-    if (!handshake.isStarted() || !context.state().takeover.ownEpochs.isEmpty()) {
-      throw new RequestRefusedException(LostWriteRestore.NOT_REJOINED);
-    }
-    restore = new LostWriteRestore(context, channel, scope, overwrite, result);
-    return restore;
+  /** Lets {@code attached} send in this session and receive its replies. */
+  void attachRestore(LostWriteRestore attached) {
+    restore = attached;
+    attached.attachSession(channel, scope);
   }
 
   void receiveMessage(Packet packet, SourceMessage message) {

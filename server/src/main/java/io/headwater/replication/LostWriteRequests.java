@@ -23,6 +23,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves {@code lost-writes} for one partition and Raft term. A request waits until the table is
@@ -37,18 +38,40 @@ final class LostWriteRequests {
   private final LeaderContext context;
   private final Incidents incidents;
   private final Deque<Runnable> waitingRequests = new ArrayDeque<>();
+  private final Supplier<@Nullable InboundSession> currentSession;
+  private @Nullable LostWriteRestore restore;
   private boolean preparing;
 
   /** The last apply or discard. Only one runs at a time. */
   private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(true);
 
-  LostWriteRequests(LeaderContext context) {
+  LostWriteRequests(LeaderContext context, Supplier<@Nullable InboundSession> currentSession) {
+    this.currentSession = currentSession;
     this.context = context;
     this.incidents = context.state().incidents;
   }
 
+  void runTick() {
+    prepareTable();
+    resumeRestore();
+  }
+
+  private void resumeRestore() {
+    if (restore == null) {
+      return;
+    }
+    InboundSession session = currentSession.get();
+    boolean sourceLive = session != null && session.getLiveness().isLive();
+    restore.checkProgress(sourceLive);
+    if (restore.isDone()) {
+      restore = null;
+    } else if (session != null && sourceLive && restore.needsSession()) {
+      session.attachRestore(restore);
+    }
+  }
+
   /** Continues the migration, and runs the waiting requests once it has ended. */
-  void prepareTable() {
+  private void prepareTable() {
     if (preparing) {
       return;
     }
@@ -84,26 +107,27 @@ final class LostWriteRequests {
         });
   }
 
-  /** {@code session} returns the session with the source, or refuses the request. */
   void applyWrites(
-      WriteSelection selection,
-      boolean overwrite,
-      Supplier<InboundSession> session,
-      CompletableFuture<ApplyResult> result) {
+      WriteSelection selection, boolean overwrite, CompletableFuture<ApplyResult> result) {
     beginChange(result);
     submitRequest(
         result,
         () -> {
           requireRejoined();
-          InboundSession current = session.get();
+          requireSink();
+          long epoch = context.state().epoch;
           List<Groups> selected =
               selectIncidents(selection, incident -> isApplicable(incident, selection));
-          LostWriteRestore restore = current.createRestore(overwrite, result);
           readGroups(
               selected,
               selection,
               (_, groups) -> groups,
-              groups -> restore.sendGroups(groups, selection.keys().isEmpty()));
+              groups -> {
+                restore =
+                    new LostWriteRestore(
+                        context, epoch, groups, selection.keys().isEmpty(), overwrite, result);
+                resumeRestore();
+              });
         });
   }
 
@@ -232,6 +256,17 @@ final class LostWriteRequests {
       throw new RequestRefusedException("lost writes are already being applied or discarded");
     }
     lastChange = result;
+  }
+
+  private void requireSink() {
+    if (context.state().sourceSite.equals(context.getConfig().siteName())) {
+      throw new RequestRefusedException(
+          "site %s is not a sink that is connected to its source"
+              .formatted(context.getConfig().siteName()));
+    }
+    if (!context.state().takeover.ownEpochs.isEmpty()) {
+      throw new RequestRefusedException(LostWriteRestore.NOT_REJOINED);
+    }
   }
 
   private void requireRejoined() {

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OutboundSession {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
+  private static final Duration MIN_STABLE_AGE = Duration.ofSeconds(1);
   private static final Duration FIRST_HANDSHAKE_HEARTBEAT_INTERVAL = Duration.ofMillis(50);
 
   private final LeaderContext context;
@@ -112,6 +113,12 @@ final class OutboundSession {
   boolean isStalled() {
     return hello != null
         && context.hasElapsed(HEARTBEAT_INTERVAL.multipliedBy(2), lastReceiveNanos);
+  }
+
+  /** Returns whether {@code reply} shows a working path. On a lossy one, sessions end early. */
+  boolean provesDelivery(SinkMessage reply) {
+    return reply instanceof SinkMessage.Refuse
+        || (!(reply instanceof SinkMessage.Reset) && context.hasElapsed(MIN_STABLE_AGE, openNanos));
   }
 
   boolean hasGap() {
@@ -210,9 +217,14 @@ final class OutboundSession {
 
   private void receiveRefusal(SinkMessage.Refuse refuse) {
     if (resetId != 0 && refuse.epoch() != Epochs.NONE) {
-      // All partitions derive the same epoch, so the site changes its epoch only once.
-      long epoch = Epochs.raiseAbove(context.state().epoch, refuse.epoch());
-      context.site().epochListener().onEpochObserved(epoch, context.getConfig().siteName());
+      // The site rejects this claim, and raises its epoch above it only if it is still the source.
+      // All partitions derive the same claim, so that happens once.
+      long epoch =
+          Epochs.getHighestEpoch(Epochs.getNumber(Math.max(context.state().epoch, refuse.epoch())));
+      context
+          .site()
+          .claimListener()
+          .accept(EpochClaim.createFollowed(epoch, context.getConfig().siteName()));
     }
     if (refuse.epoch() != Epochs.NONE) {
       // It holds the data of another deployment, or is about to discard its own.

@@ -93,7 +93,7 @@ final class PartitionReplicator implements LeaderListener {
             context::commitState);
 
     exclusiveAdoption = new ExclusiveAdoption(context);
-    lostWrites = new LostWriteRequests(context);
+    lostWrites = new LostWriteRequests(context, this::findInboundSession);
     gate = new ClaimGate(context);
     view = new LeaderView(context, () -> role);
     role = restore.isLoading() || exclusiveAdoption.isPending() ? null : createRole();
@@ -264,15 +264,8 @@ final class PartitionReplicator implements LeaderListener {
         "site " + context.getConfig().siteName() + " is not the source");
   }
 
-  InboundSession getInboundSession() {
-    InboundSession session = role instanceof SinkRole sink ? sink.getSession() : null;
-    if (session == null) {
-      throw new RequestRefusedException(
-          "site "
-              + context.getConfig().siteName()
-              + " is not a sink that is connected to its source");
-    }
-    return session;
+  private @Nullable InboundSession findInboundSession() {
+    return role instanceof SinkRole sink ? sink.getSession() : null;
   }
 
   /** A deposed leader does not know the writes that its successor has acknowledged. */
@@ -410,7 +403,7 @@ final class PartitionReplicator implements LeaderListener {
   private void runTick() {
     publisher.publishChanges();
     SiteDirective directive = context.getDirective();
-    lostWrites.prepareTable();
+    lostWrites.runTick();
     if (exclusiveAdoption.isPending()) {
       stopRole();
       exclusiveAdoption.startAdoption(() -> role = createRole());

@@ -141,10 +141,7 @@ public final class ReplicatedPartition implements ReplicationControl {
   public CompletableFuture<ApplyResult> applyLostWrites(
       WriteSelection selection, boolean overwrite) {
     return submitRequest(
-        (leading, result) ->
-            leading
-                .getLostWrites()
-                .applyWrites(selection, overwrite, leading::getInboundSession, result));
+        (leading, result) -> leading.getLostWrites().applyWrites(selection, overwrite, result));
   }
 
   @Override

@@ -178,6 +178,7 @@ final class SinkTracker implements SessionOwner {
       session = new OutboundSession(context, this, claim, pendingResetId);
     }
     if (session != null) {
+      link.reportSessionProgress(/* answered= */ false);
       session.runTick();
     } else if (isPaused() && link.isConnected() && context.getNanoTime() - nextProbeNanos >= 0) {
       sendProbe();
@@ -225,6 +226,7 @@ final class SinkTracker implements SessionOwner {
       return;
     }
     openTimeout = FIRST_OPEN_TIMEOUT;
+    link.reportSessionProgress(current.provesDelivery(message));
     if (message instanceof SinkMessage.Offer offer) {
       barrier.recordOffer(offer);
     }

@@ -109,7 +109,10 @@ class LostTransactionTest {
     var _ = sites.getLostWrites("a").applyWrites(DEFAULT, true);
     sites.deployment.simulator.runUntil(() -> store.getKeyCount() == 3, CoreDeployment.TIMEOUT);
     sites.restartSite(crashedSite);
+    // With a new session, the first command would repeat the group before the write below.
+    sites.deployment.cutSite("a");
     sites.runForSeconds(20);
+    sites.healLinks("b");
     sites.writeKeys("b", "{t}3=0", "{t}2=100");
 
     assertThat(sites.applyWrites(DEFAULT, true)).isEqualTo(new ApplyResult(2, 0, 0, 0));

@@ -79,6 +79,16 @@ public final class LeaderDirectory {
     return peer != null && peer.announcement().acceptsLeadership();
   }
 
+  /** Returns whether {@code nodeId} has each needed link that {@code otherNodeId} has. */
+  boolean hasAllLinksOf(int nodeId, int otherNodeId) {
+    return listDisconnectedSites(otherNodeId).containsAll(listDisconnectedSites(nodeId));
+  }
+
+  private List<String> listDisconnectedSites(int nodeId) {
+    Peer peer = livePeers.get(nodeId);
+    return peer == null ? List.of() : peer.announcement().disconnectedSites();
+  }
+
   public boolean isLoaded(int nodeId) {
     Peer peer = livePeers.get(nodeId);
     return peer != null && peer.announcement().loaded();

@@ -5,6 +5,7 @@ import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.LocalNode;
 import io.headwater.cluster.model.LocalNode.HostedReplica;
 import io.headwater.cluster.model.SiteLayout;
+import io.headwater.cluster.model.SiteStatus;
 import io.headwater.cluster.rpc.ControlMessage.Announcement;
 import io.headwater.cluster.rpc.ControlMessage.Claim;
 import io.headwater.raft.RaftGroup;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The groups that this node leads. It announces them to the site, returns each partition to its
  * preferred leader, and hands all of them over while the node is stopping, its disk is full, or it
- * cannot apply writes.
+ * cannot apply writes. A partition also leaves a node that lacks a link which another replica has.
  */
 public final class LocalLeadership {
   private static final Duration ANNOUNCEMENT_PERIOD = Duration.ofMillis(500);
@@ -37,6 +38,10 @@ public final class LocalLeadership {
   private static final Duration MIN_TRANSFER_BACKOFF = Duration.ofSeconds(1);
 
   private static final Duration MAX_TRANSFER_BACKOFF = Duration.ofSeconds(64);
+
+  /** Exceeds the time within which all nodes of a site notice a cut or a heal. */
+  private static final Duration LINK_FAILOVER_DELAY = Duration.ofSeconds(3);
+
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_TRANSFERS_PER_TICK = 16;
 
@@ -73,6 +78,12 @@ public final class LocalLeadership {
   private final SortedMap<Integer, Long> termsByGroup = new TreeMap<>();
   private final Map<Integer, Long> transferTimesNanos = new HashMap<>();
   private final Map<Integer, Backoff> backoffs = new HashMap<>();
+
+  /**
+   * For each node that has more links than this one, when it may take partitions for that reason.
+   */
+  private final Map<Integer, Long> linkFailoverTimesNanos = new HashMap<>();
+
   private long pacingEndNanos;
   private long nextPacedTransferNanos;
   private @Nullable Announcement lastAnnouncement;
@@ -111,7 +122,9 @@ public final class LocalLeadership {
           HostedReplica replica = node.getReplicas().get(groupId);
           claims.add(new Claim(groupId, term, replica == null || replica.isServing()));
         });
-    var announcement = new Announcement(!mustHandOver() && !isReplaying(), claims, loaded);
+    var announcement =
+        new Announcement(
+            !mustHandOver() && !isReplaying(), claims, loaded, listDisconnectedSites());
     if (announcement.equals(lastAnnouncement) && !context.hasPassed(nextAnnouncementNanos)) {
       return;
     }
@@ -135,6 +148,7 @@ public final class LocalLeadership {
       pacingEndNanos = context.computeDeadline(PACING_PERIOD);
     }
     sampleLoad();
+    updateLinkFailoverTimes();
     int transferCount = 0;
     for (int groupId : listLedGroups()) {
       HostedReplica replica = node.getReplicas().get(groupId);
@@ -229,7 +243,9 @@ public final class LocalLeadership {
     List<Integer> target =
         metadataGroup ? voters : metadata.getDocument().layout().getTargetReplicas(groupId, voters);
     int preferred = metadataGroup ? localNodeId : target.getFirst();
-    if (preferred == localNodeId && !mustHandOver()) {
+    if (preferred == localNodeId
+        && !mustHandOver()
+        && (metadataGroup || linkFailoverTimesNanos.isEmpty())) {
       return Optional.empty();
     }
     List<Integer> candidates =
@@ -239,13 +255,48 @@ public final class LocalLeadership {
                 nodeId -> voters.contains(nodeId) && (mustHandOver() || target.contains(nodeId)))
             .sorted(Comparator.naturalOrder())
             .toList();
-    if (candidates.contains(preferred)) {
-      return Optional.of(preferred);
+    boolean required =
+        mustHandOver() || (!target.contains(localNodeId) && voters.containsAll(target));
+    List<Integer> connected =
+        candidates.stream()
+            .filter(nodeId -> directory.hasAllLinksOf(nodeId, localNodeId))
+            .filter(nodeId -> required || nodeId == preferred || isLinkFailoverDue(nodeId))
+            .toList();
+    List<Integer> eligible = required && connected.isEmpty() ? candidates : connected;
+    if (eligible.isEmpty()) {
+      return Optional.empty();
     }
-    boolean replaced = !target.contains(localNodeId) && voters.containsAll(target);
-    return (mustHandOver() || replaced) && !candidates.isEmpty()
-        ? Optional.of(candidates.get(groupId % candidates.size()))
-        : Optional.empty();
+    return Optional.of(
+        eligible.contains(preferred) ? preferred : eligible.get(groupId % eligible.size()));
+  }
+
+  /** A source needs a link to each sink, and a sink only one to its source. */
+  private List<String> listDisconnectedSites() {
+    String sourceSite = metadata.getDocument().sourceSite();
+    return node.getLinks().stream()
+        .filter(link -> !link.connected())
+        .map(SiteStatus.Link::site)
+        .filter(site -> site.equals(sourceSite) || sourceSite.equals(context.getSiteName()))
+        .toList();
+  }
+
+  private void updateLinkFailoverTimes() {
+    int localNodeId = context.getLocalNodeId();
+    List<Integer> nodeIds =
+        metadata.getDocument().getNodeIds().stream()
+            .filter(directory::acceptsLeadership)
+            .filter(nodeId -> !directory.hasAllLinksOf(localNodeId, nodeId))
+            .toList();
+    linkFailoverTimesNanos.keySet().retainAll(nodeIds);
+    nodeIds.forEach(
+        nodeId ->
+            linkFailoverTimesNanos.putIfAbsent(
+                nodeId, context.computeDeadline(LINK_FAILOVER_DELAY)));
+  }
+
+  private boolean isLinkFailoverDue(int nodeId) {
+    Long failoverTimeNanos = linkFailoverTimesNanos.get(nodeId);
+    return failoverTimeNanos != null && context.hasPassed(failoverTimeNanos);
   }
 
   private boolean tryReserveTransfer() {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -84,12 +85,7 @@ public final class SwitchoverCoordinator {
   CompletableFuture<SwitchoverReport> switchSource(
       SiteMetadata document, String target, Duration drainTimeout) {
     long startNanos = context.clock().getNanoTime();
-    return awaitStreaming(target, Long.MAX_VALUE)
-        .thenCompose(
-            statuses -> {
-              requireStreaming(statuses, target, Long.MAX_VALUE);
-              return drainAndCommit(document.epoch(), target, drainTimeout, () -> true);
-            })
+    return drainForSwitchover(document.epoch(), target, drainTimeout)
         .thenCompose(
             newEpoch -> awaitNewSource(newEpoch, target, drainTimeout).thenApply(_ -> newEpoch))
         .thenApply(
@@ -98,6 +94,48 @@ public final class SwitchoverCoordinator {
                     Epochs.getNumber(newEpoch),
                     target,
                     context.getElapsedMillis(startNanos) / 1000.0));
+  }
+
+  /** Returns the committed epoch of {@code target}. A raise of {@code epoch} restarts the drain. */
+  private CompletableFuture<Long> drainForSwitchover(
+      long epoch, String target, Duration drainTimeout) {
+    return awaitStreaming(target, Long.MAX_VALUE)
+        .thenCompose(
+            statuses -> {
+              requireStreaming(statuses, target, Long.MAX_VALUE);
+              return drainAndCommit(epoch, target, drainTimeout, () -> true);
+            })
+        .exceptionallyCompose(
+            failure ->
+                recoverFromRaise(
+                    epoch,
+                    failure,
+                    raisedEpoch -> drainForSwitchover(raisedEpoch, target, drainTimeout)));
+  }
+
+  /**
+   * Fails with {@code failure}, unless this site has raised {@code epoch} and is still the source,
+   * as after a {@code sink reset} or the rejection of a rival. {@code recovery} then gets the new
+   * epoch.
+   */
+  private <T> CompletableFuture<T> recoverFromRaise(
+      long epoch, Throwable failure, LongFunction<CompletableFuture<T>> recovery) {
+    return metadata
+        .readDocument()
+        .thenApply(document -> isOwnEpoch(document, epoch) ? document.epoch() : epoch)
+        .exceptionally(_ -> epoch)
+        .thenCompose(
+            currentEpoch ->
+                currentEpoch > epoch
+                    ? recovery.apply(currentEpoch)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Returns whether this site is the source in {@code epoch} or in a raise of it. */
+  private boolean isOwnEpoch(SiteMetadata document, long epoch) {
+    return document.sourceSite().equals(context.getSiteName())
+        && document.epoch() >= epoch
+        && Epochs.hasSameIdentifier(document.epoch(), epoch);
   }
 
   /**
@@ -109,14 +147,18 @@ public final class SwitchoverCoordinator {
         .readDocument()
         .thenCompose(
             document -> {
-              if (document.sourceSite().equals(context.getSiteName())
-                  && document.epoch() >= epoch
-                  && Epochs.hasSameIdentifier(document.epoch(), epoch)) {
+              if (isOwnEpoch(document, epoch)) {
                 // A request from before a raise may outlive its command. One that still runs sends
                 // another.
                 return document.epoch() > epoch
                     ? CompletableFuture.completedFuture(Reply.IN_PROGRESS)
                     : drainForPromotion(epoch, target, isRequested)
+                        .exceptionallyCompose(
+                            failure ->
+                                recoverFromRaise(
+                                    epoch,
+                                    failure,
+                                    _ -> CompletableFuture.completedFuture(Reply.IN_PROGRESS)))
                         .exceptionallyCompose(failure -> awaitOtherDrain(target, failure));
               }
               EpochClaim claim = document.getClaim();

@@ -22,8 +22,10 @@ public sealed interface ControlMessage {
    * @param acceptsLeadership false while the node is stopping, replays its log or has a full disk
    * @param loaded whether the node has so many requests that it returns partitions to their
    *     preferred leaders gradually
+   * @param disconnectedSites the sites that a partition's leader needs and this node has no link to
    */
-  record Announcement(boolean acceptsLeadership, List<Claim> claims, boolean loaded)
+  record Announcement(
+      boolean acceptsLeadership, List<Claim> claims, boolean loaded, List<String> disconnectedSites)
       implements ControlMessage {}
 
   /** Starts a procedure for each of {@code targets}, or asks how far it is. */
@@ -55,7 +57,11 @@ public sealed interface ControlMessage {
   default byte[] encode() {
     var writer = new ByteWriter().writeByte(FORMAT_VERSION);
     switch (this) {
-      case Announcement(boolean acceptsLeadership, List<Claim> claims, boolean loaded) ->
+      case Announcement(
+              boolean acceptsLeadership,
+              List<Claim> claims,
+              boolean loaded,
+              List<String> disconnectedSites) ->
           writer
               .writeByte(0)
               .writeBoolean(acceptsLeadership)
@@ -66,7 +72,8 @@ public sealed interface ControlMessage {
                           .writeVarint(claim.groupId())
                           .writeVarint(claim.term())
                           .writeBoolean(claim.serving()))
-              .writeBoolean(loaded);
+              .writeBoolean(loaded)
+              .writeList(disconnectedSites, (site, output) -> output.writeString(site));
       case Request(
               long callId,
               String procedure,
@@ -107,7 +114,8 @@ public sealed interface ControlMessage {
               reader.readList(
                   input ->
                       new Claim(input.readVarintAsInt(), input.readVarint(), input.readBoolean())),
-              reader.readBoolean());
+              reader.readBoolean(),
+              reader.readList(ByteReader::readString));
       case 1 ->
           new Request(
               reader.readLong(),

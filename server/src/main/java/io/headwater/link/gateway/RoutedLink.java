@@ -9,6 +9,7 @@ import io.headwater.link.RoutedPacket.Route;
 import io.headwater.link.SiteLink;
 import io.headwater.link.pacing.RelayCredit;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +26,17 @@ final class RoutedLink implements SiteLink {
   /** How long a relay must be available before it replaces an established direct connection. */
   private static final int RETURN_DELAY_TICKS = 12;
 
+  /** A relay is suspended after this long without a reply. Exceeds an election at the sink. */
+  private static final int REPLY_TIMEOUT_TICKS = 16;
+
+  /** The same while data waits on the path, because a reply can follow a large frame. */
+  private static final int BACKLOGGED_REPLY_TIMEOUT_TICKS = 120;
+
+  /** Each return to a faulty relay stalls the stream, so each suspension is twice as long. */
+  private static final long FIRST_SUSPENSION_TICKS = 240;
+
+  private static final long MAX_SUSPENSION_TICKS = 64 * FIRST_SUSPENSION_TICKS;
+
   /** The link in use, and what makes its connection numbers exceed those of earlier paths. */
   private record Path(OutboundLink link, long numberOffset) {
     long getConnectionNumber() {
@@ -38,6 +50,11 @@ final class RoutedLink implements SiteLink {
   private final OutboundLink direct;
   private volatile Path path;
   private volatile long disconnectedTickCount;
+  private final AtomicBoolean replyExpected = new AtomicBoolean();
+  private final AtomicBoolean replyReceived = new AtomicBoolean();
+  private int unansweredTickCount;
+  private long remainingSuspensionTicks;
+  private long nextSuspensionTicks = FIRST_SUSPENSION_TICKS;
   private int relayTickCount;
   private int directTickCount;
 
@@ -77,6 +94,11 @@ final class RoutedLink implements SiteLink {
   @Override
   public void flushPackets() {
     path.link.flushPackets();
+  }
+
+  @Override
+  public void reportSessionProgress(boolean answered) {
+    (answered ? replyReceived : replyExpected).set(true);
   }
 
   @Override
@@ -134,6 +156,7 @@ final class RoutedLink implements SiteLink {
 
   /** {@code relay} is the link to the site that should relay, or null if none should. */
   void handleTick(@Nullable OutboundLink relay) {
+    checkRelayProgress();
     relayTickCount = isAvailable(relay) ? Math.min(relayTickCount + 1, RETURN_DELAY_TICKS) : 0;
     directTickCount = direct.isConnected() ? Math.min(directTickCount + 1, RETURN_DELAY_TICKS) : 0;
     selectPath(relay);
@@ -164,7 +187,29 @@ final class RoutedLink implements SiteLink {
     }
   }
 
+  /** A relay's credit shows only that it takes packets, not that they reach their destination. */
+  private void checkRelayProgress() {
+    boolean expected = replyExpected.getAndSet(false);
+    boolean received = replyReceived.getAndSet(false);
+    unansweredTickCount =
+        expected && !received && !path.link.equals(direct) ? unansweredTickCount + 1 : 0;
+    remainingSuspensionTicks = Math.max(0, remainingSuspensionTicks - 1);
+    if (direct.isConnected()
+        && unansweredTickCount
+            >= (isBacklogged() ? BACKLOGGED_REPLY_TIMEOUT_TICKS : REPLY_TIMEOUT_TICKS)) {
+      remainingSuspensionTicks = nextSuspensionTicks;
+      nextSuspensionTicks = Math.min(2 * nextSuspensionTicks, MAX_SUSPENSION_TICKS);
+      LOGGER.warn(
+          "{} does not answer packets relayed by {}; the relay is suspended for {} s",
+          route.destinationSite(),
+          path.link.getSiteName(),
+          LinkConfig.TICK_PERIOD.multipliedBy(remainingSuspensionTicks).toSeconds());
+    }
+  }
+
   private boolean isAvailable(@Nullable OutboundLink relay) {
-    return relay != null && relay.getRelayCredit(route.destinationSite()) != null;
+    return relay != null
+        && (remainingSuspensionTicks == 0 || !direct.isConnected())
+        && relay.getRelayCredit(route.destinationSite()) != null;
   }
 }

@@ -15,69 +15,115 @@ import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.storage.Table;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a former source's lost writes to the {@link LostWriteReceiver}, one page per round trip,
- * and deletes the groups that it has applied.
+ * and deletes the groups that it has applied. If a session ends, the next one of the same epoch
+ * repeats the unanswered page, which the source applies at most once.
  */
 public final class LostWriteRestore {
   public static final String NOT_REJOINED = "this site has not finished rejoining its source";
 
+  /** Covers a change of gateway and an election at the source. */
+  private static final Duration SESSION_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int MAX_ATTEMPTS_PER_PAGE = 5;
+
+  private record Session(SessionChannel channel, SessionScope scope, ReplyMemory memory) {}
+
   private final LeaderContext context;
-  private final SessionChannel channel;
-  private final SessionScope scope;
-  private final ReplyMemory memory;
+  private final long epoch;
   private final boolean overwrite;
   private final CompletableFuture<ApplyResult> result;
   private final Deque<Groups> remainingGroups = new ArrayDeque<>();
-  private List<List<Row>> sentGroups = List.of();
-  private boolean wholeIncidents;
+  private final boolean wholeIncidents;
+  private @Nullable Session session;
+
+  /** The unanswered page of the first of {@link #remainingGroups}. */
+  private @Nullable RestorePage sentPage;
+
+  private int attemptCount;
+  private long lastLiveNanos;
   private long appliedCount;
   private long conflictCount;
   private long refusedCount;
 
+  /** Each of {@code selected} is a whole incident if {@code wholeIncidents} is set. */
   public LostWriteRestore(
       LeaderContext context,
-      SessionChannel channel,
-      SessionScope scope,
+      long epoch,
+      List<Groups> selected,
+      boolean wholeIncidents,
       boolean overwrite,
       CompletableFuture<ApplyResult> result) {
     this.context = context;
-    this.channel = channel;
-    this.scope = scope;
-    this.memory = new ReplyMemory(context, scope);
+    this.epoch = epoch;
+    this.wholeIncidents = wholeIncidents;
     this.overwrite = overwrite;
     this.result = result;
-  }
-
-  /**
-   * Starts sending {@code selected}, each of which is a whole incident if {@code allKeys} is set.
-   */
-  public void sendGroups(List<Groups> selected, boolean allKeys) {
+    lastLiveNanos = context.getNanoTime();
     remainingGroups.addAll(selected);
-    wholeIncidents = allKeys;
-    scope.executeTask(this::readPage);
   }
 
-  public void failRestore(String cause) {
-    memory.releasePage();
+  /** Returns whether the restore waits for {@link #attachSession}. */
+  public boolean needsSession() {
+    return session == null || session.scope.isClosed();
+  }
+
+  public boolean isDone() {
+    return result.isDone();
+  }
+
+  /** Fails the restore if it cannot continue; {@code sourceLive} tells that the stream arrives. */
+  public void checkProgress(boolean sourceLive) {
+    if (sourceLive) {
+      lastLiveNanos = context.getNanoTime();
+    }
+    if (context.state().epoch != epoch) {
+      failRestore("the epoch changed");
+    } else if (context.hasElapsed(SESSION_TIMEOUT, lastLiveNanos)) {
+      failRestore("this site is not connected to its source");
+    } else if (needsSession() && attemptCount >= MAX_ATTEMPTS_PER_PAGE) {
+      failRestore(attemptCount + " sessions with the source have ended without a reply");
+    }
+  }
+
+  /** Starts or continues in the session of {@code channel}, until {@code scope} closes. */
+  public void attachSession(SessionChannel channel, SessionScope scope) {
+    var attached = new Session(channel, scope, new ReplyMemory(context, scope));
+    attemptCount++;
+    session = attached;
+    sentPage = null;
+    scope.executeTask(() -> readPage(attached));
+  }
+
+  private void failRestore(String cause) {
     result.completeExceptionally(
         new RequestRefusedException(
             cause + " after " + appliedCount + " lost writes were applied"));
   }
 
   public void receiveReply(SourceMessage.RestoreReply reply) {
-    if (!reply.accepted() || sentGroups.isEmpty()) {
+    Session current = Objects.requireNonNull(session);
+    RestorePage page = sentPage;
+    sentPage = null;
+    if (!reply.accepted() || page == null) {
+      current.memory.releasePage();
       failRestore("the source stopped accepting writes");
       return;
     }
+    attemptCount = 1;
+    List<List<Row>> sentGroups = page.groups;
     for (int index = 0; index < sentGroups.size(); index++) {
       List<Row> group = sentGroups.get(index);
       if (reply.appliedGroups().get(index)) {
@@ -96,20 +142,20 @@ public final class LostWriteRestore {
         SentGroups.removeGroup(context, group);
       }
     }
-    sentGroups = List.of();
-    scope.commitState(this::readPage);
+    finishPage(page);
+    current.scope.commitState(() -> readPage(current));
   }
 
-  private void readPage() {
-    Groups groups = remainingGroups.poll();
-    if (groups != null) {
-      memory.readPage(
+  private void readPage(Session current) {
+    Groups groups = remainingGroups.peek();
+    if (groups != null && !result.isDone()) {
+      current.memory.readPage(
           view -> new RestorePage(view, groups),
           RestorePage::countBytes,
-          page -> sendPage(groups, page));
+          page -> sendPage(current, groups, page));
       return;
     }
-    memory.releasePage();
+    current.memory.releasePage();
     long remainingCount = context.state().incidents.countWrites(UnresolvedWrite.Kind.LOST);
     var totals =
         new ApplyResult(
@@ -117,21 +163,27 @@ public final class LostWriteRestore {
             conflictCount,
             refusedCount,
             remainingCount - conflictCount - refusedCount);
-    scope.commitState(() -> result.complete(totals));
+    current.scope.commitState(() -> result.complete(totals));
   }
 
-  private void sendPage(Groups groups, RestorePage page) {
+  private void finishPage(RestorePage page) {
+    Groups groups = remainingGroups.remove();
     if (page.lastRow != null) {
       remainingGroups.addFirst(groups.withRange(groups.range().skipThrough(page.lastRow.rowKey())));
     } else if (wholeIncidents) {
       context.state().incidents.getOrCreateIncident(groups.kind(), groups.epoch()).checked = true;
     }
     refusedCount += page.refusedCount;
-    sentGroups = page.groups;
+  }
+
+  private void sendPage(Session current, Groups groups, RestorePage page) {
+    List<List<Row>> sentGroups = page.groups;
     if (sentGroups.isEmpty()) {
-      readPage();
+      finishPage(page);
+      readPage(current);
       return;
     }
+    sentPage = page;
     Incident incident =
         context.state().incidents.getOrCreateIncident(groups.kind(), groups.epoch());
     BitSet groupEnds = new BitSet();
@@ -161,6 +213,7 @@ public final class LostWriteRestore {
     var restore =
         new SinkMessage.Restore(
             overwrite, groupEnds, supersededWrites, unconfirmedGroups, incident.fork);
-    scope.commitState(() -> channel.sendPacket(restore, statements, SiteLink.Traffic.STREAM));
+    current.scope.commitState(
+        () -> current.channel.sendPacket(restore, statements, SiteLink.Traffic.STREAM));
   }
 }

@@ -14,9 +14,10 @@ class ControlMessageTest {
   @Test
   void rejectsAnnouncementWithoutLoadedField() {
     List<Claim> claims = List.of(new Claim(3, 7, true));
-    byte[] message = new Announcement(true, claims, true).encode();
+    byte[] message = new Announcement(true, claims, true, List.of("b")).encode();
 
-    assertThat(ControlMessage.decode(message)).isEqualTo(new Announcement(true, claims, true));
+    assertThat(ControlMessage.decode(message))
+        .isEqualTo(new Announcement(true, claims, true, List.of("b")));
     assertThatThrownBy(() -> ControlMessage.decode(Arrays.copyOf(message, message.length - 1)))
         .isInstanceOf(MalformedDataException.class);
   }

@@ -1,6 +1,5 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.record.Epochs;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -13,10 +12,6 @@ final class LosslessHandover {
 
   /** Moves the role of {@code source}, whose sinks are streaming, to one of them under load. */
   static void checkHandover(Deployment deployment, Site source) {
-    checkHandover(deployment, source, true);
-  }
-
-  private static void checkHandover(Deployment deployment, Site source, boolean mayRetry) {
     Site target = RunParameters.pickElement(deployment.random, deployment.getOtherSites(source));
     List<EpochHistory> formerEpochs =
         deployment.history.partitions.stream()
@@ -31,19 +26,6 @@ final class LosslessHandover {
             : deployment.operator.switchSource(source, target);
     String description = (promotes ? "promote at " : "switchover to ") + target;
     if (deployment.operator.awaitResult(command).isEmpty()) {
-      long formerEpoch = formerEpochs.getFirst().start.epoch();
-      long epoch = deployment.history.getLog(source, 0).position.epoch();
-      if (mayRetry
-          && command.isCompletedExceptionally()
-          && epoch != formerEpoch
-          && Epochs.hasSameIdentifier(epoch, formerEpoch)
-          && deployment.sites.stream().anyMatch(site -> site.resetRequested)) {
-        // An earlier `sink reset` has raised the source's epoch, which cancels a drain.
-        new Convergence(deployment).waitUntilStreaming();
-        deployment.log.countEvent("handovers cancelled by a sink reset");
-        checkHandover(deployment, source, false);
-        return;
-      }
       deployment.log.reportViolation(LosslessHandover.class, description + " failed: " + command);
     }
     deployment.log.throwIfViolated();

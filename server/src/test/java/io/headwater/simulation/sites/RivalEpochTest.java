@@ -254,8 +254,6 @@ final class RivalEpochTest {
     assertThat(sites.getStatus(sites.siteB).source()).isEqualTo(expectedSource.name);
     sites.deployment.sites.forEach(this::assertCurrentKeys);
     assertThat(sites.listLostWrites(sites.siteB)).containsExactly(overwrittenWrite, deletedWrite);
-    // A link that is replaced just after the heal ends its sessions, and the command with them.
-    sites.runForSeconds(3);
     Operator operator = sites.deployment.operator;
     assertThat(operator.awaitResult(operator.applyLostWrites(sites.siteB, /* overwrite= */ false)))
         .isPresent();

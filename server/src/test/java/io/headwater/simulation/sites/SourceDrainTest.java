@@ -117,7 +117,7 @@ final class SourceDrainTest {
   }
 
   @Test
-  void drainFailsAtOnceIfTheSourceRaisesItsEpoch() {
+  void drainRestartsAtOnceIfTheSourceRaisesItsEpoch() {
     startUnannouncedRival();
     // Partition 0 keeps its established stream, so site A rejects the epoch of site C.
     PacketFaults.Filter secondPartitionAcknowledgements =
@@ -129,8 +129,10 @@ final class SourceDrainTest {
     sites.deployment.packets.filter = secondPartitionAcknowledgements;
     sites.waitUntilEpochEntered(sites.siteA, 3);
 
-    assertThat(awaitCommand(switchover, 1).exceptionNow())
-        .hasMessageContainingAll("the epoch changed", "whose source is site-a");
+    assertThat(sites.getStatus(sites.siteA).draining()).isFalse();
+    sites.deployment.packets.filter = (_, _, _, _) -> false;
+    assertThat(awaitCommand(switchover, 4)).isCompleted();
+    assertThat(sites.getStatus(sites.siteA).source()).isEqualTo(sites.siteB.name);
     sites.checkConvergence();
   }
 
