@@ -3,8 +3,11 @@
 - **Found by** reasoning in [disk-rollback.md](disk-rollback.md); an independent model that tested one site reproduced it.
 - **Symptom.** A node ran from a copy of its directory and then from the outdated original. It voted, and 20 of 20 writes were lost.
 - **Cause.** The high-water mark is named by the log's path, so a run at another path left the first mark valid.
-- **Fix.** A mark records the node's name and peer address, and opening one deletes that node's other marks.
+- **Fix.** A mark records its owner: the site's random identifier and the node's. Once a node knows its site, and before it starts a partition, it deletes its other marks.
+- **Rejected.** The first fix used the node's name and peer address, and missed a run that changed both path and address.
   An identifier in the directory would miss a run from an empty directory; the name alone would confuse deployments on one host.
-- **Not fixed.** By reasoning, a run with both another path and another peer address still leaves the first mark valid.
-- **Test.** `MappedHighWaterMarkTest.runAtAnotherPathInvalidatesOnlyTheSameNodesMark`
-- **Cost.** A node that returns to a former path recovers as after a reboot.
+- **No fix exists** for a run under another `/dev/shm`, as on another host. Let B move there and commit with A while C is down. A stops,
+  and B returns to its first host, which has not rebooted. The disks, marks and messages of B and C then equal those after two
+  killed processes, from which the site must continue by itself.
+- **Test.** `MappedHighWaterMarkTest.runAtAnotherPathInvalidatesOnlyTheSameNodesMark`, `NodeTest.runAtAnotherPathAndAddressInvalidatesTheFormerMark`
+- **Cost.** A node that returns to a former path recovers as after a reboot. So does a node whose copy has run on the same host.

@@ -147,8 +147,7 @@ so the former group continues by itself once all its disks are back. Two incarna
 - An unclean reboot costs availability: with one of three nodes down, rebooting a second stops the group until
   all three are up or an operator overrides. So does the first start.
 - Restoring a virtual machine's memory together with its disk restores the mark, and is not detected.
-- The mark belongs to the log directory's path. Running a node from a second path, and then from an
-  older copy at the first path within one boot, is not detected.
+- A run under another `/dev/shm`, as on another host, leaves the first mark valid ([bug 6](bug-006-former-path.md)).
 - If a majority is emptied or rolled back, and enough of it reboots with older copies before a peer notices, the best remaining log wins without an override.
   [site-creation.md](site-creation.md) covers that case and emptied majorities.
 - A replica that joins an existing group must start with an empty initial membership. Otherwise empty

@@ -317,6 +317,9 @@ public final class ControlPlane {
   private void handleNewDocument() {
     SiteMetadata document = metadata.getDocument();
     discovery.recordSite(document);
+    if (document.revision() > 0) {
+      node.recordSiteId(document.siteId());
+    }
     SiteLayout layout = document.layout();
     for (Member member : layout.members()) {
       context

@@ -261,9 +261,7 @@ public final class Node implements AutoCloseable {
             config.storage().minFreeBytes()),
         new LogEnvironment(
             new FileDisk(directory.getLogDirectory()),
-            MappedHighWaterMark.openForDirectory(
-                directory.getLogDirectory(),
-                config.node().name() + "@" + config.getLocalNode().addresses().peer()),
+            MappedHighWaterMark.openForDirectory(directory.getLogDirectory()),
             new SystemClock(),
             threads.getConsensusLoop(),
             threads.createScheduler("log-sync"),

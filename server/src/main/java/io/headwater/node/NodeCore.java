@@ -344,6 +344,11 @@ public final class NodeCore implements KeyValueService {
     }
 
     @Override
+    public void recordSiteId(long siteId) {
+      resources.logEnvironment().highWaterMark().assignOwner(siteId, mesh.getLocalNodeId());
+    }
+
+    @Override
     public void applySettings(Settings settings) {
       settings.linkAddresses().forEach(links::setLinkAddresses);
 

@@ -18,4 +18,11 @@ public interface HighWaterMark {
   @Nullable Mark loadMark();
 
   void storeMark(Mark mark);
+
+  /**
+   * Assigns the mark to the node {@code nodeId} of the site {@code siteId}, and invalidates the
+   * marks of that node's other directories, which become outdated. May run concurrently with {@link
+   * #storeMark}.
+   */
+  void assignOwner(long siteId, int nodeId);
 }

@@ -8,6 +8,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -24,6 +25,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,36 +36,42 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The file holds three native longs: a hash of the format version and the boot identifier, the
  * run identifier, and the location. It is never synced, so a file from another boot may be stale
- * and is ignored. The log directory's path, a zero byte and the node's identity follow in UTF-8.
- * Opening a mark deletes those of the node's other directories, which become outdated. The mark of
- * an absent directory stays, because it detects an older copy that is being restored there; only
- * the oldest beyond {@link #MAX_ORPHANED_MARK_COUNT} are deleted.
+ * and is ignored. The log directory's path, a zero byte and the owner follow in UTF-8. A mark
+ * without an owner is ignored too, because a run in another directory cannot invalidate it. The
+ * mark of an absent directory stays, because it detects an older copy that is being restored there;
+ * only the oldest beyond {@link #MAX_ORPHANED_MARK_COUNT} are deleted.
  */
 public final class MappedHighWaterMark implements HighWaterMark {
   static final int MAX_ORPHANED_MARK_COUNT = 1024;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(MappedHighWaterMark.class);
   private static final VarHandle LONG_HANDLE = ValueLayout.JAVA_LONG.varHandle();
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final long BOOT_OFFSET = 0;
   private static final long RUN_OFFSET = 8;
   private static final long LOCATION_OFFSET = 16;
   private static final int FILE_BYTES = 24;
+  private static final int OWNER_BYTES = 24;
 
   private final MemorySegment memory;
   private final long bootHash;
+  private final @Nullable Path file;
+  private final String logPath;
+  private String owner = "";
 
-  private MappedHighWaterMark(MemorySegment memory, long bootHash) {
+  private MappedHighWaterMark(
+      MemorySegment memory, long bootHash, @Nullable Path file, String logPath) {
     this.memory = memory;
     this.bootHash = bootHash;
+    this.file = file;
+    this.logPath = logPath;
   }
 
   /** Opens the mark of {@code logDirectory} under /dev/shm, or else the temporary directory. */
-  public static HighWaterMark openForDirectory(Path logDirectory, String nodeIdentity) {
+  public static HighWaterMark openForDirectory(Path logDirectory) {
     Path sharedMemory = Path.of("/dev/shm");
     return openForDirectory(
         logDirectory,
-        nodeIdentity,
         Files.isWritable(sharedMemory)
             ? sharedMemory
             : Path.of(System.getProperty("java.io.tmpdir")));
@@ -73,46 +81,62 @@ public final class MappedHighWaterMark implements HighWaterMark {
    * Opens the mark of {@code logDirectory} in a private subdirectory of {@code markRoot}. If that
    * fails, the mark lasts only as long as the process, and each restart counts as a reboot.
    */
-  public static HighWaterMark openForDirectory(
-      Path logDirectory, String nodeIdentity, Path markRoot) {
+  public static HighWaterMark openForDirectory(Path logDirectory, Path markRoot) {
     try {
       long bootHash = hashText(FORMAT_VERSION + ":" + readBootId());
       String logPath = logDirectory.toAbsolutePath().normalize().toString();
       Path directory = createPrivateDirectory(markRoot);
-      deleteObsoleteMarks(directory, logPath, nodeIdentity);
       Path file = directory.resolve("%016x.mark".formatted(hashText(logPath)));
-      return new MappedHighWaterMark(mapFile(file, logPath + '\0' + nodeIdentity), bootHash);
+      return new MappedHighWaterMark(mapFile(file, logPath), bootHash, file, logPath);
     } catch (IOException | UnsupportedOperationException exception) {
       LOGGER.warn(
           "Cannot keep the log's high-water mark under {}; after each restart, replicas will"
               + " count toward no quorum until they have caught up: {}",
           markRoot,
           exception.toString());
-      return new MappedHighWaterMark(Arena.ofAuto().allocate(FILE_BYTES, Long.BYTES), 1);
+      return new MappedHighWaterMark(Arena.ofAuto().allocate(FILE_BYTES, Long.BYTES), 1, null, "");
     }
   }
 
-  private static void deleteObsoleteMarks(Path directory, String logPath, String nodeIdentity)
-      throws IOException {
+  @Override
+  public void assignOwner(long siteId, int nodeId) {
+    String newOwner = "%016x%08x".formatted(siteId, nodeId);
+    if (file == null || newOwner.equals(owner)) {
+      return;
+    }
+    owner = newOwner;
+    try {
+      deleteObsoleteMarks(Objects.requireNonNull(file.getParent()));
+      try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+        channel.write(UTF_8.encode(logPath + '\0' + owner), FILE_BYTES);
+      }
+    } catch (IOException exception) {
+      owner = "";
+      LOGGER.warn(
+          "Cannot record the owner of the high-water mark {}: {}", file, exception.toString());
+    }
+  }
+
+  private void deleteObsoleteMarks(Path directory) throws IOException {
     Map<Path, FileTime> orphanedMarks = new HashMap<>();
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.mark")) {
-      for (Path file : files) {
+    try (DirectoryStream<Path> marks = Files.newDirectoryStream(directory, "*.mark")) {
+      for (Path mark : marks) {
         try {
-          byte[] content = Files.readAllBytes(file);
+          byte[] content = Files.readAllBytes(mark);
           if (content.length <= FILE_BYTES) {
             continue;
           }
-          String[] owner =
+          String[] fields =
               new String(content, FILE_BYTES, content.length - FILE_BYTES, UTF_8).split("\0", 2);
-          boolean sameNode = owner.length == 2 && owner[1].equals(nodeIdentity);
-          if (sameNode && !owner[0].equals(logPath)) {
-            Files.delete(file);
-          } else if (Files.notExists(Path.of(owner[0]))) {
-            orphanedMarks.put(file, Files.getLastModifiedTime(file));
+          boolean sameNode = fields.length == 2 && fields[1].equals(owner);
+          if (sameNode && !fields[0].equals(logPath)) {
+            Files.delete(mark);
+          } else if (Files.notExists(Path.of(fields[0]))) {
+            orphanedMarks.put(mark, Files.getLastModifiedTime(mark));
           }
         } catch (IOException | InvalidPathException exception) {
           // Another node may be deleting the same file.
-          LOGGER.debug("cannot check the mark {}: {}", file, exception.toString());
+          LOGGER.debug("cannot check the mark {}: {}", mark, exception.toString());
         }
       }
     }
@@ -126,17 +150,19 @@ public final class MappedHighWaterMark implements HighWaterMark {
     }
   }
 
-  private static MemorySegment mapFile(Path path, String owner) throws IOException {
+  private static MemorySegment mapFile(Path path, String logPath) throws IOException {
     try (FileChannel channel =
         FileChannel.open(
             path,
             Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
-      if (channel.size() < FILE_BYTES) {
+      ByteBuffer pathField = UTF_8.encode(logPath + '\0');
+      boolean hasOwner = channel.size() == (long) FILE_BYTES + pathField.remaining() + OWNER_BYTES;
+      if (!hasOwner) {
         // A store to a sparse mapping of a full file system would raise SIGBUS.
         Files.write(path, new byte[FILE_BYTES]);
+        channel.write(pathField, FILE_BYTES);
       }
-      channel.truncate((long) FILE_BYTES + channel.write(UTF_8.encode(owner), FILE_BYTES));
       return channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES, Arena.ofAuto());
     }
   }

@@ -9,6 +9,7 @@ import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
 import io.headwater.runtime.Release;
 import io.headwater.transport.LoopbackAddresses;
+import io.headwater.wal.MappedHighWaterMark;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -97,6 +98,24 @@ class NodeTest {
     await().atMost(TIMEOUT).until(() -> sendCommand("GET b").contains("value"));
     assertThat(directory.resolve("a-1/store/0/damaged")).isNotEmptyDirectory();
     assertThat(directory.resolve("a-1/store/1/damaged")).doesNotExist();
+  }
+
+  @Test
+  void runAtAnotherPathAndAddressInvalidatesTheFormerMark() throws IOException {
+    nodeCount = 3;
+    startNode("a-2");
+    startNode("a-3");
+    startReadyNode().close();
+    Path formerLog = directory.resolve("a-1/log").toRealPath();
+    assertThat(MappedHighWaterMark.openForDirectory(formerLog).loadMark()).isNotNull();
+
+    addresses.remove("a-1/peer");
+    directory = directory.resolve("moved");
+    startNode("a-1");
+
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> MappedHighWaterMark.openForDirectory(formerLog).loadMark() == null);
   }
 
   @Test

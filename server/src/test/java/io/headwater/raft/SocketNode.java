@@ -42,11 +42,12 @@ final class SocketNode implements AutoCloseable {
     var environment =
         new LogEnvironment(
             new FileDisk(directory),
-            MappedHighWaterMark.openForDirectory(directory, directory.toString(), siteDirectory),
+            MappedHighWaterMark.openForDirectory(directory, siteDirectory),
             new SystemClock(),
             consensus,
             syncScheduler,
             ioScheduler);
+    environment.highWaterMark().assignOwner(1, nodeId);
     host =
         new RaftHost(
             config,

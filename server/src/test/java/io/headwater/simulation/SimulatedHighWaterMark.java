@@ -15,4 +15,8 @@ public final class SimulatedHighWaterMark implements HighWaterMark {
   public void storeMark(Mark newMark) {
     mark = newMark;
   }
+
+  /** A simulated node has one mark for all its disks. */
+  @Override
+  public void assignOwner(long siteId, int nodeId) {}
 }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,22 +84,44 @@ class MappedHighWaterMarkTest {
   void runAtAnotherPathInvalidatesOnlyTheSameNodesMark() throws Exception {
     var mark = new HighWaterMark.Mark(1, 2);
     Files.createDirectories(markRoot.resolve("original"));
-    openMark("original", "node-1").storeMark(mark);
-    Files.createDirectories(markRoot.resolve("unrelated"));
-    openMark("unrelated", "node-2").storeMark(mark);
-    assertThat(openMark("original", "node-1").loadMark()).isEqualTo(mark);
+    openMark("original", 1, 1).storeMark(mark);
+    openMark("other-node", 1, 2).storeMark(mark);
+    openMark("other-site", 2, 1).storeMark(mark);
+    assertThat(openMark("original", 1, 1).loadMark()).isEqualTo(mark);
 
-    openMark("copy", "node-1").storeMark(new HighWaterMark.Mark(3, 4));
+    openMark("copy", 1, 1).storeMark(new HighWaterMark.Mark(3, 4));
 
-    assertThat(openMark("original", "node-1").loadMark()).isNull();
+    assertThat(openMark("original", 1, 1).loadMark()).isNull();
+  }
+
+  @Test
+  void ignoresMarkWithoutOwner() {
+    Path logDirectory = markRoot.resolve("second");
+    MappedHighWaterMark.openForDirectory(logDirectory, markRoot).storeMark(new Mark(1, 2));
+
+    assertNull(openMark("second").loadMark());
+  }
+
+  @Test
+  void replacesMarkInTheLayoutOfVersion1() throws IOException {
+    Files.write(markFile, Arrays.copyOf(Files.readAllBytes(markFile), 24));
+    Files.writeString(markFile, markRoot.resolve("first").toString(), StandardOpenOption.APPEND);
+
+    assertNull(openMark("first").loadMark());
+    assertNull(openMark("first").loadMark());
+
+    openMark("first").storeMark(new Mark(6, 88));
+    assertEquals(new Mark(6, 88), openMark("first").loadMark());
   }
 
   private HighWaterMark openMark(String directoryName) {
-    return openMark(directoryName, directoryName);
+    return openMark(directoryName, directoryName.hashCode(), 0);
   }
 
-  private HighWaterMark openMark(String directoryName, String nodeIdentity) {
-    return MappedHighWaterMark.openForDirectory(
-        markRoot.resolve(directoryName), nodeIdentity, markRoot);
+  private HighWaterMark openMark(String directoryName, long siteId, int nodeId) {
+    HighWaterMark mark =
+        MappedHighWaterMark.openForDirectory(markRoot.resolve(directoryName), markRoot);
+    mark.assignOwner(siteId, nodeId);
+    return mark;
   }
 }

@@ -59,6 +59,9 @@ public interface LocalNode {
 
   void applySettings(Settings settings);
 
+  /** Records that this data directory is now the node's current one in the site {@code siteId}. */
+  void recordSiteId(long siteId);
+
   void startReplica(int partition, Membership initialMembership);
 
   /** Deletes a running or stopped replica, and then runs {@code onDeleted} on any thread. */
