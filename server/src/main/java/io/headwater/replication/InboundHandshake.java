@@ -103,8 +103,13 @@ final class InboundHandshake {
     if (reader == null) {
       throw new MalformedDataException("Pull arrived before Hello was sent");
     }
+    Long firstHash = pull.firstHash();
+    if (firstHash == null) {
+      offerMemory.releasePage();
+      return;
+    }
     offerMemory.readPage(
-        view -> reader.readOffer(view, pull.firstHash()),
+        view -> reader.readOffer(view, firstHash),
         OfferReader::estimateHeapBytes,
         channel::sendReply);
   }
@@ -146,7 +151,6 @@ final class InboundHandshake {
         .leader()
         .setState(partition.withRole(reset ? Role.REJOINING : partition.role(), start.position()));
     offers = null;
-    offerMemory.releasePage();
     started = true;
     batches.requireEntry();
   }

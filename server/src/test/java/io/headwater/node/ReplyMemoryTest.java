@@ -37,6 +37,19 @@ class ReplyMemoryTest {
   }
 
   @Test
+  void offersOfOneSinkDoNotWaitForTheOtherSink() {
+    var sites = new TakeoverScript(deployment);
+    TakeoverScript.Backup backup = sites.createBackup("a");
+    writeRecordsWithout("c");
+    deployment.waitForStatus("b-1", status -> status.keyCount() == PARTITION_COUNT);
+    deployment.crashNode("c-1");
+
+    sites.restoreSource("a", backup, 0);
+
+    deployment.waitForStatus("a-1", status -> status.keyCount() == PARTITION_COUNT);
+  }
+
+  @Test
   void boundsTheLostWritesOfAllPartitions() {
     writeRecordsWithout("a");
     deployment.awaitResult(deployment.getOperations("b-1").promoteSite(false, 0));

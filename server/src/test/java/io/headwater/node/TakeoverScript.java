@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Three simulated sites a, b and c with one node and one partition, whose values are strings. */
 final class TakeoverScript {
@@ -40,12 +41,19 @@ final class TakeoverScript {
 
   private static final CommandTable COMMANDS = new CommandTable(List.of());
 
-  record Backup(BackupDescriptor descriptor, List<byte[]> chunks) {}
+  record PartitionBackup(BackupDescriptor descriptor, List<byte[]> chunks) {}
+
+  record Backup(List<PartitionBackup> partitions) {}
 
   final CoreDeployment deployment;
 
   TakeoverScript(String replicationSettings) {
-    deployment = new CoreDeployment(1, List.of("a", "b", "c"), 1, 1, replicationSettings);
+    this(new CoreDeployment(1, List.of("a", "b", "c"), 1, 1, replicationSettings));
+  }
+
+  /** Backups and restores cover all partitions of {@code deployment}. */
+  TakeoverScript(CoreDeployment deployment) {
+    this.deployment = deployment;
     deployment.waitUntilReady();
     waitUntilStreaming("a");
   }
@@ -155,7 +163,15 @@ final class TakeoverScript {
 
   /** Returns a backup of {@code site}. */
   Backup createBackup(String site) {
-    BackupSnapshot snapshot = deployment.awaitResult(BackupSnapshot.openSnapshot(getReplica(site)));
+    int partitionCount = deployment.getCore(getNode(site)).getTopology().partitions().size();
+    return new Backup(
+        IntStream.range(0, partitionCount)
+            .mapToObj(partition -> createBackup(getReplica(site, partition)))
+            .toList());
+  }
+
+  private PartitionBackup createBackup(Replica replica) {
+    BackupSnapshot snapshot = deployment.awaitResult(BackupSnapshot.openSnapshot(replica));
     List<byte[]> chunks = new ArrayList<>();
     try (Exporter exporter = snapshot.exporter()) {
       exporter.resumeFrom(new byte[0]);
@@ -163,7 +179,7 @@ final class TakeoverScript {
         chunks.add(chunk);
       }
     }
-    return new Backup(snapshot.descriptor(), chunks);
+    return new PartitionBackup(snapshot.descriptor(), chunks);
   }
 
   /** Replaces the disk of {@code site}, and restores {@code backup} there as the source. */
@@ -172,27 +188,37 @@ final class TakeoverScript {
     deployment.wipeNode(getNode(site));
     runForSeconds(5);
     DataOperations operations = deployment.getOperations(getNode(site)).getDataOperations();
-    long backupEpoch = backup.descriptor.position().epoch();
+    List<PartitionBackup> partitions = backup.partitions;
+    long backupEpoch = partitions.getFirst().descriptor.position().epoch();
     DataOperations.RestorePlan plan =
         deployment.awaitResult(
             operations.beginRestore(
-                new DataOperations.BeginRequest(1, 1, true, backupEpoch, aboveEpoch)));
-    Importer importer = getReplica(site).getStore().openRestoreImporter(1);
-    backup.chunks.forEach(importer::writeChunk);
-    importer.finishImport();
-    deployment.awaitResult(
-        operations.installRestore(
-            new DataOperations.InstallRequest(0, new RestoreStep.Install(1, 1))));
+                new DataOperations.BeginRequest(
+                    1, partitions.size(), true, backupEpoch, aboveEpoch)));
+    for (int partition = 0; partition < partitions.size(); partition++) {
+      Importer importer = getReplica(site, partition).getStore().openRestoreImporter(1);
+      partitions.get(partition).chunks.forEach(importer::writeChunk);
+      importer.finishImport();
+      deployment.awaitResult(
+          operations.installRestore(
+              new DataOperations.InstallRequest(partition, new RestoreStep.Install(1, 1))));
+    }
     deployment.network.healAll();
     runForSeconds(10);
-    deployment.awaitResult(
-        operations.finishRestore(
-            new DataOperations.FinishRequest(
-                0, new RestoreStep.Finish(1, backup.descriptor, true, plan.ownEpoch()))));
+    for (int partition = 0; partition < partitions.size(); partition++) {
+      var finish =
+          new RestoreStep.Finish(1, partitions.get(partition).descriptor, true, plan.ownEpoch());
+      deployment.awaitResult(
+          operations.finishRestore(new DataOperations.FinishRequest(partition, finish)));
+    }
   }
 
   Replica getReplica(String site) {
-    return deployment.getCore(getNode(site)).findPartition(0).getReplica();
+    return getReplica(site, 0);
+  }
+
+  private Replica getReplica(String site, int partition) {
+    return deployment.getCore(getNode(site)).findPartition(partition).getReplica();
   }
 
   void restartSite(String site) {

@@ -54,7 +54,7 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
     ByteReader reader = new ByteReader(control);
     return switch (reader.readEnum(Type.values())) {
       case OPEN -> SourceMessage.Open.readFrom(reader);
-      case PULL -> new SourceMessage.Pull(reader.readLong());
+      case PULL -> new SourceMessage.Pull(reader.readNullable(ByteReader::readLong));
       case START ->
           new SourceMessage.Start(
               reader.readLong(), reader.readLong(), Version.readFrom(reader), reader.readBoolean());

@@ -33,13 +33,17 @@ public sealed interface SourceMessage extends Message {
   }
 
   /**
-   * Asks for an {@link SinkMessage.Offer} of the keys whose unsigned hash is at least {@code
-   * firstHash}.
+   * Confirms the previous {@link SinkMessage.Offer}. Unless {@code firstHash} is null, asks for one
+   * of the keys whose unsigned hash is at least that.
    */
-  record Pull(long firstHash) implements SourceMessage {
+  record Pull(@Nullable Long firstHash) implements SourceMessage {
+    public static final Pull RECEIPT = new Pull(null);
+
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeEnum(Type.PULL).writeLong(firstHash);
+      writer
+          .writeEnum(Type.PULL)
+          .writeNullable(firstHash, (hash, output) -> output.writeLong(hash));
     }
   }
 

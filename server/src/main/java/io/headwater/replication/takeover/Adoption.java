@@ -72,6 +72,8 @@ public final class Adoption {
     if (closeIfDraining()) {
       return;
     }
+    // The sink's other partitions need the memory of this page, whatever this one waits for next.
+    window.sendMessage(SourceMessage.Pull.RECEIPT);
     List<Key> keys = Statements.getKeys(statements);
     statements.forEach(Statements::getWholeRecord);
     var rule = new AdoptionRule(sink.getName(), new OfferBasis(hello, offer));
