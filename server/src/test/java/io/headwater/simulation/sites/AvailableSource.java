@@ -16,7 +16,11 @@ final class AvailableSource {
 
   private record Outage(long startNanos, int attemptCount) {}
 
+  /** The first write attempt at a partition in one of its epochs as the source. */
+  private record EpochStart(long epoch, long nanos, boolean writeAcknowledged) {}
+
   private final Deployment deployment;
+  private final Map<PartitionLog, EpochStart> epochStarts = new HashMap<>();
   private final Map<PartitionLog, Outage> outages = new HashMap<>();
 
   AvailableSource(Deployment deployment) {
@@ -25,16 +29,28 @@ final class AvailableSource {
 
   void recordSuccess(PartitionLog log) {
     outages.remove(log);
+    epochStarts.put(log, new EpochStart(log.position.epoch(), 0, true));
+  }
+
+  /** The wait for the sinks' offers starts with the epoch, which can be long after the command. */
+  private boolean mayAwaitOffers(PartitionLog log, long nowNanos) {
+    EpochStart start =
+        epochStarts.merge(
+            log,
+            new EpochStart(log.position.epoch(), nowNanos, false),
+            (known, current) -> known.epoch == current.epoch ? known : current);
+    return !start.writeAcknowledged && nowNanos - start.nanos < RECOVERY_NANOS;
   }
 
   void checkAttempt(PartitionLog log) {
     long nowNanos = deployment.simulator.getNanoTime();
-    if (log.site.activeFaultCount > 0
+    if (log.role != Role.SOURCE
+        || mayAwaitOffers(log, nowNanos)
+        || log.site.activeFaultCount > 0
         || nowNanos
                 - Math.max(log.site.lastFaultEndNanos, deployment.operator.getLastTakeoverNanos())
             < RECOVERY_NANOS
-        || !log.site.equals(deployment.history.findNewestSource())
-        || log.role != Role.SOURCE) {
+        || !log.site.equals(deployment.history.findNewestSource())) {
       outages.remove(log);
       return;
     }
