@@ -156,7 +156,7 @@ public final class LeaderView {
       // A sink may have followed another site since it confirmed a position of an earlier epoch.
       case SourceRole _ ->
           SinkSets.listCompleteSinks(
-              context.state().source, Version.max(position, new Version(context.state().epoch, 0)));
+              context.state(), Version.max(position, new Version(context.state().epoch, 0)));
       case SinkRole sink -> {
         String localSite = context.getConfig().siteName();
         Set<String> sinkNames = SinkSets.listSinks(context.getDirective(), localSite);

@@ -4,6 +4,7 @@ import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Packet;
 import io.headwater.link.SiteLink;
 import io.headwater.partition.PartitionState;
+import io.headwater.record.Epochs;
 import io.headwater.record.Version;
 import io.headwater.replication.fullsync.FullsyncRequests;
 import io.headwater.replication.fullsync.FullsyncResult;
@@ -308,6 +309,7 @@ final class SinkTracker implements SessionOwner {
     record.streamPosition = Version.max(record.streamPosition, ack.position());
     checkForLostData(ack.completePosition());
     record.completePosition = ack.completePosition();
+    record.flushEpoch = ack.flushed() ? context.state().epoch : Epochs.NONE;
     record.inheritedSequence = 0;
     StreamSender stream = getStream();
     if (stream != null) {

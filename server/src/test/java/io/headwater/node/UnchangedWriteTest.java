@@ -13,6 +13,7 @@ import io.headwater.record.Key;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.storage.PartitionStore;
 import java.util.Collections;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -188,6 +189,24 @@ class UnchangedWriteTest {
     sites.healLinks(source);
 
     assertThat(sites.getReplica("c").getStore().getKeyCount()).isZero();
+  }
+
+  @Test
+  void waitCountsNoSinkThatLacksAFlushOfAnEmptyPartition() {
+    promoteLaggingSite("DEL absent", "SET unknown 1");
+    sites.healLinksExcept("c");
+    sites.cutSites("a");
+    flushSite("b");
+    assertThat(listConfirmedSinks("b")).isEmpty();
+
+    sites.healLinksExcept("c");
+
+    assertThat(listConfirmedSinks("b")).containsExactly("a");
+  }
+
+  private Set<String> listConfirmedSinks(String site) {
+    var view = sites.deployment.getCore(site + "-1").findPartition(0).findLeaderView();
+    return view.listConfirmedSinks(view.getLeader().getState().position());
   }
 
   @Test

@@ -161,7 +161,8 @@ public sealed interface SinkMessage extends Message {
    *
    * @param probeMillis the sink's monotonic time, which comes back in a {@code Mark}
    * @param needsTombstones whether the sink may have lost writes to check against the source's
-   *     tombstones. It and the counts of unresolved keys are encoded only if one of them is set.
+   *     tombstones. It and the later fields are encoded only if one of them is set.
+   * @param flushed whether the sink has recorded a {@code FLUSHALL} of the current epoch
    */
   record Ack(
       long offset,
@@ -170,7 +171,8 @@ public sealed interface SinkMessage extends Message {
       long probeMillis,
       boolean needsTombstones,
       long lostWriteCount,
-      long conflictCount)
+      long conflictCount,
+      boolean flushed)
       implements SinkMessage {
     static Ack readFrom(ByteReader reader) {
       long offset = reader.readVarint();
@@ -178,7 +180,7 @@ public sealed interface SinkMessage extends Message {
       Version completePosition = reader.readBoolean() ? Version.readFrom(reader) : position;
       long probeMillis = reader.readVarint();
       return reader.getRemaining() == 0
-          ? new Ack(offset, position, completePosition, probeMillis, false, 0, 0)
+          ? new Ack(offset, position, completePosition, probeMillis, false, 0, 0, false)
           : new Ack(
               offset,
               position,
@@ -186,7 +188,8 @@ public sealed interface SinkMessage extends Message {
               probeMillis,
               reader.readBoolean(),
               reader.readVarint(),
-              reader.readVarint());
+              reader.readVarint(),
+              reader.readBoolean());
     }
 
     @Override
@@ -196,8 +199,9 @@ public sealed interface SinkMessage extends Message {
           .writeNullable(
               completePosition.equals(position) ? null : completePosition, Version::writeTo)
           .writeVarint(probeMillis);
-      if (needsTombstones || lostWriteCount > 0 || conflictCount > 0) {
+      if (needsTombstones || lostWriteCount > 0 || conflictCount > 0 || flushed) {
         writer.writeBoolean(needsTombstones).writeVarint(lostWriteCount).writeVarint(conflictCount);
+        writer.writeBoolean(flushed);
       }
     }
   }

@@ -2,6 +2,7 @@ package io.headwater.replication.state;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.record.Epochs;
 import io.headwater.record.Version;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +67,9 @@ public final class SinkRecord {
    */
   public boolean tombstonesReleased;
 
+  /** The epoch of the {@code FLUSHALL} that the sink has confirmed, or {@code Epochs.NONE}. */
+  public long flushEpoch = Epochs.NONE;
+
   static SinkRecord readFrom(ByteReader reader, int formatVersion) {
     SinkRecord record = new SinkRecord();
     record.completePosition = Version.readFrom(reader);
@@ -88,6 +92,7 @@ public final class SinkRecord {
     if (formatVersion > 2) {
       record.inheritedSequence = reader.readVarint();
       record.newMember = reader.readBoolean();
+      record.flushEpoch = reader.readVarint();
     }
     return record;
   }
@@ -104,7 +109,7 @@ public final class SinkRecord {
     writer.writeVarint(lastFullsyncMillis).writeVarint(resetId);
     writer.writeList(runs, (run, output) -> run.end.writeTo(output.writeLong(run.id)));
     writer.writeVarint(lostWriteCount).writeVarint(conflictCount).writeBoolean(tombstonesReleased);
-    writer.writeVarint(inheritedSequence).writeBoolean(newMember);
+    writer.writeVarint(inheritedSequence).writeBoolean(newMember).writeVarint(flushEpoch);
   }
 
   /** Returns the sequence number above which the sink may lack changes. */

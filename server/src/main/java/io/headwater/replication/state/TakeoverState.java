@@ -44,6 +44,12 @@ public final class TakeoverState {
   /** The sources of earlier epochs that may still accept writes. */
   public final Set<String> unfencedSources = new TreeSet<>();
 
+  /**
+   * By former source, the earliest time of a write that it may have acknowledged alone. Unlike
+   * {@link #unfencedSources}, it keeps a removed site, which may be added again.
+   */
+  public final Map<String, Long> unfencedSinceMillis = new TreeMap<>();
+
   public long adoptedKeyCount;
 
   /** At the source, set until an {@link ExclusiveAdoption} has finished. */
@@ -95,6 +101,9 @@ public final class TakeoverState {
     purgedKeysStart = reader.readNullable(Version::readFrom);
     flushEpoch = reader.readVarint();
     missedRemovalEpoch = reader.readLong();
+    reader
+        .readList(input -> Map.entry(input.readString(), input.readVarint()))
+        .forEach(site -> unfencedSinceMillis.put(site.getKey(), site.getValue()));
   }
 
   void writeAdoptionFields(ByteWriter writer) {
@@ -103,6 +112,9 @@ public final class TakeoverState {
         (offer, output) -> offer.getValue().writeTo(output.writeString(offer.getKey())));
     writer.writeNullable(purgedKeysStart, Version::writeTo).writeVarint(flushEpoch);
     writer.writeLong(missedRemovalEpoch);
+    writer.writeList(
+        unfencedSinceMillis.entrySet(),
+        (site, output) -> output.writeString(site.getKey()).writeVarint(site.getValue()));
   }
 
   public boolean isOwnEpoch(long candidate) {

@@ -10,9 +10,11 @@ import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.session.InboundBatches;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.SinkSets;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.Watermark;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -62,6 +64,7 @@ public final class StreamReceiver {
   public Supplier<SinkMessage.Ack> prepareAck(long endOffset, BooleanSupplier needsTombstones) {
     Version position = context.leader().getState().position();
     Version completePosition = state.coverage.getCompletePosition(position);
+    boolean flushed = state.takeover.flushEpoch == state.epoch;
     return () ->
         new SinkMessage.Ack(
             endOffset,
@@ -70,7 +73,8 @@ public final class StreamReceiver {
             TimeUnit.NANOSECONDS.toMillis(context.getNanoTime() - openNanos),
             needsTombstones.getAsBoolean(),
             state.incidents.countWrites(UnresolvedWrite.Kind.LOST),
-            state.incidents.countWrites(UnresolvedWrite.Kind.CONFLICT));
+            state.incidents.countWrites(UnresolvedWrite.Kind.CONFLICT),
+            flushed);
   }
 
   /** Returns false if {@code stream} opened a gap that the source does not know of. */
@@ -97,6 +101,22 @@ public final class StreamReceiver {
     batches.requireEntry();
   }
 
+  /** Every site has confirmed a position of this epoch, unless the source has removed it. */
+  private void recordConfirmedEpoch(int confirmingSinksHash) {
+    state.takeover.unfencedSources.clear();
+    if (state.takeover.unfencedSinceMillis.isEmpty()) {
+      return;
+    }
+    Set<String> sinks = SinkSets.listSinks(context.getDirective(), context.getConfig().siteName());
+    if (SinkSets.computeHash(sinks) == confirmingSinksHash) {
+      state
+          .takeover
+          .unfencedSinceMillis
+          .keySet()
+          .removeIf(site -> sinks.contains(site) || site.equals(state.sourceSite));
+    }
+  }
+
   private void evaluateMark(SourceMessage.Mark mark) {
     Version position = context.leader().getState().position();
     listener.setConfirmingSinks(mark.confirmingSinksHash());
@@ -105,8 +125,7 @@ public final class StreamReceiver {
       batches.requireEntry();
     }
     if (mark.confirmedDistance() > 0) {
-      // Every site has confirmed a position of this epoch.
-      state.takeover.unfencedSources.clear();
+      recordConfirmedEpoch(mark.confirmingSinksHash());
       listener.setConfirmedByAllSinks(
           new Version(position.epoch(), position.sequence() - (mark.confirmedDistance() - 1)));
     }

@@ -308,7 +308,7 @@ public final class StreamSender {
         reached.probeMillis,
         known ? sentPosition.sequence() - confirmed.sequence() + 1 : 0,
         SinkSets.computeHash(
-            known ? SinkSets.listCompleteSinks(context.state().source, confirmed) : Set.of()),
+            known ? SinkSets.listCompleteSinks(context.state(), confirmed) : Set.of()),
         sentPosition.sequence()
             - context.state().source.getConfirmedSequence(sentPosition.sequence()),
         computeAgreementAge(reached.probeMillis),

@@ -58,6 +58,9 @@ public final class EpochTransitions {
       context.getDirective().remoteSites().forEach(site -> unfencedSources.add(site.name()));
     }
     unfencedSources.removeIf(site -> context.getDirective().findRemoteSite(site) == null);
+    long sinceMillis = Math.min(state.agreementMillis, state.sink.completeThroughMillis);
+    unfencedSources.forEach(
+        site -> state.takeover.unfencedSinceMillis.putIfAbsent(site, sinceMillis));
     state.epoch = epoch;
     state.sourceSite = sourceSite;
   }

@@ -37,6 +37,12 @@ public final class LossWindows {
     if (mayHaveHadUnknownEpoch || (unreached && unfenced)) {
       state.takeover.lossStartMillis = getWidestStartMillis(state);
     }
+    Long sinceMillis = state.takeover.unfencedSinceMillis.remove(site);
+    if (sinceMillis != null && !unfenced && !state.history.containsVersion(hello.position())) {
+      // The site was removed before the last change of source, so no window has waited for it.
+      state.takeover.lossStartMillis = Math.min(state.takeover.lossStartMillis, sinceMillis);
+      unfenced = true;
+    }
     if (unfenced || mayHaveHadUnknownEpoch) {
       state.takeover.lossEndMillis =
           Math.max(state.takeover.lossEndMillis, context.getClock().getWallTimeMillis());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.config.Address;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -130,6 +131,29 @@ final class SinkMembershipTest {
 
     assertThat(sites.readKey(sites.siteB, key)).isEqualTo(write);
     sites.checkConvergence();
+  }
+
+  @Test
+  void windowCoversARemovedSourceThatReturnsAfterASwitchover() {
+    sites.isolateSite(sites.siteA);
+    sites.promoteSite(sites.siteB, 0);
+    sites.runForSeconds(3);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    Instant firstWriteTime = sites.getWallTime(sites.siteC);
+    removeSink(sites.siteB, sites.siteA);
+    sites.runForSeconds(8);
+    sites.switchSource(sites.siteB, sites.siteC);
+    sites.runForSeconds(3);
+    sites.writeKey(sites.siteA, sites.getKey(1));
+    Instant lastWriteTime = sites.getWallTime(sites.siteC);
+
+    sites.deployment.reconnectSite(sites.siteA);
+    addSink(sites.siteC, sites.siteA);
+
+    var report = sites.getStatus(sites.siteC).promotion();
+    assertThat(report.lossless()).isFalse();
+    assertThat(report.lossWindow().start()).isBefore(firstWriteTime);
+    assertThat(report.lossWindow().end()).isAfter(lastWriteTime);
   }
 
   private void addSink(Site source, Site sink) {
