@@ -1,17 +1,14 @@
-# Bug 56: ioredis repeated `EXEC` without its `WATCH`
+# Bugs 56, 170 and 171: ioredis repeated `EXEC` without its `WATCH`
 
-- **Found by** an independent model that tested clients.
+- **Found by** independent models that tested clients.
 - **Symptom.** After a cut of 3 s, a transaction overwrote an acknowledged `INCRBY`.
-- **Cause.** `EXEC` forgot its watched keys although it ended with `TRYAGAIN`, after which ioredis repeats `MULTI` to `EXEC`. It does the same at another node after `MOVED`.
-- **Fix.** After an error that libraries retry, the keys count as unguarded ([bug 55](bug-055-failed-watch.md)). A transaction whose leader changed after `WATCH` returns a null instead of `MOVED`.
-- **Test.** `WatchFailureTest.abortsATransactionThatIsRetriedWithoutItsWatch` and `abortsInsteadOfRedirectingATransactionAwayFromItsWatch`
-- **Cost.** Such transactions abort even if no key changed. A library that repeats a transaction on a new connection still runs it unguarded, as with Valkey.
+- **Cause.** After `TRYAGAIN`, `CLUSTERDOWN` or `MOVED`, ioredis repeats `MULTI` to `EXEC`, but not `WATCH`.
+- **Fix.** A transaction that watches keys gets no error that libraries retry: `EXECABORT` with the cause, or a null if the leader changed after `WATCH`.
+- **Test.** `WatchFailureTest`
+- **Cost.** The application must repeat such a transaction itself. A library that repeats a transaction after a closed connection still runs it unguarded, as with Valkey.
 
-## Two remaining cases
-
-Both were found by reading, and reproduced in `WatchFailureTest`.
-
-| Case | Cause | Fix | Test |
-|---|---|---|---|
-| Another transaction ran before the retry, which then committed. | Every `EXEC` and `UNWATCH` cleared the unguarded keys. | `RetriableTransactions` remembers the last 256 such transactions of a connection by their keys, in place of the unguarded slot. Clearing by slot would let another transaction on that slot take the null. | `abortsARetryThatFollowsOtherTransactions` |
-| After `READONLY`, a leader change still gave `MOVED`. | Each `WATCH` of such a connection counted as run at a follower. | The connection records whether the node led the slot at the `WATCH`. | `abortsInsteadOfRedirectingOnAReadOnlyConnectionToTheFormerLeader` |
+| Earlier attempt | Why it failed |
+|---|---|
+| Keep the error, and abort the connection's next `EXEC` on that slot | Another `EXEC`, or a second `TRYAGAIN` (171), cleared that state. |
+| Recognize the retry by its keys | It can arrive at the new leader (170). |
+| Redirect every transaction of a `READONLY` connection | Its `WATCH` may have run at the leader too. |

@@ -6,3 +6,5 @@
 - **Fix.** Each charge to the `WorkMeter` checks whether the script was aborted.
 - **Test.** `RequestCostTest.scriptEndsAtItsTimeLimitInsideACommand`
 - **Cost.** None.
+
+`RESTORE` still sorted a collection without charging the `WorkMeter`, so a script ran 3.1 s past its limit. Each comparison is now charged (`CollectionLoaderTest`).

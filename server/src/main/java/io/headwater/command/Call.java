@@ -76,10 +76,12 @@ final class Call extends Arguments {
       keyspace.deleteRecord(getKey());
     } else {
       boolean changed = expiryMillis != Records.getExpiryMillis(record);
+      // As in Valkey, an equal expiry time aborts the transactions that watch the key.
       keyspace.putReplayableWrite(
           getKey(),
           changed ? replaceExpiry(record, expiryMillis) : record,
-          ReplayableWrite.createExpiryWrite(expiryMillis, changed));
+          ReplayableWrite.createExpiryWrite(
+              expiryMillis, changed || expiryMillis != Records.NO_EXPIRY));
     }
   }
 

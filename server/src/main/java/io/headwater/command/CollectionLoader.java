@@ -19,6 +19,8 @@ final class CollectionLoader {
   /** Fewer than 2^17 distinct members have entries below 4 bytes. */
   private static final int MAX_DISTINCT_COUNT = Records.MAX_PAYLOAD_BYTES / 4 + (1 << 17);
 
+  private static final int COMPARISON_UNITS = WorkMeter.MEMBER_UNITS / 4;
+
   private final ValueType type;
   private final ByteWriter entries = new ByteWriter();
 
@@ -99,6 +101,7 @@ final class CollectionLoader {
   }
 
   private int compareMembers(int firstOffset, int secondOffset) {
+    WorkMeter.chargeWork(COMPARISON_UNITS);
     ByteReader first = createReader(firstOffset);
     ByteReader second = createReader(secondOffset);
     int firstStart = first.skipBytes(first.readVarintAsInt());
@@ -109,6 +112,7 @@ final class CollectionLoader {
   }
 
   private double readScore(int offset) {
+    WorkMeter.chargeWork(COMPARISON_UNITS / 2);
     return Double.longBitsToDouble(createReader(findEntryEnd(offset) - Long.BYTES).readLong());
   }
 

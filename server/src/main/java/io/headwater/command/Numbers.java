@@ -74,8 +74,14 @@ public final class Numbers {
     throw new CommandException(errorMessage);
   }
 
-  /** Like {@link #parseDouble}, but rounds a number beyond the range to zero or an infinity. */
+  /**
+   * Like {@link #parseDouble}, but rounds a number beyond the range to zero or an infinity. An
+   * empty text is 0, as for {@code strtod}.
+   */
   static double parseRoundedDouble(byte[] bytes, String errorMessage) {
+    if (bytes.length == 0) {
+      return 0;
+    }
     String text = bytes.length > MAX_FLOAT_LENGTH ? "" : new String(bytes, ISO_8859_1);
     return DECIMAL.matcher(text).matches()
         ? Double.parseDouble(text)

@@ -76,6 +76,11 @@ public final class ReplyWriter {
     return bytes[0] == '_' || ((bytes[0] == '$' || bytes[0] == '*') && bytes[1] == '-');
   }
 
+  /** Returns the text of a reply for which {@link #isError} holds. */
+  public String getErrorMessage() {
+    return new String(toByteArray(), 1, getLength() - 3, ISO_8859_1);
+  }
+
   public void clear() {
     if (buffer.getLength() > 0) {
       buffer = new ByteWriter(INITIAL_BYTES);

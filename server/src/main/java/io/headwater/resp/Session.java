@@ -77,11 +77,10 @@ final class Session {
 
   /** Answers a request that names no valid command. It aborts an open transaction. */
   void rejectRequest(Request request, @Nullable Arguments arguments, CommandException error) {
-    transaction.markAborted(error);
+    request.reply.setError(transaction.markAborted(error));
     if (arguments != null && arguments.isKeyword(0, "watch")) {
       transaction.recordRejectedWatch();
     }
-    request.reply.setError(error.getMessage());
     connection.finishRequest(request);
   }
 

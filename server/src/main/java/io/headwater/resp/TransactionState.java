@@ -28,14 +28,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A connection's watched keys and the commands queued since {@code MULTI}. */
 final class TransactionState {
   private static final Set<String> IMMEDIATE_COMMANDS = Set.of("exec", "discard", "quit", "reset");
 
-  private static final List<String> RETRIED_ERROR_CODES =
-      List.of("TRYAGAIN", "CLUSTERDOWN", "LOADING");
+  private static final Pattern RETRIED_ERROR_CODE =
+      Pattern.compile("^(TRYAGAIN|CLUSTERDOWN|LOADING)");
+  private static final String ABORT_PREFIX = "EXECABORT Transaction discarded because of:";
 
   /** The heap that a queued command or watched key needs beside its arguments. */
   private static final int ENTRY_OVERHEAD_BYTES = 128;
@@ -43,21 +45,15 @@ final class TransactionState {
   private final Session session;
   private final Map<Key, WatchedKey> watchedKeys = new LinkedHashMap<>();
   private final UnguardedKeys unguardedKeys = new UnguardedKeys();
-  private final RetriableTransactions retriableTransactions = new RetriableTransactions();
 
   /** Each adds its command to the transaction at {@code EXEC}. */
   private @Nullable List<Consumer<Transaction>> queued;
-
-  private long queueFingerprint;
 
   /** Whether a {@code WATCH} ran while this node led its slot. */
   private boolean watchedAtLeader;
 
   private long chargedBytes;
   private boolean aborted;
-
-  /** Whether a queued command got an error after which libraries repeat the transaction. */
-  private boolean abortRetriable;
 
   /** Whether a {@code WATCH} failed although the client had already sent further commands. */
   private boolean watchFailed;
@@ -144,13 +140,23 @@ final class TransactionState {
     unguardedKeys.addUnknownKeys();
   }
 
-  /** Makes the {@code EXEC} of an open transaction fail because of {@code error}. */
-  void markAborted(CommandException error) {
+  /**
+   * Makes the {@code EXEC} of an open transaction fail, and returns the reply for {@code error}.
+   */
+  String markAborted(CommandException error) {
     aborted = queued != null;
-    abortRetriable |=
-        aborted
-            && RETRIED_ERROR_CODES.stream()
-                .anyMatch(String.valueOf(error.getMessage())::startsWith);
+    String message = String.valueOf(error.getMessage());
+    return aborted && !(watchedKeys.isEmpty() && unguardedKeys.isEmpty())
+        ? replaceRetriedCode(message)
+        : message;
+  }
+
+  /**
+   * Libraries repeat a transaction without its {@code WATCH}, possibly at another node, so one that
+   * watches keys must not get an error that they retry.
+   */
+  private static String replaceRetriedCode(String error) {
+    return RETRIED_ERROR_CODE.matcher(error).replaceFirst(ABORT_PREFIX);
   }
 
   /** Ends the transaction because of a malformed {@code EXEC}, and returns the error for that. */
@@ -161,8 +167,7 @@ final class TransactionState {
 
   private static CommandException createAbortError(CommandException cause) {
     return new CommandException(
-        String.valueOf(cause.getMessage())
-            .replaceFirst("ERR", "EXECABORT Transaction discarded because of:"));
+        String.valueOf(cause.getMessage()).replaceFirst("ERR", ABORT_PREFIX));
   }
 
   void resetState() {
@@ -171,10 +176,8 @@ final class TransactionState {
     watchedKeys.clear();
     unguardedKeys.removeAllKeys();
     queued = null;
-    queueFingerprint = 0;
     watchedAtLeader = false;
     aborted = false;
-    abortRetriable = false;
     watchFailed = false;
   }
 
@@ -193,16 +196,13 @@ final class TransactionState {
         }
       } else {
         Task task = session.server.createTask(command, arguments);
-        queueFingerprint =
-            RetriableTransactions.extendFingerprint(queueFingerprint, task.getKeys());
         requireLocalRoute(task);
         if (chargeEntry(request.argumentBytes)) {
           steps.add(transaction -> transaction.addStep(task));
         }
       }
     } catch (CommandException error) {
-      markAborted(error);
-      throw error;
+      throw new CommandException(markAborted(error));
     }
     request.reply.writeStatus("QUEUED");
     session.connection.finishRequest(request);
@@ -305,9 +305,6 @@ final class TransactionState {
       throw new CommandException("ERR EXEC without MULTI");
     }
     if (aborted) {
-      if (abortRetriable && !(watchedKeys.isEmpty() && unguardedKeys.isEmpty())) {
-        retriableTransactions.addTransaction(queueFingerprint);
-      }
       resetState();
       throw new CommandException("EXECABORT Transaction discarded because of previous errors.");
     }
@@ -338,12 +335,9 @@ final class TransactionState {
       session.connection.finishRequest(request);
       return;
     }
-    long fingerprint = queueFingerprint;
     boolean watching = !watchedKeys.isEmpty();
     boolean redirectable = !watchedAtLeader;
-    boolean retried = retriableTransactions.removeTransaction(fingerprint);
-    boolean unguarded =
-        (retried && !watching) || watchFailed || unguardedKeys.sharesSlot(transaction.getKeys());
+    boolean unguarded = watchFailed || unguardedKeys.sharesSlot(transaction.getKeys());
     request.argumentBytes += chargedBytes;
     chargedBytes = 0;
     resetState();
@@ -353,12 +347,12 @@ final class TransactionState {
     } else if (!watching) {
       session.submitTask(request, transaction);
     } else {
-      submitWatchingTransaction(request, transaction, fingerprint, redirectable);
+      submitWatchingTransaction(request, transaction, redirectable);
     }
   }
 
   private void submitWatchingTransaction(
-      Request request, Transaction transaction, long fingerprint, boolean redirectable) {
+      Request request, Transaction transaction, boolean redirectable) {
     int slot = Invocation.computeCommonSlot(transaction.getKeys(), Invocation.NO_SLOT);
     Runnable completionHandler =
         () -> {
@@ -366,8 +360,8 @@ final class TransactionState {
             // See isWatchedAtLeader.
             request.dropReply();
             request.reply.writeNullArray();
-          } else if (RETRIED_ERROR_CODES.stream().anyMatch(request.reply::hasErrorCode)) {
-            retriableTransactions.addTransaction(fingerprint);
+          } else if (request.reply.isError()) {
+            request.reply.setError(replaceRetriedCode(request.reply.getErrorMessage()));
           }
           session.connection.finishRequest(request);
         };

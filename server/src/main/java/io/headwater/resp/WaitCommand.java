@@ -108,7 +108,9 @@ final class WaitCommand {
     } else if (connection.isEnding()) {
       // The commands behind this one must not run before its condition holds.
       connection.closeAfterReplies();
-      finishWait();
+      // After TRYAGAIN, a library would repeat WAIT on a connection that has no writes to wait for.
+      request.reply.setError("ERR WAIT ended before its timeout: the connection is closing");
+      connection.finishRequest(request);
     } else {
       connection.dispatcher.scheduleTask(this::queryLeaders, Dispatcher.RETRY_INTERVAL_MILLIS);
     }

@@ -14,6 +14,7 @@ import io.headwater.record.Version;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -165,6 +166,24 @@ class ForwardingTest {
     client.sendCommands("WAIT 2 0");
     source.confirmer = _ -> confirmSinks("b", "c");
     assertThat(client.readReplies(1)).containsExactly(":2");
+  }
+
+  @Test
+  void waitFailsIfTheNodeStopsBeforeItsTimeout() throws IOException {
+    server.setLeaders(false, _ -> 0);
+    client.callCommand("SET a 1");
+    var queried = new AtomicBoolean();
+    source.confirmer =
+        _ -> {
+          queried.set(true);
+          return Confirmation.NONE;
+        };
+    client.sendCommands("WAIT 1 0");
+    await().untilTrue(queried);
+
+    server.server.drainConnections();
+
+    assertThat(client.readReply().toString()).startsWith("-ERR");
   }
 
   @Test

@@ -93,7 +93,7 @@ class ValkeyDifferentialTest {
         "BITFIELD b OVERFLOW SAT SET i64 0 9223372036854775807 INCRBY i64 0 1 SET i64 0 -9223372036854775808 INCRBY i64 0 -1 OVERFLOW WRAP INCRBY i64 0 -1",
         "RPUSH l a b; EVAL return(redis.call('blpop','l',0)) 1 l; BLMOVE l l LEFT LEFT 0; BLPOP l 0; EVAL return(redis.call('blpop','l',0)) 1 l; BLPOP a b 0",
         "ZADD {z}1 0.1 m 1 x 1 y; ZADD {z}2 0.2 m 1 x; ZADD {z}3 0.3 m; ZINTER 3 {z}1 {z}2 {z}3 WITHSCORES; ZUNION 3 {z}1 {z}2 {z}3 WITHSCORES; ZUNION 3 {z}1 {z}2 {z}3 WEIGHTS 1 2 3 WITHSCORES",
-        "ZADD z 0 a 1 b inf c; ZCOUNT z 0 1.79769313486232E+308; ZCOUNT z (1e-999 (1e999; SCAN 0 COUNT 1000 TYPE stream",
+        "ZADD z 0 a 1 b inf c; ZCOUNT z 0 1.79769313486232E+308; ZCOUNT z (1e-999 (1e999; ZCOUNT z ( 5; SCAN 0 COUNT 1000 TYPE stream",
         "SETRANGE {l}s 9000000 x; EVAL return(redis.call('rpush','l',redis.call('get','{l}s'))) 1 l; EVAL return(#redis.call('rpoplpush','l','l')) 1 l",
         "SADD s a; SPOP s; SPOP s; HSET h a b; HRANDFIELD h; HRANDFIELD h -3 WITHVALUES",
         "SET a 1 EX 100; TTL a; SET a 2 KEEPTTL; TTL a; GETEX a PX 200000; TTL a; INCR a; TTL a",

@@ -2,11 +2,15 @@ package io.headwater.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.config.ClientLimits;
 import io.headwater.keyspace.Failure;
 import io.headwater.record.Records;
 import java.io.IOException;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No error lets a transaction commit without the comparison that its client asked for. */
 class WatchFailureTest {
@@ -64,30 +68,44 @@ class WatchFailureTest {
   }
 
   @Test
-  void abortsATransactionThatIsRetriedWithoutItsWatch() throws IOException {
-    failWatchingTransaction();
-
-    assertThat(runTransaction("SET a 1")).isEqualTo(ABORTED);
-    assertThat(runTransaction("SET a 1")).isEqualTo(COMMITTED);
-  }
-
-  @Test
-  void abortsARetryThatFollowsOtherTransactions() throws IOException {
-    failWatchingTransaction();
-    assertThat(runTransaction("SET b 1")).isEqualTo(COMMITTED);
-    assertThat(runTransaction("SET {a}other 1")).isEqualTo(COMMITTED);
-    client.callCommands("WATCH b", "UNWATCH");
-
-    assertThat(runTransaction("SET a 1")).isEqualTo(ABORTED);
-  }
-
-  @Test
-  void commitsARetryThatWatchesAgain() throws IOException {
-    failWatchingTransaction();
+  void givesAWatchingTransactionNoErrorThatLibrariesRetry() throws IOException {
     client.callCommand("WATCH a");
+    assertThat(failTransaction()).startsWith("EXECABORT").doesNotContain("TRYAGAIN");
 
-    assertThat(runTransaction("SET a 1")).isEqualTo(COMMITTED);
-    assertThat(runTransaction("SET a 1")).isEqualTo(COMMITTED);
+    assertThat(failTransaction()).startsWith("TRYAGAIN");
+  }
+
+  @Test
+  void givesAWatchingTransactionNoClusterDownError() throws IOException {
+    client.callCommand("WATCH a");
+    server.setLeaders(false, _ -> TestServer.NO_LEADER);
+
+    assertThat(runTransaction("SET a 1")).startsWith("-EXECABORT").contains("No leader");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"WATCH a, -EXECABORT", "WATCH a b, -EXECABORT", "PING, -TRYAGAIN"})
+  void givesAQueuedCommandARetriedErrorOnlyWithoutWatch(String command, String expectedCode)
+      throws IOException {
+    var limits =
+        new ClientLimits(
+            10,
+            1 << 20,
+            100,
+            4096,
+            1 << 18,
+            1 << 19,
+            Duration.ofMillis(50),
+            Duration.ofMinutes(1),
+            false,
+            Duration.ofSeconds(5));
+    try (var smallServer = new TestServer(limits)) {
+      WireClient sender = smallServer.connectClient();
+      sender.callCommands(command, "MULTI");
+
+      assertThat(sender.callWithArguments("SET", "a", "x".repeat(900_000)))
+          .startsWith(expectedCode);
+    }
   }
 
   @Test
@@ -116,14 +134,13 @@ class WatchFailureTest {
         .containsExactly("+OK", "+OK", "+OK", "-MOVED 15495 127.0.0.1:1");
   }
 
-  private void failWatchingTransaction() throws IOException {
-    client.callCommands("WATCH a", "MULTI", "SET a 1");
-    server.connectClient().callCommand("SET a 2");
+  private String failTransaction() throws IOException {
+    client.callCommands("MULTI", "SET a 1");
     server.service.holding = true;
     client.sendCommands("EXEC");
     server.service.takeSubmission().operation().onFailure(Failure.SOURCE_UNREACHABLE);
     server.service.holding = false;
-    assertThat(client.readReply().text()).startsWith("TRYAGAIN");
+    return client.readReply().text();
   }
 
   private void failWatch() throws IOException {
