@@ -3,6 +3,7 @@
 - **Found by** an independent model that tested import.
 - **Symptom.** Four lists of integers made the origin evict 1,252 of 12,000 keys. The import warned afterwards.
 - **Cause.** `MEMORY USAGE` was taken as the reply's size, which was three times larger.
-- **Fix.** The estimate adds 40 bytes per entry. By reading, a list under `list-compress-depth` is still underestimated; only the warning covers it.
-- **Test.** `ImportTest.listWhoseReplyExceedsTheOriginsFreeMemoryIsSkipped`
+- **Fix.** The estimate adds 40 bytes per entry. A list under `list-compress-depth` can expand 88 times more, which a batch now allows for.
+  If one list does not fit with that factor, a script measures it at the origin; without `EVAL` it is skipped.
+- **Test.** `ImportTest.listWhoseReplyExceedsTheOriginsFreeMemoryIsSkipped` and `compressedListIsSkippedOnlyIfItsReplyExceedsTheOriginsFreeMemory`
 - **Cost.** More collections are skipped at a nearly full origin.

@@ -29,6 +29,10 @@ final class RedisReader {
     final byte[] key;
     final RedisType type;
     long estimatedBytes;
+
+    /** What the reply can have beyond {@link #estimatedBytes}, if the value is compressed. */
+    long maxExpansionBytes;
+
     List<byte[]> elements = List.of();
     long expiryMillis;
 
@@ -63,6 +67,22 @@ final class RedisReader {
 
   /** The estimate for a server that does not permit {@code MEMORY USAGE}. */
   private static final long DEFAULT_ELEMENT_BYTES = 1024;
+
+  /** LZF, which {@code list-compress-depth} uses, encodes up to 264 bytes in 3. */
+  private static final int MAX_COMPRESSION_RATIO = 88;
+
+  /** Adds up the sizes of a list's elements, until they exceed {@code ARGV[1]}. */
+  private static final String LIST_SIZE_SCRIPT =
+      """
+      local byteCount, index = 0, 0
+      repeat
+        local page = redis.call('lrange', KEYS[1], index, index + 999)
+        for _, element in ipairs(page) do byteCount = byteCount + #element end
+        index = index + 1000
+      until #page < 1000 or byteCount > tonumber(ARGV[1])
+      collectgarbage()
+      return byteCount
+      """;
 
   private static final Pattern DATABASE_LINE = Pattern.compile("db(\\d+):keys=(\\d+)");
   private static final Pattern FIELD_EXPIRY_COUNT =
@@ -117,14 +137,18 @@ final class RedisReader {
       cursor = new String(convertElements(page.get(0)).getFirst(), US_ASCII);
       List<Entry> batch = new ArrayList<>();
       long batchBytes = 0;
+      long expansionBytes = 0;
       for (Entry entry : readSizes(readTypes(convertElements(page.get(1))))) {
-        if (batchBytes + entry.estimatedBytes > maxBatchBytes) {
+        if (batchBytes + entry.estimatedBytes > maxBatchBytes
+            || expansionBytes + entry.maxExpansionBytes > getExpansionLimit()) {
           handler.handleBatch(readValues(batch));
           batch.clear();
           batchBytes = 0;
+          expansionBytes = 0;
         }
         batch.add(entry);
         batchBytes += entry.estimatedBytes;
+        expansionBytes += entry.maxExpansionBytes;
       }
       handler.handleBatch(readValues(batch));
       refreshState();
@@ -200,11 +224,42 @@ final class RedisReader {
         minBytes = Math.max(length, (usage - length * ELEMENT_OVERHEAD_BYTES) / 2);
         entry.estimatedBytes = usage + length * REPLY_BYTES_PER_ENTRY;
       }
+      if (entry.type == RedisType.LIST) {
+        boundListReply(entry, length, usage);
+      }
       if (checkSize(entry, minBytes) && checkFreeMemory(entry)) {
         accepted.add(entry);
       }
     }
     return accepted;
+  }
+
+  private long getExpansionLimit() {
+    return state.freeBytes() / FREE_MEMORY_DIVISOR;
+  }
+
+  /**
+   * No command tells whether a list is compressed. If the origin lacks the memory for that case, a
+   * script measures the list. If the origin refuses the script, the worst case counts.
+   */
+  private void boundListReply(Entry entry, long length, long usage) {
+    long maxBytes = usage * MAX_COMPRESSION_RATIO;
+    if (maxBytes <= Math.max(MIN_BATCH_BYTES, getExpansionLimit())) {
+      entry.maxExpansionBytes = maxBytes;
+    } else if (entry.estimatedBytes <= getReplyLimit()) {
+      byte[][] command =
+          encodeCommand("EVAL", LIST_SIZE_SCRIPT, "1", "", Long.toString(getReplyLimit()));
+      command[3] = entry.key;
+      long elementBytes =
+          client.sendCommand(node, command).join().value() instanceof Long measured
+              ? measured
+              : maxBytes;
+      entry.estimatedBytes = elementBytes + length * REPLY_BYTES_PER_ENTRY;
+    }
+  }
+
+  private long getReplyLimit() {
+    return Math.max(MIN_BATCH_BYTES, state.freeBytes() / 2);
   }
 
   /**
@@ -273,7 +328,7 @@ final class RedisReader {
   }
 
   private boolean checkFreeMemory(Entry entry) {
-    boolean fits = entry.estimatedBytes <= Math.max(MIN_BATCH_BYTES, state.freeBytes() / 2);
+    boolean fits = entry.estimatedBytes <= getReplyLimit();
     if (!fits) {
       report.skipKey(
           entry.key,

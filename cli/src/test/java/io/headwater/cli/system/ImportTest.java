@@ -226,6 +226,30 @@ class ImportTest {
   }
 
   @Test
+  void compressedListIsSkippedOnlyIfItsReplyExceedsTheOriginsFreeMemory() throws IOException {
+    String address =
+        startValkey(
+            "--maxmemory",
+            "12mb",
+            "--maxmemory-policy",
+            "allkeys-lru",
+            "--list-compress-depth",
+            "1");
+    deployment.start(1, 1);
+    SiteClient valkey = deployment.registerResource(new SiteClient(List.of(address)));
+    String script =
+        "for i = 1, tonumber(ARGV[1]) do redis.call('rpush', KEYS[1], ('x'):rep(1000)) end";
+    runCommand(valkey, "EVAL", script, "1", "large", "12000");
+    runCommand(valkey, "EVAL", script, "1", "small", "3000");
+
+    CommandResult result = runImport(address);
+
+    assertThat(result.parseOutput().toString()).contains("low memory");
+    assertThat(deployment.getClient("site-a").sendCommand("LLEN", "small").join().getLong())
+        .isEqualTo(3000);
+  }
+
+  @Test
   void restartOrEvictionAtTheOriginFailsTheImport() throws IOException {
     deployment.start(1, 1);
 
