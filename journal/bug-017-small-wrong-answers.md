@@ -24,3 +24,5 @@
 | `WATCH` of an absent key aborts after 1,024 purges in its partition. | The abort is safe, and the client repeats the transaction. An exact answer needs unbounded history, or a registration of each watch at every replica. |
 | Several nodes return the same key from `KEYS` and `SCAN` for 11 minutes. | Otherwise a scan across a leader change omits keys ([client topology](client-topology.md)). |
 | An auto-pipeline of ioredis fails between `MOVED` and its refresh. | The race is inside the library. [Client libraries](../docs/clients.md#library-faults) states it. |
+
+The first three are expected failures in `CutOffSinkExpiryTest`, `KeyspaceIsolationTest` and `ScanScopeTest`.

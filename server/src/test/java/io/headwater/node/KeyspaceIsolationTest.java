@@ -8,6 +8,7 @@ import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
+import io.headwater.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -116,6 +117,19 @@ class KeyspaceIsolationTest {
 
     assertThat(hasChangedSince(token, false)).isTrue();
     assertThat(hasChangedSince(token, true)).isTrue();
+  }
+
+  @Test
+  void absentKeyIsUnchangedAfterManyPurgesOfOtherKeys() {
+    Version token = runOperation(false, keyspace -> keyspace.getChangeToken(KEY));
+    for (int index = 0; index < 1100; index++) {
+      createTombstone("other-" + index);
+    }
+    waitUntilPurged();
+
+    boolean changed = hasChangedSince(token, true);
+
+    ExpectedFailure.assertStillFails(17, "was true", () -> assertThat(changed).isFalse());
   }
 
   @ParameterizedTest

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.command.PartitionScan.Page;
 import io.headwater.keyspace.Topology;
 import io.headwater.keyspace.Topology.Node;
+import io.headwater.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +69,14 @@ class ScanScopeTest {
     assertThat(isCoveredAfter(Duration.ofSeconds(30))).isTrue();
     probes.getLast().complete(EMPTY_PAGE);
     assertThat(isCoveredAfter(Duration.ZERO)).isFalse();
+  }
+
+  @Test
+  void onlyTheLeaderReturnsTheKeysOfAPartition() {
+    setLeader(REMOTE, 1);
+
+    ExpectedFailure.assertStillFails(
+        17, "was true", () -> assertThat(isCoveredAfter(Duration.ZERO)).isFalse());
   }
 
   private void setLeader(Node leader, long lastLocalTerm) {
