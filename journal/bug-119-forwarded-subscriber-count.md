@@ -3,6 +3,8 @@
 - **Found by** an independent model that tested clients.
 - **Symptom.** It returned 0, although a subscriber at the sink got the message.
 - **Cause.** The script runs at the source, and its messages are published at the sink.
-- **Fix.** A forwarded script that mentions `publish` carries the subscriber counts of its node (`SubscriberCounts`). **This is incomplete:** beyond 4 KiB of names, a channel that is not in `KEYS` or `ARGV` can count as 0. An exact count there needs a second round trip or an unbounded request; neither was tried. Delivery is not affected.
-- **Test.** `ForwardingTest.forwardedScriptCountsTheSubscribersOfTheSink`
-- **Cost.** Up to about 4 KiB per such script, if the node has subscribers.
+- **Fix.** A forwarded script that mentions `publish` carries the subscriber counts of its node (`SubscriberCounts`).
+  At first a channel beyond 4 KiB of names counted as 0. Now the source discards such a run, with its transaction, ends the batch, and names the channels.
+  The sink sends the script again with their counts, and a third time with up to 4 MiB of names. If that does not suffice, it fails without effect.
+- **Test.** `ForwardingTest.forwardedScriptCountsTheSubscribersOfTheSink` and `transactionThatLacksASubscriberCountTakesEffectOnceAndInOrder`
+- **Cost.** If the node has subscribers, up to about 4 KiB per such script and about 12 bytes per other script. A missing count costs a round trip.

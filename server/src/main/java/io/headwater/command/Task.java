@@ -35,6 +35,14 @@ public interface Task {
     return null;
   }
 
+  /**
+   * If {@code error} comes from this task's {@link MissingInputException}, adds the input to {@link
+   * #getArguments} and returns true. The task must then be forwarded again.
+   */
+  default boolean addMissingInput(String error) {
+    return false;
+  }
+
   /** Returns whether the task compares change tokens, which ignore changes by its own operation. */
   default boolean comparesChangeTokens() {
     return false;

@@ -42,7 +42,13 @@ public interface TaskBatch {
       if (writtenBytes > maxBytes || (writtenBytes > 0 && task.comparesChangeTokens())) {
         return index;
       }
-      StagedKeyspace changes = task.evaluateTask(keyspace, getReply(index));
+      StagedKeyspace changes;
+      try {
+        changes = task.evaluateTask(keyspace, getReply(index));
+      } catch (MissingInputException missing) {
+        getReply(index).setError(missing.getMessage());
+        return tryChargeReply(index) ? index + 1 : index;
+      }
       writtenBytes += changes.getChangedBytes() + KEY_OVERHEAD_BYTES * changes.getChangedKeyCount();
       if ((index > 0 && writtenBytes > maxBytes) || !tryChargeReply(index)) {
         getReply(index).clear();

@@ -89,6 +89,11 @@ public final class Transaction implements Task {
   }
 
   @Override
+  public boolean addMissingInput(String error) {
+    return steps.stream().anyMatch(step -> step.addMissingInput(error));
+  }
+
+  @Override
   public boolean comparesChangeTokens() {
     return !watchedKeys.isEmpty();
   }

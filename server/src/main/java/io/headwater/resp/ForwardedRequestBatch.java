@@ -32,6 +32,9 @@ record ForwardedRequestBatch(RequestBatch batch) implements ForwardedBatch {
   @Override
   public void onSuccess(int executedCount, int requiredReplyBytes, Version position) {
     batch.executedCount = executedCount;
+    if (executedCount > 0 && addMissingInput(executedCount - 1)) {
+      batch.executedCount--;
+    }
     if (requiredReplyBytes > CrossSiteService.MAX_FORWARDED_BYTES) {
       batch
           .getReply(batch.executedCount++)
@@ -47,6 +50,11 @@ record ForwardedRequestBatch(RequestBatch batch) implements ForwardedBatch {
     batch.queue.connection.server.metrics.addCount(
         ClientMetrics.Counter.FORWARDED_COMMANDS, executedCount);
     batch.completeBatch(position);
+  }
+
+  private boolean addMissingInput(int index) {
+    return batch.getReply(index).isError()
+        && batch.getTask(index).addMissingInput(batch.getReply(index).getErrorMessage());
   }
 
   @Override

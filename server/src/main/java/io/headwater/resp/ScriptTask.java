@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +38,14 @@ final class ScriptTask implements Task {
   /** At the source, the subscribers of the node that forwarded this call; otherwise null. */
   private @Nullable SubscriberCounts forwardedCounts;
 
-  /** At a sink, the arguments that precede the command. Computed at their first use. */
-  private volatile @Nullable List<byte[]> forwardedPrefix;
+  /** The channels of the current run that {@link #forwardedCounts} lacks. */
+  private final Set<Key> uncountedChannels = new LinkedHashSet<>();
+
+  /** At a sink, the counts that travel with this call. Computed at their first use. */
+  private @Nullable SubscriberCounts sentCounts;
+
+  /** The arguments that precede the command and encode {@link #sentCounts}. */
+  private List<byte[]> forwardedPrefix = List.of();
 
   ScriptTask(ServerState server, ScriptCall call, List<Key> keys, boolean write) {
     this.server = server;
@@ -59,7 +66,9 @@ final class ScriptTask implements Task {
     Task task = server.createTask(server.commands.resolveCommand(arguments), arguments);
     if (task instanceof ScriptTask script) {
       script.forwardedCounts =
-          hasCounts ? SubscriberCounts.decodeCounts(forwarded.getBytes(1)) : SubscriberCounts.EMPTY;
+          hasCounts
+              ? SubscriberCounts.decodeCounts(forwarded.getBytes(1), script.listKeysAndArguments())
+              : SubscriberCounts.EMPTY;
     }
     return task;
   }
@@ -76,20 +85,37 @@ final class ScriptTask implements Task {
     return new Arguments(values.toArray(byte[][]::new));
   }
 
-  private List<byte[]> getForwardedPrefix() {
-    List<byte[]> prefix = forwardedPrefix;
-    if (prefix == null) {
-      prefix =
-          server.broker.hasSubscribers() && mentionsPublish()
-              ? List.of(
-                  new byte[0],
-                  SubscriberCounts.encodeCounts(
-                      server.broker,
-                      Stream.concat(call.keys().stream(), call.arguments().stream()).toList()))
-              : List.of();
-      forwardedPrefix = prefix;
+  private synchronized List<byte[]> getForwardedPrefix() {
+    if (sentCounts == null) {
+      if (!server.broker.hasSubscribers()) {
+        sentCounts = SubscriberCounts.EMPTY;
+      } else {
+        setSentCounts(
+            mentionsPublish()
+                ? SubscriberCounts.collectCounts(server.broker, listKeysAndArguments())
+                : SubscriberCounts.createUnknown(listKeysAndArguments()));
+      }
     }
-    return prefix;
+    return forwardedPrefix;
+  }
+
+  @Override
+  public synchronized boolean addMissingInput(String error) {
+    SubscriberCounts extended =
+        sentCounts == null ? null : sentCounts.extendCounts(server.broker, error);
+    if (extended != null) {
+      setSentCounts(extended);
+    }
+    return extended != null;
+  }
+
+  private void setSentCounts(SubscriberCounts counts) {
+    sentCounts = counts;
+    forwardedPrefix = List.of(new byte[0], counts.encodeCounts());
+  }
+
+  private List<byte[]> listKeysAndArguments() {
+    return Stream.concat(call.keys().stream(), call.arguments().stream()).toList();
   }
 
   private boolean mentionsPublish() {
@@ -126,12 +152,25 @@ final class ScriptTask implements Task {
   public void runTask(Keyspace keyspace, ReplyWriter reply) {
     startTime = Instant.now();
     var carrier = new ReplyWriter(reply.isResp3());
-    server.scriptEngine.runScript(
-        call,
-        (arguments, result) -> runCommand(keyspace, arguments, carrier, result),
-        reply,
-        keyspace.isTimeSliced());
+    uncountedChannels.clear();
+    try {
+      server.scriptEngine.runScript(
+          call,
+          (arguments, result) -> runCommand(keyspace, arguments, carrier, result),
+          reply,
+          keyspace.isTimeSliced());
+    } catch (CommandException error) {
+      requireExactCounts(); // A wrong count may have caused the error.
+      throw error;
+    }
+    requireExactCounts();
     carrier.getPublications().forEach(reply::addPublication);
+  }
+
+  private void requireExactCounts() {
+    if (forwardedCounts != null && !uncountedChannels.isEmpty()) {
+      throw forwardedCounts.createRequest(uncountedChannels);
+    }
   }
 
   private void runCommand(
@@ -155,8 +194,13 @@ final class ScriptTask implements Task {
       if (forwardedCounts == null) {
         server.broker.deferMessage(arguments, carrier, reply);
       } else {
-        reply.writeInteger(
-            forwardedCounts.countReceivers(Publication.attachMessage(arguments, carrier)));
+        Publication publication = Publication.attachMessage(arguments, carrier);
+        OptionalInt receiverCount = forwardedCounts.countReceivers(publication);
+        if (receiverCount.isEmpty()) {
+          // The run continues, so that one request names all channels.
+          uncountedChannels.add(publication.channel());
+        }
+        reply.writeInteger(receiverCount.orElse(0));
       }
       return null;
     }

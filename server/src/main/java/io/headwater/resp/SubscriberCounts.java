@@ -3,64 +3,121 @@ package io.headwater.resp;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.command.GlobPattern;
+import io.headwater.command.MissingInputException;
 import io.headwater.record.Key;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The subscriptions of a sink's node, which travel with a forwarded script: its messages are
- * published at that node, so its {@code PUBLISH} must count those.
+ * published at that node, so its {@code PUBLISH} must count those. If the script needs a count that
+ * was left out, the source discards its run, and the sink sends it again with more.
+ *
+ * <pre>
+ * list of (kind:u8 | name:bytes | count:varint) | coverage:u8 | nonce:u64, unless all are covered
+ * </pre>
  */
 final class SubscriberCounts {
-  static final SubscriberCounts EMPTY = new SubscriberCounts();
+  static final SubscriberCounts EMPTY = new SubscriberCounts(List.of(), 0);
 
-  /** Bounds what a script adds to the link, apart from its last name. */
-  private static final int MAX_BYTES = 4 << 10;
+  /** The bound on names in each transmission of a script, apart from those that it names itself. */
+  private static final List<Integer> MAX_BYTES_BY_ATTEMPT = List.of(4 << 10, 4 << 10, 4 << 20);
 
   private static final int MAX_CANDIDATE_COUNT = 256;
+
+  /** The channels whose absence from {@link #counts} means that they have no subscriber. */
+  private enum Coverage {
+    /** Patterns may be missing too, so no count is known. */
+    NONE,
+    CANDIDATES,
+    ALL
+  }
 
   private record Subscription(SubscriptionKind kind, Key name) {}
 
   private final Map<Subscription, Integer> counts = new LinkedHashMap<>();
+
+  /** The keys and arguments of the script. */
+  private final List<byte[]> candidates;
+
+  private final int attemptIndex;
+  private Coverage coverage = Coverage.ALL;
+
+  /** Distinguishes the request for more counts from an error that the script has returned. */
+  private long nonce = ThreadLocalRandom.current().nextLong();
+
   private int byteCount;
 
-  private SubscriberCounts() {}
-
-  /**
-   * Returns a list of {@code kind:u8 | name:bytes | count:varint}. If not all subscriptions fit, it
-   * prefers the channels among {@code candidates}, and then patterns.
-   */
-  static byte[] encodeCounts(MessageBroker broker, List<byte[]> candidates) {
-    List<Key> names =
-        candidates.stream()
-            .filter(name -> name.length <= Publication.MAX_CHANNEL_BYTES)
-            .limit(MAX_CANDIDATE_COUNT)
-            .map(Key::new)
-            .toList();
-    var result = new SubscriberCounts();
-    result.addCounts(broker, SubscriptionKind.CHANNEL, names);
-    result.addCounts(broker, SubscriptionKind.SHARD_CHANNEL, names);
-    for (SubscriptionKind kind :
-        List.of(
-            SubscriptionKind.PATTERN, SubscriptionKind.CHANNEL, SubscriptionKind.SHARD_CHANNEL)) {
-      result.addCounts(broker, kind, broker.getSubscribers(kind).keySet());
-    }
-    return new ByteWriter()
-        .writeList(
-            result.counts.entrySet(),
-            (entry, writer) ->
-                writer
-                    .writeEnum(entry.getKey().kind)
-                    .writeSizedBytes(entry.getKey().name.getBytes())
-                    .writeVarint(entry.getValue()))
-        .toByteArray();
+  private SubscriberCounts(List<byte[]> candidates, int attemptIndex) {
+    this.candidates = candidates;
+    this.attemptIndex = attemptIndex;
   }
 
-  static SubscriberCounts decodeCounts(byte[] encoded) {
-    var result = new SubscriberCounts();
+  /** Returns no count, for a script that is unlikely to publish. */
+  static SubscriberCounts createUnknown(List<byte[]> candidates) {
+    var result = new SubscriberCounts(candidates, 0);
+    result.coverage = Coverage.NONE;
+    return result;
+  }
+
+  static SubscriberCounts collectCounts(MessageBroker broker, List<byte[]> candidates) {
+    return new SubscriberCounts(candidates, 0).addSubscriptions(broker, List.of());
+  }
+
+  /** Returns the counts for the next transmission, or null if {@code error} is final. */
+  @Nullable SubscriberCounts extendCounts(MessageBroker broker, String error) {
+    String prefix = formatErrorPrefix();
+    if (!error.startsWith(prefix) || attemptIndex + 1 == MAX_BYTES_BY_ATTEMPT.size()) {
+      return null;
+    }
+    List<Key> requestedChannels =
+        Arrays.stream(error.substring(prefix.length()).split(",", -1))
+            .map(name -> new Key(HexFormat.of().parseHex(name)))
+            .toList();
+    return new SubscriberCounts(candidates, attemptIndex + 1)
+        .addSubscriptions(broker, requestedChannels);
+  }
+
+  /** Returns the request for the counts of {@code channels}; see {@link #extendCounts}. */
+  MissingInputException createRequest(Collection<Key> channels) {
+    return new MissingInputException(
+        channels.stream()
+            .limit(MAX_CANDIDATE_COUNT)
+            .map(channel -> HexFormat.of().formatHex(channel.getBytes()))
+            .collect(Collectors.joining(",", formatErrorPrefix(), "")));
+  }
+
+  private String formatErrorPrefix() {
+    return "ERR forwarded script %x did not take effect: the source lacks the subscriber counts of "
+        .formatted(nonce);
+  }
+
+  byte[] encodeCounts() {
+    ByteWriter output =
+        new ByteWriter()
+            .writeList(
+                counts.entrySet(),
+                (entry, writer) ->
+                    writer
+                        .writeEnum(entry.getKey().kind)
+                        .writeSizedBytes(entry.getKey().name.getBytes())
+                        .writeVarint(entry.getValue()))
+            .writeEnum(coverage);
+    return (coverage == Coverage.ALL ? output : output.writeLong(nonce)).toByteArray();
+  }
+
+  static SubscriberCounts decodeCounts(byte[] encoded, List<byte[]> candidates) {
+    var result = new SubscriberCounts(candidates, 0);
     var reader = new ByteReader(encoded);
     for (int remaining = reader.readVarintAsInt(); remaining > 0; remaining--) {
       result.counts.put(
@@ -68,33 +125,80 @@ final class SubscriberCounts {
               reader.readEnum(SubscriptionKind.values()), new Key(reader.readSizedBytes())),
           reader.readVarintAsInt());
     }
+    result.coverage = reader.readEnum(Coverage.values());
+    if (result.coverage != Coverage.ALL) {
+      result.nonce = reader.readLong();
+    }
     return result;
   }
 
-  int countReceivers(Publication publication) {
+  /** Returns an empty value if the sink has left out subscriptions that may match. */
+  OptionalInt countReceivers(Publication publication) {
     Key channel = publication.channel();
-    if (publication.sharded()) {
-      return counts.getOrDefault(new Subscription(SubscriptionKind.SHARD_CHANNEL, channel), 0);
+    var subscription =
+        new Subscription(
+            publication.sharded() ? SubscriptionKind.SHARD_CHANNEL : SubscriptionKind.CHANNEL,
+            channel);
+    boolean known =
+        switch (coverage) {
+          case NONE -> false;
+          case CANDIDATES ->
+              counts.containsKey(subscription) || streamCandidates().anyMatch(channel::equals);
+          case ALL -> true;
+        };
+    if (!known) {
+      return OptionalInt.empty();
     }
-    int receiverCount = counts.getOrDefault(new Subscription(SubscriptionKind.CHANNEL, channel), 0);
+    int receiverCount = counts.getOrDefault(subscription, 0);
     for (Map.Entry<Subscription, Integer> entry : counts.entrySet()) {
-      if (entry.getKey().kind == SubscriptionKind.PATTERN
+      if (!publication.sharded()
+          && entry.getKey().kind == SubscriptionKind.PATTERN
           && new GlobPattern(entry.getKey().name.getBytes()).matchesText(channel.getBytes())) {
         receiverCount += entry.getValue();
       }
     }
-    return receiverCount;
+    return OptionalInt.of(receiverCount);
   }
 
-  private void addCounts(MessageBroker broker, SubscriptionKind kind, Collection<Key> names) {
-    for (Key name : names) {
-      if (byteCount >= MAX_BYTES) {
-        return;
-      }
-      int count = broker.getSubscribers(kind).getOrDefault(name, Set.of()).size();
-      if (count > 0 && counts.put(new Subscription(kind, name), count) == null) {
-        byteCount += name.getBytes().length + 3;
-      }
+  private Stream<Key> streamCandidates() {
+    return candidates.stream()
+        .filter(name -> name.length <= Publication.MAX_CHANNEL_BYTES)
+        .limit(MAX_CANDIDATE_COUNT)
+        .map(Key::new);
+  }
+
+  private SubscriberCounts addSubscriptions(MessageBroker broker, List<Key> requestedChannels) {
+    for (SubscriptionKind kind :
+        List.of(SubscriptionKind.CHANNEL, SubscriptionKind.SHARD_CHANNEL)) {
+      Stream.concat(
+              requestedChannels.stream(),
+              streamCandidates().filter(broker.getSubscribers(kind)::containsKey))
+          .forEach(name -> addCount(broker, kind, name));
     }
+    if (!addKind(broker, SubscriptionKind.PATTERN)) {
+      coverage = Coverage.NONE;
+    } else if (!addKind(broker, SubscriptionKind.CHANNEL)
+        || !addKind(broker, SubscriptionKind.SHARD_CHANNEL)) {
+      coverage = Coverage.CANDIDATES;
+    }
+    return this;
+  }
+
+  /** Returns whether all subscriptions of {@code kind} were within the bound. */
+  private boolean addKind(MessageBroker broker, SubscriptionKind kind) {
+    for (Key name : broker.getSubscribers(kind).keySet()) {
+      if (byteCount >= MAX_BYTES_BY_ATTEMPT.get(attemptIndex)) {
+        return false;
+      }
+      addCount(broker, kind, name);
+      byteCount += name.getBytes().length + 3;
+    }
+    return true;
+  }
+
+  private void addCount(MessageBroker broker, SubscriptionKind kind, Key name) {
+    counts.put(
+        new Subscription(kind, name),
+        broker.getSubscribers(kind).getOrDefault(name, Set.of()).size());
   }
 }

@@ -3,16 +3,25 @@ package io.headwater.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.headwater.command.Arguments;
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
 import io.headwater.command.ReplyWriter;
+import io.headwater.command.Task;
+import io.headwater.command.TaskBatch;
+import io.headwater.command.TaskCodec;
 import io.headwater.config.ClientLimits;
 import io.headwater.forwarding.Confirmation;
 import io.headwater.forwarding.CrossSiteService;
 import io.headwater.forwarding.ForwardedBatch;
 import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.Operation;
+import io.headwater.record.Key;
+import io.headwater.record.Slots;
 import io.headwater.record.Version;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
@@ -133,23 +142,119 @@ class ForwardingTest {
   @ParameterizedTest
   @CsvSource(
       quoteCharacter = '"',
-      value = {"0, 'news', 2", "0, 'ne'..'ws', 2", "0, 'other', 0", "2000, ARGV[1], 2"})
+      value = {
+        "0, 'PUBLISH', 'news', 2, 1",
+        "0, 'PUBLISH', 'ne'..'ws', 2, 1",
+        "0, 'PUBLISH', 'other', 0, 1",
+        "0, 'PUB'..'LISH', 'news', 2, 2",
+        "2000, 'PUBLISH', ARGV[1], 2, 1",
+        "2000, 'PUBLISH', KEYS[1], 0, 1",
+        "2000, 'PUBLISH', 'channel'..1999, 1, 2",
+        "2000, 'PUBLISH', 'other', 0, 2"
+      })
   void forwardedScriptCountsTheSubscribersOfTheSink(
-      int otherChannelCount, String channel, int expectedCount) throws IOException {
+      int otherChannelCount, String command, String channel, int expectedCount, int roundTripCount)
+      throws IOException {
+    subscribeToChannels(otherChannelCount);
+    client.sendCommands("EVAL return(redis.call(" + command + "," + channel + ",1)) 1 a news");
+
+    try (var sourceServer = new TestServer()) {
+      sourceServer.connectClient().callCommand("PSUBSCRIBE *");
+      for (int index = 0; index < roundTripCount; index++) {
+        runNextBatch(sourceServer);
+      }
+    }
+    assertThat(client.readReplies(1)).containsExactly(":" + expectedCount);
+  }
+
+  @Test
+  void transactionThatLacksASubscriberCountTakesEffectOnceAndInOrder() throws IOException {
+    subscribeToChannels(2000);
+    client.callCommands(
+        "MULTI", "INCR a", "EVAL return(redis.call('PUBLISH','channel'..1999,1)) 1 a");
+    client.sendCommands("EXEC", "INCR a");
+
+    try (var sourceServer = new TestServer()) {
+      runNextBatch(sourceServer);
+      runNextBatch(sourceServer);
+    }
+    assertThat(client.readReplies(2)).containsExactly("*[:1, :1]", ":2");
+  }
+
+  private void subscribeToChannels(int otherChannelCount) throws IOException {
     WireClient subscriber = server.connectClient();
     subscriber.callCommands("SUBSCRIBE news", "PSUBSCRIBE n*");
     for (int index = 0; index < otherChannelCount; index++) {
       subscriber.callCommand("SUBSCRIBE channel" + index);
     }
-    client.sendCommands("EVAL return(redis.call('PUBLISH'," + channel + ",1)) 1 a news");
-    Arguments forwarded = source.takeBatch().getTasks().getTask(0).getArguments();
+  }
 
-    try (var sourceServer = new TestServer()) {
-      sourceServer.connectClient().callCommand("PSUBSCRIBE *");
-      var reply = new ReplyWriter(false);
-      sourceServer.crossSite.taskFactory.apply(forwarded).evaluateWithoutKeys(reply);
-      assertThat(reply.toByteArray()).asString().isEqualTo(":" + expectedCount + "\r\n");
-    }
+  /** Runs a decoded copy of the next forwarded batch on {@code sourceServer}. */
+  private void runNextBatch(TestServer sourceServer) {
+    ForwardedBatch batch = source.takeBatch();
+    TaskBatch tasks = batch.getTasks();
+    var decoded =
+        new TaskBatch() {
+          @Override
+          public List<Key> getKeys() {
+            return tasks.getKeys();
+          }
+
+          @Override
+          public boolean containsScript() {
+            return false;
+          } // Disables the limit on elapsed time.
+
+          @Override
+          public int getTaskCount() {
+            return tasks.getTaskCount();
+          }
+
+          @Override
+          public Task getTask(int index) {
+            var writer = new ByteWriter();
+            TaskCodec.writeTask(tasks.getTask(index), writer, writer::writeSizedBytes);
+            var reader = new ByteReader(writer.toByteArray());
+            return TaskCodec.readTask(
+                reader, sourceServer.crossSite.taskFactory, reader::readSizedBytes);
+          }
+
+          @Override
+          public ReplyWriter getReply(int index) {
+            return tasks.getReply(index);
+          }
+
+          @Override
+          public boolean tryChargeReply(int index) {
+            return true;
+          }
+        };
+    var operation =
+        new Operation() {
+          private int executedCount;
+
+          @Override
+          public List<Key> getKeys() {
+            return tasks.getKeys();
+          }
+
+          @Override
+          public void execute(Keyspace keyspace) {
+            executedCount = decoded.executeTasks(keyspace);
+          }
+
+          @Override
+          public void onSuccess() {
+            batch.onSuccess(executedCount, 0, new Version(1, 1));
+          }
+
+          @Override
+          public void onFailure(Failure failure) {
+            batch.onFailure(failure);
+          }
+        };
+    sourceServer.service.submitWrites(
+        Slots.getPartition(15495, TestServer.PARTITION_COUNT), List.of(operation));
   }
 
   @Test
