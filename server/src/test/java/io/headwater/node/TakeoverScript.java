@@ -187,6 +187,11 @@ final class TakeoverScript {
     deployment.cutSite(site);
     deployment.wipeNode(getNode(site));
     runForSeconds(5);
+    restoreEmptySource(site, backup, aboveEpoch);
+  }
+
+  /** Restores {@code backup} at the empty {@code site} as the source, and heals all links. */
+  void restoreEmptySource(String site, Backup backup, int aboveEpoch) {
     DataOperations operations = deployment.getOperations(getNode(site)).getDataOperations();
     List<PartitionBackup> partitions = backup.partitions;
     long backupEpoch = partitions.getFirst().descriptor.position().epoch();

@@ -19,6 +19,7 @@ import io.headwater.cluster.rpc.Procedure;
 import io.headwater.config.Address;
 import io.headwater.config.Addresses;
 import io.headwater.config.NodeConfig.ClusterNode;
+import io.headwater.record.Epochs;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -144,6 +145,10 @@ public final class MembershipOperations {
     return changeSinks(
         name,
         document -> {
+          // Any empty site can be restored as the source, and must know its sinks before that.
+          if (document.epoch() != Epochs.NONE) {
+            document.requireSource(context.getSiteName());
+          }
           SiteEntry known = document.findSite(name);
           if (linkAddresses.isEmpty()) {
             throw new OperationException(
@@ -156,7 +161,12 @@ public final class MembershipOperations {
                     .formatted(SiteGossip.MAX_SITE_COUNT));
           }
           return new SiteEntry(
-              name, known == null ? 1 : known.version() + 1, false, linkAddresses, List.of(), true);
+              name,
+              SiteEntry.computeNextVersion(known == null ? 0 : known.version(), document.epoch()),
+              false,
+              linkAddresses,
+              List.of(),
+              true);
         });
   }
 
@@ -165,6 +175,7 @@ public final class MembershipOperations {
     return changeSinks(
         name,
         document -> {
+          document.requireSource(context.getSiteName());
           SiteEntry known = document.findSite(name);
           if (known == null) {
             throw new OperationException(
@@ -172,7 +183,13 @@ public final class MembershipOperations {
                 "unknown sink \"%s\"; expected one of %s"
                     .formatted(name, listSinks(document).sinks()));
           }
-          return new SiteEntry(name, known.version() + 1, true, List.of(), List.of(), false);
+          return new SiteEntry(
+              name,
+              SiteEntry.computeNextVersion(known.version(), document.epoch()),
+              true,
+              List.of(),
+              List.of(),
+              false);
         });
   }
 
@@ -184,8 +201,8 @@ public final class MembershipOperations {
                 .readDocument()
                 .thenCompose(
                     document -> {
-                      document.requireSource(context.getSiteName());
                       if (name.equals(context.getSiteName())) {
+                        document.requireSource(name);
                         throw new OperationException(
                             INVALID_REQUEST, name + " is the source; expected another site");
                       }

@@ -73,8 +73,14 @@ public final class SiteGossip {
 
   public void handleTick() {
     SiteMetadata document = metadata.getDocument();
-    pendingMessages.values().removeIf(message -> mergeMessage(document, message).equals(document));
-    if (directory.findLeader(0) != context.getLocalNodeId()) {
+    boolean leading = directory.findLeader(0) == context.getLocalNodeId();
+    // An empty site merges the rest of each message once it has an epoch.
+    if (!leading || document.epoch() != Epochs.NONE) {
+      pendingMessages
+          .values()
+          .removeIf(message -> mergeMessage(document, message).equals(document));
+    }
+    if (!leading) {
       return;
     }
     var message =
@@ -129,7 +135,10 @@ public final class SiteGossip {
           known == null
               ? (fromSource || entry.version() > 0) && result.sites().size() < MAX_SITE_COUNT
               : entry.supersedes(known);
-      if (newer && !entry.name().equals(context.getSiteName())) {
+      // The sender may be outdated, and an empty site may yet be restored as the source. It must
+      // then adopt from every site that can have newer data.
+      boolean deferred = document.epoch() == Epochs.NONE && (known != null || entry.removed());
+      if (newer && !deferred && !entry.name().equals(context.getSiteName())) {
         result =
             result.putSite(
                 entry.removed()

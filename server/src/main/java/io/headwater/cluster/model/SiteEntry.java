@@ -4,13 +4,15 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.config.Address;
+import io.headwater.record.Epochs;
 import java.util.List;
 
 /**
  * What a site knows about another site of the deployment.
  *
- * @param version 0 for a site from the configuration; one higher with each {@code sink add} or
- *     {@code sink remove}. The highest version wins, and among equals a removal.
+ * @param version 0 for a site from the configuration; higher with each {@code sink add} or {@code
+ *     sink remove}, and above all versions from epochs with a lower number. The highest version
+ *     wins, and among equals a removal.
  * @param formerAddresses the link addresses of that site's removed nodes
  * @param overridesConfig whether {@code linkAddresses} come before the configured addresses
  */
@@ -21,6 +23,28 @@ public record SiteEntry(
     List<Address> linkAddresses,
     List<Address> formerAddresses,
     boolean overridesConfig) {
+
+  private static final int EPOCH_SHIFT = 24;
+
+  /**
+   * Returns the version of an operator's change in {@code epoch} to an entry with {@code version}.
+   */
+  public static long computeNextVersion(long version, long epoch) {
+    return Math.max(version + 1, (long) Epochs.getNumber(epoch) << EPOCH_SHIFT);
+  }
+
+  /** Makes a change at an empty site, which has no epoch, a change in {@code epoch}. */
+  public SiteEntry assignEpoch(long epoch) {
+    return version == 0 || version >> EPOCH_SHIFT != 0
+        ? this
+        : new SiteEntry(
+            name,
+            computeNextVersion(version, epoch),
+            removed,
+            linkAddresses,
+            formerAddresses,
+            overridesConfig);
+  }
 
   public boolean supersedes(SiteEntry other) {
     return version > other.version || (version == other.version && removed && !other.removed);

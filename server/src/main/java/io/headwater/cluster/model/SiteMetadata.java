@@ -208,6 +208,17 @@ public record SiteMetadata(
         : raiseEpoch(claim.epoch(), claim.sourceSite()).withOwnClaim(claim);
   }
 
+  /** Like {@link #claimEpoch}; changes of sinks at the empty site then supersede earlier ones. */
+  public SiteMetadata claimRestoredEpoch(EpochClaim claim) {
+    SiteMetadata result = claimEpoch(claim);
+    if (claim.epoch() > epoch) {
+      for (SiteEntry site : sites) {
+        result = result.putSite(site.assignEpoch(claim.epoch()));
+      }
+    }
+    return result;
+  }
+
   /** Enters the higher epoch of {@code claim}. Only its target makes a handover followed. */
   public SiteMetadata acceptClaim(EpochClaim claim) {
     boolean relayed = claim.isHandover() && findSite(claim.sourceSite()) != null;

@@ -271,7 +271,7 @@ public final class DataOperations {
                       context.getSiteName(),
                       Math.max(floor, Epochs.getHighestEpoch(request.aboveEpoch())),
                       false);
-              return metadata.updateDocument(current -> current.claimEpoch(claim));
+              return metadata.updateDocument(current -> current.claimRestoredEpoch(claim));
             })
         .thenApply(
             document -> {

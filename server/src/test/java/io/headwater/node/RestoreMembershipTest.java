@@ -1,0 +1,97 @@
+package io.headwater.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.cluster.membership.MembershipOperations;
+import io.headwater.cluster.model.SiteStatus;
+import io.headwater.config.Address;
+import io.headwater.config.NodeConfig;
+import io.headwater.node.TakeoverScript.Backup;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which sites are the sinks of a restored source, whose own list was lost with its disks. */
+final class RestoreMembershipTest {
+  private final TakeoverScript sites = new TakeoverScript("");
+  private final CoreDeployment deployment = sites.deployment;
+
+  @Test
+  void outdatedRemovalDoesNotExcludeASinkFromTheRestore() {
+    removeSink("c");
+    removeSink("b");
+    addSink("c");
+    sites.writeKeys("a", "key=old");
+    Backup backup = sites.createBackup("a");
+    sites.writeKeys("a", "key=new");
+    sites.runForSeconds(5);
+    sites.cutSites("c");
+    deployment.wipeNode("a-1");
+    sites.runForSeconds(20);
+
+    sites.restoreEmptySource("a", backup, 0);
+    sites.runForSeconds(20);
+
+    assertThat(sites.readKeys("a", "key")).containsExactly("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void earlierAdditionDoesNotCancelARemoval(boolean removeBeforeRestore) {
+    removeSink("c");
+    addSink("c");
+    Backup backup = sites.createBackup("a");
+    deployment.crashNode("b-1");
+    deployment.crashNode("c-1");
+    deployment.wipeNode("a-1");
+    sites.runForSeconds(5);
+
+    if (removeBeforeRestore) {
+      removeSink("c");
+      deployment.startNode("b-1");
+      sites.runForSeconds(20);
+      sites.restoreEmptySource("a", backup, 0);
+    } else {
+      sites.restoreEmptySource("a", backup, 0);
+      removeSink("c");
+      deployment.startNode("b-1");
+    }
+    sites.runForSeconds(20);
+
+    assertThat(deployment.getStatus("a-1").sinks()).map(SiteStatus.Sink::name).containsExactly("b");
+  }
+
+  @Test
+  void emptySiteOtherThanTheInitialSourceAcceptsASink() {
+    sites.cutSites("b");
+    deployment.wipeNode("b-1");
+    sites.runForSeconds(5);
+
+    var result =
+        deployment.awaitResult(
+            getMembership("b").addSink("d", List.of(Address.parse("127.0.0.1:999"))));
+
+    assertThat(result.sinks()).contains("d");
+  }
+
+  private void addSink(String sink) {
+    NodeConfig config =
+        NodeConfig.parse(
+            deployment.getConfigText(TakeoverScript.getNode(sink)),
+            Path.of("/simulated/node.toml"));
+    deployment.awaitResult(
+        getMembership("a").addSink(sink, List.of(config.getLocalNode().addresses().link())));
+    sites.runForSeconds(10);
+  }
+
+  private void removeSink(String sink) {
+    deployment.awaitResult(getMembership("a").removeSink(sink));
+    sites.runForSeconds(10);
+  }
+
+  private MembershipOperations getMembership(String site) {
+    return deployment.getOperations(TakeoverScript.getNode(site)).getMembership();
+  }
+}
