@@ -53,13 +53,15 @@ final class ReadPipeline {
   }
 
   private final Replica replica;
+  private final RestartReadGate restartGate;
 
   /**
    * Odd while reads are refused. A read counts only if the value is the same before and after it.
    */
   private volatile int accessNumber = 1;
 
-  ReadPipeline(Replica replica) {
+  ReadPipeline(Replica replica, RestartReadGate restartGate) {
+    this.restartGate = restartGate;
     this.replica = replica;
   }
 
@@ -83,9 +85,12 @@ final class ReadPipeline {
         .getReadBarrier()
         .awaitCurrentState(
             () ->
-                runOnReadPool(
-                    operations,
-                    operation -> runOperation(operation, Overlay.EMPTY, Operation::onSuccess)),
+                restartGate.submitRead(
+                    () ->
+                        runOnReadPool(
+                            operations,
+                            operation ->
+                                runOperation(operation, Overlay.EMPTY, Operation::onSuccess))),
             () -> WritePipeline.failOperations(operations, Failure.UNAVAILABLE));
   }
 
@@ -105,6 +110,7 @@ final class ReadPipeline {
       if (keys.isEmpty()
           || operation.containsScript()
           || !replica.isServing()
+          || restartGate.isClosed()
           || isPublishing(leader, keys)) {
         awaitingApply.add(operation);
       } else if (keys.size() > 1 || leader.getUnappliedChanges().containsKey(keys.getFirst())) {

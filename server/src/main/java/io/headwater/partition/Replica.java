@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,7 @@ public final class Replica {
   private final Function<Leader, LeaderListener> listenerFactory;
   private final ReplicationStateFormat stateFormat;
   private final ServingGuard guard;
+  private final RestartReadGate restartGate;
   private final ChangeQueue queue;
   private final RetainedSnapshot retainedSnapshot;
   private final RemovedKeys removedKeys = new RemovedKeys();
@@ -60,6 +62,7 @@ public final class Replica {
    * Creates a replica, which does nothing before {@link #startGroup}.
    *
    * @param retainedMaxBytes the bound of the {@link RetainedSnapshot} and the queue together
+   * @param precedesRestart whether a replication state was committed before an outage of the source
    * @param listenerFactory called whenever the replica becomes the leader
    */
   public Replica(
@@ -70,6 +73,7 @@ public final class Replica {
       LongSupplier retainedMaxBytes,
       ReplicationStateFormat stateFormat,
       ServingGuard guard,
+      Predicate<byte[]> precedesRestart,
       Function<Leader, LeaderListener> listenerFactory) {
     this.partition = partition;
     this.store = store;
@@ -82,7 +86,8 @@ public final class Replica {
     this.retainedSnapshot = new RetainedSnapshot(store, retainedMaxBytes);
     this.readBarrier = new ReadBarrier(this::getRaftGroup, context.clock());
     this.prefetcher = new Prefetcher(store, scheduler, context.readExecutor());
-    this.reads = new ReadPipeline(this);
+    this.restartGate = new RestartReadGate(precedesRestart, scheduler);
+    this.reads = new ReadPipeline(this, restartGate);
     this.header = StoreHeader.loadHeader(store);
     removedKeys.resetRemovals(header.state().purgedThrough());
     publishHeader(header);
@@ -307,6 +312,7 @@ public final class Replica {
         isReadable(newHeader) && !guard.admitState(incarnation, newHeader.replicationState());
     header = newHeader;
     reads.setReadable(isServing());
+    restartGate.updateState(newHeader);
     readBarrier.setAppliedIndex(newHeader.applied().index());
   }
 

@@ -57,6 +57,9 @@ public final class ReplicatedPartition implements ReplicationControl {
             ReplicationState.FORMAT,
             new IncarnationGuard(
                 partition, replicationContext.served(), replicaContext.clock().getWallTimeMillis()),
+            state ->
+                RestartBarrier.precedesOutage(
+                    ReplicationState.decodeState(state), startMillis, replicaContext.clock()),
             leader -> {
               PartitionReplicator created =
                   new PartitionReplicator(

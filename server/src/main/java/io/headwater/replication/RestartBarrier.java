@@ -1,13 +1,16 @@
 package io.headwater.replication;
 
 import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.runtime.Clock;
 import java.time.Duration;
 import java.util.Collection;
 
 /**
- * Holds the writes of a source partition that has been down until every sink has answered, because
- * a sink may know a higher epoch or hold writes that this site's disks have lost. A source must
- * stay available without its sinks, so the wait has a timeout. An ordinary leader change has none.
+ * Holds the writes of a source partition that has been down or paused until every sink has
+ * answered, because a sink may know a higher epoch or hold writes that this site's disks have lost.
+ * A source must stay available without its sinks, so the wait has a timeout. An ordinary leader
+ * change has none.
  */
 final class RestartBarrier {
   /** Below the 2 s for which a node holds a write, so an unreachable sink fails no request. */
@@ -23,30 +26,51 @@ final class RestartBarrier {
   /** Counted in ticks, so that a pause of this node does not end the wait. */
   private Duration elapsed = Duration.ZERO;
 
-  private boolean holdingWrites;
+  private boolean releasePending;
+  private long lastTickNanos;
 
   /**
    * @param replicaStartMillis when this node opened its replica
    */
   RestartBarrier(LeaderContext context, long replicaStartMillis) {
     this.context = context;
-    long activeMillis = context.state().source.activeMillis;
-    long outageMillis = Math.abs(context.getClock().getWallTimeMillis() - activeMillis);
-    boolean wasDown = activeMillis < replicaStartMillis || outageMillis >= MIN_OUTAGE.toMillis();
-    holdingWrites = wasDown && !context.getDirective().remoteSites().isEmpty();
+    lastTickNanos = context.getNanoTime();
+    releasePending = precedesOutage(context.state(), replicaStartMillis, context.getClock());
+  }
+
+  /** Returns whether no leader in {@code state} is known to have run since a restart or outage. */
+  static boolean precedesOutage(ReplicationState state, long replicaStartMillis, Clock clock) {
+    long activeMillis = state.source.activeMillis;
+    return activeMillis < replicaStartMillis
+        || Math.abs(clock.getWallTimeMillis() - activeMillis) >= MIN_OUTAGE.toMillis();
   }
 
   boolean isHoldingWrites() {
-    return holdingWrites;
+    return (releasePending || wasPaused()) && !context.getDirective().remoteSites().isEmpty();
   }
 
   void runTick(Collection<SinkTracker> sinks) {
-    if (holdingWrites) {
-      elapsed = elapsed.plus(PartitionReplicator.TICK_INTERVAL);
-      holdingWrites = sinks.stream().anyMatch(this::isAwaited);
-    } else {
-      context.state().source.activeMillis = context.getClock().getWallTimeMillis();
+    if (wasPaused()) {
+      // An answer from before the pause does not rule out a promotion during it.
+      sinks.forEach(SinkTracker::closeSession);
+      elapsed = Duration.ZERO;
+      releasePending = true;
     }
+    lastTickNanos = context.getNanoTime();
+    elapsed = elapsed.plus(PartitionReplicator.TICK_INTERVAL);
+    if (releasePending && sinks.stream().anyMatch(this::isAwaited)) {
+      return;
+    }
+    context.state().source.activeMillis = context.getClock().getWallTimeMillis();
+    if (releasePending) {
+      releasePending = false;
+      // Each replica delays its reads until it has applied this state.
+      context.commitState(() -> {});
+    }
+  }
+
+  private boolean wasPaused() {
+    return context.hasElapsed(MIN_OUTAGE, lastTickNanos);
   }
 
   private boolean isAwaited(SinkTracker sink) {

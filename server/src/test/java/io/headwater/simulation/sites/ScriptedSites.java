@@ -187,6 +187,19 @@ final class ScriptedSites {
         .orElseThrow();
   }
 
+  /**
+   * Replicates a write of {@code key}, and leaves {@code source} powered off with the disks from
+   * before it. Later commits are not recorded.
+   */
+  void rollBackWrite(Site source, KeyHistory key) {
+    var olderData = source.nodes.stream().map(SiteNode::copyData).toList();
+    writeKey(source, key);
+    runForSeconds(1);
+    deployment.history.recording = false;
+    source.nodes.forEach(SiteNode::losePower);
+    source.nodes.forEach(node -> node.restoreData(olderData.get(node.nodeId)));
+  }
+
   /** Restarts all nodes of {@code site} with empty disks. */
   void wipeSite(Site site) {
     site.nodes.forEach(SiteNode::losePower);

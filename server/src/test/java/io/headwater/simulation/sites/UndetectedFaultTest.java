@@ -1,0 +1,161 @@
+package io.headwater.simulation.sites;
+
+import static io.headwater.testing.ExpectedFailure.assertStillFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.cluster.model.PromotionReport;
+import io.headwater.cluster.model.SiteStatus;
+import io.headwater.simulation.sites.ClientOperation.Kind;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Expected failures in which a site acts before any evidence of a fault or takeover reaches it. */
+final class UndetectedFaultTest {
+  @Test
+  void isolatedSourceOnOlderDisksReturnsNoOutdatedValue() {
+    var sites = ScriptedSites.startSites(3);
+    KeyHistory key = sites.getKey(0);
+    sites.rollBackWrite(sites.siteA, key);
+    sites.isolateSite(sites.siteA);
+    sites.deployment.startNodes();
+    sites.runForSeconds(15);
+
+    ClientOperation read = sites.tryOperation(sites.findLeader(sites.siteA), Kind.READ, key);
+
+    assertStillFails(
+        5, "outdated read", () -> assertThat(read.succeeded).as("outdated read").isFalse());
+  }
+
+  @Test
+  void isolatedFormerSourceKeepsItsAcknowledgedWrite() {
+    var sites = ScriptedSites.startSites(1);
+    sites.isolateSite(sites.siteA);
+    sites.promoteSite(sites.siteB, 0);
+    int writeId = sites.writeKey(sites.siteA, sites.getKey(0));
+
+    assertWriteIsStillRolledBack(8, sites, sites.siteA, writeId);
+  }
+
+  @Test
+  void lostDeleteBeyondTheTombstoneBoundIsListed() {
+    var sites = ScriptedSites.startSitesWithoutTombstones();
+    int writeId = sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(2);
+    sites.isolateSite(sites.siteA);
+    sites.deleteKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(2);
+    sites.promoteSite(sites.siteB, 0);
+    sites.deployment.network.healAll();
+    sites.waitUntilStreaming();
+    assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(writeId);
+
+    List<Integer> lostWrites = sites.listLostWrites(sites.siteA);
+
+    assertStillFails(8, "lost delete", () -> assertThat(lostWrites).as("lost delete").contains(-1));
+  }
+
+  @Test
+  void pausedLeaderAcknowledgesNoLostWriteAfterTheWindow() {
+    var sites = ScriptedSites.startSites(3);
+    KeyHistory key = sites.getKey(0);
+    sites.isolateSite(sites.siteA);
+    SiteNode leader = sites.findLeader(sites.siteA);
+    ClientOperation write = commitWriteWithoutReply(sites, leader, key);
+    leader.process.pause();
+    sites.promoteSite(sites.siteB, 0);
+    sites.deployment.network.healAll();
+    sites.waitUntil(() -> sites.getStatus(sites.siteB).promotion().lossWindow().sourceFenced());
+    PromotionReport.LossWindow window = sites.getStatus(sites.siteB).promotion().lossWindow();
+    sites.runForSeconds(2);
+    assertThat(write.isCompleted()).isFalse();
+
+    Instant resumeTime = sites.getWallTime(sites.siteB);
+    leader.process.resume();
+    sites.waitUntil(write::isCompleted);
+
+    assertThat(window.end()).isBefore(resumeTime);
+    assertThat(sites.readKey(sites.siteB, key)).isNotEqualTo(write.writeId);
+    assertStillFails(8, "late reply", () -> assertThat(write.succeeded).as("late reply").isFalse());
+  }
+
+  @Test
+  void isolatedPromotedSiteKeepsItsAcknowledgedWrite() {
+    var sites = ScriptedSites.startSites(1);
+    sites.isolateSite(sites.siteB);
+    assertThat(sites.promoteSite(sites.siteB, 0).revocable()).isTrue();
+    int writeId = sites.writeKey(sites.siteB, sites.getKey(0));
+    sites.runForSeconds(5);
+
+    assertWriteIsStillRolledBack(9, sites, sites.siteB, writeId);
+  }
+
+  @Test
+  void sinkThatIsWipedDuringACutIsNotReportedComplete() {
+    var sites = ScriptedSites.startSites(1);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    Instant writeTime = sites.getWallTime(sites.siteA);
+    sites.runForSeconds(2);
+    sites.isolateSite(sites.siteB);
+    sites.wipeSite(sites.siteB);
+    sites.runForSeconds(10);
+
+    SiteStatus.Progress progress = sites.getSinkProgress(sites.siteA, sites.siteB);
+
+    assertThat(progress.lagSeconds()).isGreaterThanOrEqualTo(10);
+    assertStillFails(
+        12,
+        "complete_through",
+        () -> assertThat(progress.completeThrough()).as("complete_through").isBefore(writeTime));
+  }
+
+  @Test
+  void clockStepDuringARebootHidesNoLag() {
+    var sites = ScriptedSites.startSites(1);
+    SiteNode node = sites.siteB.nodes.getFirst();
+    sites.runForSeconds(2);
+    sites.isolateSite(sites.siteB);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    node.losePower();
+    sites.runForSeconds(30);
+    node.jumpClock(-Duration.ofSeconds(20).toMillis());
+    node.startProcess();
+    sites.runForSeconds(5);
+
+    double lagSeconds = sites.getStatus(sites.siteB).upstream().lagSeconds();
+
+    assertStillFails(
+        13, "lag_seconds", () -> assertThat(lagSeconds).as("lag_seconds").isGreaterThan(35));
+  }
+
+  /** Repeats a write until the slow threads of {@code leader} delay the reply beyond a commit. */
+  private static ClientOperation commitWriteWithoutReply(
+      ScriptedSites sites, SiteNode leader, KeyHistory key) {
+    leader.process.setMaxSchedulingDelay(Duration.ofMillis(200));
+    for (int attempt = 0; attempt < 5000; attempt++) {
+      ClientOperation write =
+          sites.deployment.clients.submitOperation(leader, Kind.UPDATE, List.of(key));
+      sites.waitUntil(() -> write.isCompleted() || write.committedKeys.get(0));
+      if (!write.isCompleted()) {
+        return write;
+      }
+    }
+    throw new AssertionError("each reply preceded the first application of its write");
+  }
+
+  private static void assertWriteIsStillRolledBack(
+      int bugNumber, ScriptedSites sites, Site site, int writeId) {
+    sites.deployment.network.healAll();
+    sites.runForSeconds(10);
+    sites.waitUntilStreaming();
+
+    int readId = sites.readKey(site, sites.getKey(0));
+
+    assertStillFails(
+        bugNumber,
+        "acknowledged write",
+        () -> assertThat(readId).as("acknowledged write").isEqualTo(writeId));
+    assertThat(sites.listLostWrites(site)).containsExactly(writeId);
+  }
+}
