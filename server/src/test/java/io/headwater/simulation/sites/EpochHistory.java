@@ -4,7 +4,9 @@ import io.headwater.partition.Role;
 import io.headwater.record.Epochs;
 import io.headwater.record.Version;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** What the source of one epoch did in one partition. */
 final class EpochHistory {
@@ -26,6 +28,9 @@ final class EpochHistory {
   /** The epochs in which other sites were still sources when this one started. */
   private final List<Long> unfencedEpochs;
 
+  /** The last epoch of each site that was wiped and not yet refilled when this one started. */
+  private final Map<PartitionLog, Long> wipedEpochs = new HashMap<>();
+
   /** The size of the source's log at the start and after each position of the epoch. */
   final List<Integer> changeCounts = new ArrayList<>();
 
@@ -35,6 +40,7 @@ final class EpochHistory {
             .filter(log -> log.role == Role.SOURCE && !log.equals(source))
             .map(log -> log.position.epoch())
             .toList();
+    logs.stream().filter(log -> !log.hasData).forEach(log -> wipedEpochs.put(log, log.lostEpoch));
     this.source = source;
     this.start = start;
     this.sourcePeriod = source.sourcePeriod;
@@ -51,6 +57,7 @@ final class EpochHistory {
   boolean coversEpoch(EpochHistory other) {
     long epoch = other.start.epoch();
     return previousEpochs.contains(epoch)
+        || (epoch < start.epoch() && wipedEpochs.getOrDefault(other.source, Epochs.NONE) == epoch)
         || (epoch < start.epoch() && unfencedEpochs.contains(epoch))
         || (epoch < start.epoch() && Epochs.getNumber(epoch) == Epochs.getNumber(start.epoch()))
         || (passesEpochs && epoch > previousEpochs.getFirst() && epoch < start.epoch());

@@ -58,11 +58,16 @@ final class UndetectedFaultTest {
 
   @Test
   void pausedLeaderAcknowledgesNoLostWriteAfterTheWindow() {
+    // An identical run gives the time of the reply, so that the pause can directly precede it.
+    var reference = ScriptedSites.startSites(3);
+    ClientOperation referenceWrite =
+        submitIsolatedWrite(reference, reference.findLeader(reference.siteA));
+    reference.waitUntil(referenceWrite::isCompleted);
     var sites = ScriptedSites.startSites(3);
-    KeyHistory key = sites.getKey(0);
-    sites.isolateSite(sites.siteA);
     SiteNode leader = sites.findLeader(sites.siteA);
-    ClientOperation write = commitWriteWithoutReply(sites, leader, key);
+    ClientOperation write = submitIsolatedWrite(sites, leader);
+    sites.deployment.simulator.runFor(
+        Duration.ofNanos(referenceWrite.completedNanos - write.submittedNanos - 1));
     leader.process.pause();
     sites.promoteSite(sites.siteB, 0);
     sites.deployment.network.healAll();
@@ -76,7 +81,7 @@ final class UndetectedFaultTest {
     sites.waitUntil(write::isCompleted);
 
     assertThat(window.end()).isBefore(resumeTime);
-    assertThat(sites.readKey(sites.siteB, key)).isNotEqualTo(write.writeId);
+    assertThat(sites.readKey(sites.siteB, sites.getKey(0))).isNotEqualTo(write.writeId);
     assertStillFails(8, "late reply", () -> assertThat(write.succeeded).as("late reply").isFalse());
   }
 
@@ -129,19 +134,9 @@ final class UndetectedFaultTest {
         13, "lag_seconds", () -> assertThat(lagSeconds).as("lag_seconds").isGreaterThan(35));
   }
 
-  /** Repeats a write until the slow threads of {@code leader} delay the reply beyond a commit. */
-  private static ClientOperation commitWriteWithoutReply(
-      ScriptedSites sites, SiteNode leader, KeyHistory key) {
-    leader.process.setMaxSchedulingDelay(Duration.ofMillis(200));
-    for (int attempt = 0; attempt < 5000; attempt++) {
-      ClientOperation write =
-          sites.deployment.clients.submitOperation(leader, Kind.UPDATE, List.of(key));
-      sites.waitUntil(() -> write.isCompleted() || write.committedKeys.get(0));
-      if (!write.isCompleted()) {
-        return write;
-      }
-    }
-    throw new AssertionError("each reply preceded the first application of its write");
+  private static ClientOperation submitIsolatedWrite(ScriptedSites sites, SiteNode leader) {
+    sites.isolateSite(leader.site);
+    return sites.deployment.clients.submitOperation(leader, Kind.UPDATE, List.of(sites.getKey(0)));
   }
 
   private static void assertWriteIsStillRolledBack(
