@@ -6,4 +6,25 @@
 - **Fix.** After a restart of the partition, or 5 s without a leader, writes wait until every sink has answered, for at most 3 s, or 1.5 s while its link is down. A single timeout of 3 s gave clients `CLUSTERDOWN`. Any site fences the source, [a paused one too](bug-079-paused-sink-does-not-fence.md).
 - **Test.** `SourceRestartTest`
 - **Cost.** After such an outage, writes resume one handshake later, or 1.5 s later if a sink is unreachable.
-- **Open.** To a source, a cut looks the same with and without a promotion, and it must accept writes in a cut. Reads do not wait.
+
+## Reads after a restart, and writes after a pause
+
+- **Found by** an independent model that reviewed the remaining cases. With reachable sinks, neither is like a cut.
+- **Symptom.** A source on older disks answered reads until its links came up. A former source whose nodes resumed from a pause acknowledged writes.
+- **Cause.** Only writes waited, and only at a new leader.
+- **Fix.** The leader commits the end of its wait, and each restarted replica delays reads until it has applied that (`RestartReadGate`).
+  A leader that has not run for 5 s opens new sessions and waits again. Answering `LOADING` or redirecting to the leader was rejected: each restart would fail reads.
+- **Test.** `SourceRestartTest.sourceOnOlderDisksAnswersNoRead` and `resumedFormerSourceAcknowledgesNoWrite`; all four cases failed before.
+- **Cost.** By design, not measured: a restarted follower's first reads wait up to 1 s for the leader's checkpoint, or 3 s if its clock is ahead.
+
+## What remains
+
+`UndetectedFaultTest` has an expected failure for each of the first four rows.
+
+| Case | Verdict |
+|---|---|
+| A cut-off former source acknowledges writes | Impossible: a cut looks the same with and without a promotion, and writes must succeed in a cut. |
+| A cut-off source on older disks serves them | Impossible: it equals a source that lost power during a cut. |
+| A paused leader replies after `loss_window.end` | Impossible: the pause can follow any last check. |
+| A lost delete beyond the tombstone bound is not listed | Impossible in bounded space, since deletes must succeed in a cut. |
+| After a pause, reads do not wait, and a paused or refused sink is not asked again | Open. Pauses below 5 s cause no wait either. |

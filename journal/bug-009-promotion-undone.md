@@ -7,3 +7,5 @@
 - **Not fixable.** An isolated site cannot tell a cut from the loss of both other sites, and must be promotable in the second case.
 - **Test.** `SourceDrainTest.promotionIsRevocableUntilASiteAcceptsIt`
 - **Cost.** None.
+- **Review.** An independent model confirmed the argument. Letting the promotion win would take back the source's acknowledged writes instead, and the third site has shown those.
+  Expected failure: `UndetectedFaultTest.isolatedPromotedSiteKeepsItsAcknowledgedWrite`.

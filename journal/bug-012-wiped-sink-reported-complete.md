@@ -6,3 +6,5 @@
 - **Fix.** The source probes a paused sink every second. A probe reply, a `Hello` or a refusal withdraws both figures durably. Without a message from the sink, nothing tells a wipe from a cut.
 - **Test.** `UnknownProgressTest.pausedSinkIsCompleteOnlyIfItKeepsItsDisks`
 - **Cost.** Two small packets per second and partition of a paused sink.
+- **Review.** An independent model confirmed the argument. The only safe report would call every silent sink empty, which hides the size of the gap in each ordinary cut.
+  Expected failure: `UndetectedFaultTest.sinkThatIsWipedDuringACutIsNotReportedComplete`.

@@ -6,3 +6,5 @@
 - **Fix.** A leader that finds a stored time in the future makes all such times unknown, durably. `pending_writes` is absent unless a majority has confirmed the leader of every partition during the request. A step that is smaller than the downtime of a restart equals a shorter downtime, and stays undetected.
 - **Test.** `UnknownProgressTest.storedTimeInTheFutureIsUnknownEvenAfterItHasPassed` and `leaderWithoutAMajorityReportsNoPendingWrites`, `StatusAggregatorTest`
 - **Cost.** A status of the source takes one Raft round trip more, at most 250 ms. Its readers must expect `pending_writes` to be absent.
+- **Review.** An independent model confirmed the argument for a reboot only. Within one boot, a stored boot identifier and monotonic time would reveal the step;
+  that needs a record on each node, and was not attempted. Expected failure: `UndetectedFaultTest.clockStepDuringARebootHidesNoLag`.

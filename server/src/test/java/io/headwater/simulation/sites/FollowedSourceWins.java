@@ -60,15 +60,9 @@ final class FollowedSourceWins {
       return;
     }
     history.log.countEvent("changes between unordered promotions");
-    // With `sink reset`, an operator raises the epoch of the source that is to win.
-    boolean raisedByOperator =
-        epoch != next.firstEpoch
-            && history.partitions.get(log.partition).logs.stream()
-                .anyMatch(other -> other.site.resetRequested);
     if (previous.acceptedRivals != null
         && Epochs.hasSameIdentifier(log.position.epoch(), previous.firstEpoch)
-        && !previous.acceptedRivals.contains(next)
-        && !raisedByOperator) {
+        && !previous.acceptedRivals.contains(next)) {
       history.log.reportViolation(
           FollowedSourceWins.class,
           "%s left epoch=%s, which had a streaming sink, for epoch=%s, which no sink had accepted"
