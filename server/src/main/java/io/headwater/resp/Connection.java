@@ -3,6 +3,7 @@ package io.headwater.resp;
 import io.headwater.command.Arguments;
 import io.headwater.command.CommandException;
 import io.headwater.command.ReplyWriter;
+import io.headwater.config.ClientLimits;
 import io.headwater.resp.ClientMetrics.Counter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -74,6 +75,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean paused;
   private boolean inputRetained;
   private boolean inputStalled;
+  private boolean repliedSinceLastCheck;
   private boolean authenticatedAtLastCheck;
   private volatile boolean inputEnded;
   private volatile boolean closing;
@@ -195,6 +197,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void submitTask(int slot, RoutedTask routed) {
+    routed.request.timeoutError =
+        routed.task.isWrite() ? Routing.WRITE_TIMEOUT_ERROR : Routing.READ_TIMEOUT_ERROR;
     SlotQueue queue = queuesBySlot.get(slot);
     if (queue == null) {
       queue = new SlotQueue(this, slot);
@@ -274,6 +278,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
       unpublishedRequestCount++;
     }
     releaseAdmission(request);
+    if (request.abandoned) {
+      memory.chargeBytes(-(request.argumentBytes + request.chargedReplyBytes));
+      publishMessages(request);
+      dispatcher.markChanged(this);
+      return;
+    }
     if (request.reply.getLength() > request.chargedReplyBytes) {
       memory.chargeBytes(request.reply.getLength() - request.chargedReplyBytes);
       request.chargedReplyBytes = request.reply.getLength();
@@ -513,6 +523,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (replyCount == 0) {
       return;
     }
+    repliedSinceLastCheck = true;
     server.metrics.addCount(Counter.COMMANDS, replyCount);
     memory.chargeBytes(replyBytes - chargedBytes);
     output.startReplies(replyBytes);
@@ -544,6 +555,33 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /**
+   * Answers the requests that a partition has held beyond all timeouts. Another thread may still
+   * write their replies, so a substitute takes their position, and their memory stays charged.
+   */
+  private void abandonTimedOutRequests() {
+    ClientLimits limits = server.limits;
+    long timeoutNanos =
+        limits.stallTimeout().plus(limits.holdTimeout()).plus(limits.forwardTimeout()).toNanos();
+    long nowNanos = System.nanoTime();
+    for (int count = pendingRequests.size(); count > 0; count--) {
+      Request request = pendingRequests.removeFirst();
+      if (request.finished
+          || request == barrier
+          || request.timeoutError == null
+          || nowNanos - request.receivedNanos < timeoutNanos) {
+        pendingRequests.add(request);
+      } else {
+        request.abandoned = true;
+        releaseAdmission(request);
+        Request substitute = addRequest(0, nowNanos);
+        substitute.reply.setError(request.timeoutError);
+        finishRequest(substitute);
+        dispatcher.markChanged(this);
+      }
+    }
+  }
+
   private void checkStall() {
     boolean authenticated = session.authentication.isAuthenticated();
     if (!authenticated && !authenticatedAtLastCheck) {
@@ -560,7 +598,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
           server.limits.stallTimeout(),
           output.getUnsentBytes());
       channel.close();
+    } else if (!repliedSinceLastCheck) {
+      abandonTimedOutRequests();
     }
+    repliedSinceLastCheck = false;
     authenticatedAtLastCheck = authenticated;
     inputStalled = !paused && parser.hasChargedMemory();
   }

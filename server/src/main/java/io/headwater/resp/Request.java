@@ -31,6 +31,12 @@ final class Request {
 
   boolean finished;
 
+  /** The reply after a timeout, or null if the request does not wait for a partition. */
+  @Nullable String timeoutError;
+
+  /** Whether the client has got {@link #timeoutError}. The request then must not start. */
+  volatile boolean abandoned;
+
   Request(boolean resp3, long receivedNanos) {
     this.reply = new ReplyWriter(resp3);
     this.receivedNanos = receivedNanos;

@@ -127,7 +127,8 @@ final class RequestBatch implements Operation, TaskBatch {
    * Returns whether the batch must not start. A task that a close cancels is alone in its batch.
    */
   boolean isCancelled() {
-    return tasks.getFirst().cancelledByClose && queue.connection.isEnding();
+    RoutedTask first = tasks.getFirst();
+    return first.request.abandoned || (first.cancelledByClose && queue.connection.isEnding());
   }
 
   @Override

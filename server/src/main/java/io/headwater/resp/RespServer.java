@@ -16,6 +16,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
@@ -39,6 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class RespServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RespServer.class);
   private static final int ACCEPT_BACKLOG = 4096;
+  private static final int MAX_CONSECUTIVE_ACCEPTS = 512;
 
   /** Excess connections that get an error reply at one time. Further ones are only closed. */
   private static final int MAX_REFUSAL_COUNT = 256;
@@ -50,7 +52,7 @@ public final class RespServer implements AutoCloseable {
   private final Map<EventExecutor, Dispatcher> dispatchers = new HashMap<>();
   private final ConnectionDrainer drainer;
   private final int maxConnectionCount;
-  private final Channel listener;
+  final Channel listener;
   private final Future<?> samplingTask;
   private final Future<?> scanScopeTask;
 
@@ -116,6 +118,10 @@ public final class RespServer implements AutoCloseable {
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            // Netty's default accepts 16 per iteration, which takes long on a saturated event loop.
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_CONSECUTIVE_ACCEPTS))
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)

@@ -21,6 +21,9 @@ final class Routing {
       "TRYAGAIN The command did not take effect: the connection is closing";
   static final String STALL_ERROR =
       "TRYAGAIN The slot's partition is stalled: its earlier writes have not completed";
+  static final String READ_TIMEOUT_ERROR = "ERR timeout: the node is overloaded or stalled";
+  static final String WRITE_TIMEOUT_ERROR =
+      "ERR unknown outcome: the node is overloaded or stalled, and the write may or may not take effect";
   static final String ORDER_ERROR =
       "TRYAGAIN The command did not run, and a later one for the same slot may have";
 

@@ -186,6 +186,9 @@ final class SlotQueue {
 
   /** Returns the error for a task, or null after admitting or holding it. */
   private @Nullable String admitTask(RoutedTask routed, int partition) {
+    if (routed.request.abandoned) {
+      return routed.request.timeoutError;
+    }
     if (routed.failure != null && hasTimedOut(routed)) {
       return formatFailure(routed.failure);
     }
