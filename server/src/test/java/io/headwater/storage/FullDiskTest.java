@@ -90,23 +90,29 @@ final class FullDiskTest {
           .atMost(Duration.ofMinutes(1))
           .until(() -> nodeStore.getStatus().writeFailure() == null);
     }
-    verifyRecoveryAfterStartWithFullDisk(storeDirectory, fillerFile);
+    // Opening can free space that the earlier recovery left allocated, and then finds no full disk.
+    verifyRecoveryAfterStartWithFullDisk(
+        storeDirectory, fillerFile, KEY_COUNT + 3, /* expectsDiskFull= */ false);
+    try (NodeStore nodeStore = new EngineNodeStore(TestStores.openEngines(storeDirectory))) {
+      var _ = nodeStore.openPartition(0);
+    }
+    verifyRecoveryAfterStartWithFullDisk(
+        storeDirectory, fillerFile, KEY_COUNT + 4, /* expectsDiskFull= */ true);
     verifyFailedImportFreesItsSpace(storeDirectory, fillerFile);
     verifyImportIsCompactedWhenSpaceIsLow(storeDirectory, fillerFile);
     assertThat(fatalError).isNotDone();
   }
 
-  private static void verifyRecoveryAfterStartWithFullDisk(Path storeDirectory, Path fillerFile)
+  private static void verifyRecoveryAfterStartWithFullDisk(
+      Path storeDirectory, Path fillerFile, int sequence, boolean expectsDiskFull)
       throws Exception {
-    // Opening can free space that the earlier recovery left allocated, and then finds no full disk.
-    try (NodeStore nodeStore = new EngineNodeStore(TestStores.openEngines(storeDirectory))) {
-      var _ = nodeStore.openPartition(0);
-    }
     assertThatThrownBy(() -> Files.write(fillerFile, new byte[FILE_SYSTEM_MIB << 20]))
         .isInstanceOf(IOException.class);
     try (NodeStore nodeStore = new EngineNodeStore(TestStores.openEngines(storeDirectory))) {
       PartitionStore store = nodeStore.openPartition(0);
-      await().atMost(Duration.ofMinutes(1)).until(() -> nodeStore.getStatus().diskFull());
+      if (expectsDiskFull) {
+        await().atMost(Duration.ofMinutes(1)).until(() -> nodeStore.getStatus().diskFull());
+      }
       verifyRecords(store, KEY_COUNT + 1);
 
       Files.delete(fillerFile);
