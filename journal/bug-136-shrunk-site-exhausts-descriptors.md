@@ -4,6 +4,6 @@
 - **Symptom.** After `node remove` had doubled their replicas, two of three nodes halted with `Too many open files`.
 - **Cause.** Each database's share of descriptors came from the replica count that the configuration file implies.
 - **Fix.** The share follows the number of open databases. It cannot fall below 20, so `node remove` asks the remaining nodes and refuses a plan that exceeds their limit.
-- **Not fixed.** The replicas of a dead node are re-created without that check.
-- **Test.** `RocksEngineTest.databasesBeyondTheExpectedNumberShareTheSameDescriptors`, `MembershipTest.removalIsRefusedIfARemainingNodeLacksDescriptors`
-- **Cost.** One round of calls before a removal.
+  The metadata leader also asks the target before each move, which covers the replicas of a dead node.
+- **Test.** `RocksEngineTest.databasesBeyondTheExpectedNumberShareTheSameDescriptors`, `MembershipTest.removalIsRefusedIfARemainingNodeLacksDescriptors` and `replicasOfDeadNodeAreRecreatedOnlyWithinTheLimitOnOpenFiles`
+- **Cost.** One round of calls before a removal or a move. A replica whose planned node is at its limit waits, with a warning in the log, for a higher limit or another node.

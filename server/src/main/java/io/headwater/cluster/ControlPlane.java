@@ -151,7 +151,7 @@ public final class ControlPlane {
         new ReplicaReconciler(
             context, metadata, metadataClient, store, storeScheduler, node, stored);
     moves = new MoveExecutor(context, metadata, metadataClient, node);
-    controller = new MembershipController(context, metadata, directory);
+    controller = new MembershipController(context, metadata, directory, calls);
     gossip = new SiteGossip(context, metadata, directory, node);
     lagReports = new LagReports(context, metadata, node);
     server.registerProcedure(

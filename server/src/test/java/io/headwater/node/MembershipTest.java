@@ -87,6 +87,21 @@ class MembershipTest {
   }
 
   @Test
+  void replicasOfDeadNodeAreRecreatedOnlyWithinTheLimitOnOpenFiles() {
+    startSite(4, 4, "dead_node_timeout = \"5s\"");
+    deployment.hosts.get("a-2").engine.setMaxReplicaCount(7);
+
+    deployment.crashNode("a-4");
+    deployment.simulator.runFor(Duration.ofSeconds(40));
+
+    assertThat(listNodes("a-1")).extracting(NodeEntry::replicaCount).containsExactly(8, 7, 8, 1);
+    deployment.hosts.get("a-2").engine.setMaxReplicaCount(8);
+    assertThat(awaitSettled("a-1").nodes())
+        .extracting(NodeEntry::replicaCount)
+        .containsExactly(8, 8, 8, 0);
+  }
+
+  @Test
   void deadNodeIsReplacedInSiteOfThree() {
     startSite(3, 3, "");
     var writes = new BackgroundWrites(deployment, "a");

@@ -9,6 +9,7 @@ import io.headwater.cluster.model.Move;
 import io.headwater.cluster.model.Placement;
 import io.headwater.cluster.model.SiteLayout;
 import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.rpc.CallClient;
 import io.headwater.raft.Membership;
 import io.headwater.raft.RaftGroup;
 import java.time.Duration;
@@ -41,10 +42,12 @@ public final class MembershipController {
   private final ControlContext context;
   private final MetadataGroup metadata;
   private final LeaderDirectory directory;
+  private final ReplicaCapacities capacities;
   private final Map<Integer, Reachability> reachabilities = new HashMap<>();
 
   public MembershipController(
-      ControlContext context, MetadataGroup metadata, LeaderDirectory directory) {
+      ControlContext context, MetadataGroup metadata, LeaderDirectory directory, CallClient calls) {
+    this.capacities = new ReplicaCapacities(context, calls);
     this.context = context;
     this.metadata = metadata;
     this.directory = directory;
@@ -182,7 +185,8 @@ public final class MembershipController {
                           move.toNodeId() == candidate.toNodeId()
                               && directory.findLeader(move.partition()) != RaftGroup.NO_LEADER)
                   .count()
-              < limit) {
+              < limit
+          && capacities.canAddReplica(layout.withMoves(List.copyOf(moves)), candidate.toNodeId())) {
         moves.add(candidate);
       }
     }
