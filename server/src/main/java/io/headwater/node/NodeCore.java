@@ -317,7 +317,8 @@ public final class NodeCore implements KeyValueService {
 
   private @Nullable String findWriteFailure() {
     String storeFailure = resources.store().getStatus().writeFailure();
-    return storeFailure != null ? storeFailure : stallMonitor.getStall();
+    String failure = storeFailure != null ? storeFailure : raftHost.getWriteFailure();
+    return failure != null ? failure : stallMonitor.getStall();
   }
 
   private void reclaimSpace() {

@@ -6,6 +6,7 @@ import io.headwater.transport.PeerNetwork;
 import io.headwater.transport.PeerNetwork.Channel;
 import io.headwater.wal.Disk;
 import io.headwater.wal.LogEnvironment;
+import io.headwater.wal.WriteAheadLog;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Runs all Raft groups of one node over one log. Thread-safe. It starts no threads. */
 public final class RaftHost implements Consensus {
@@ -152,6 +154,11 @@ public final class RaftHost implements Consensus {
   /** Returns whether new writes should be refused for lack of disk space. Does not block. */
   public boolean isDiskFull() {
     return context.freeBytes < context.config.minFreeBytes() || context.log.isBlockedByFullDisk();
+  }
+
+  /** See {@link WriteAheadLog#getWriteFailure}. */
+  public @Nullable String getWriteFailure() {
+    return context.log.getWriteFailure();
   }
 
   /** Returns the free space of the log's disk, measured twice a second. Does not block. */

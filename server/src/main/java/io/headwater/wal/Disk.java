@@ -4,7 +4,8 @@ import java.util.List;
 
 /**
  * One directory of files. Methods may block and are thread-safe. They throw {@link
- * DiskFullException} if no space is left, and {@link java.io.UncheckedIOException} on other errors.
+ * DiskFullException} if no space is left, {@link DiskAccessException}, and {@link
+ * java.io.UncheckedIOException} on other errors.
  */
 public interface Disk {
   /** An open file, used by one thread at a time. */

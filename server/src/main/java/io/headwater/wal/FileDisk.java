@@ -27,6 +27,8 @@ public final class FileDisk implements Disk {
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
   private static final int EIO = 5;
+  private static final int ENFILE = 23;
+  private static final int EMFILE = 24;
   private static final int ENOSPC = 28;
   private static final int EDQUOT = System.getProperty("os.name").equals("Linux") ? 122 : 69;
   private static final LibcFunction STRERROR =
@@ -74,7 +76,7 @@ public final class FileDisk implements Disk {
     return openChannel(directory.resolve(name), READ, WRITE, CREATE);
   }
 
-  private static File openChannel(Path path, OpenOption... options) {
+  private static ChannelFile openChannel(Path path, OpenOption... options) {
     try {
       return new ChannelFile(path, FileChannel.open(path, options));
     } catch (IOException exception) {
@@ -107,7 +109,7 @@ public final class FileDisk implements Disk {
   }
 
   private static void syncDirectory(Path path) {
-    try (FileChannel channel = FileChannel.open(path, READ)) {
+    try (FileChannel channel = openChannel(path, READ).channel()) {
       channel.force(true);
     } catch (IOException exception) {
       throw new UncheckedIOException("fsync of directory " + path + " failed", exception);
@@ -145,6 +147,11 @@ public final class FileDisk implements Disk {
   private static RuntimeException translateFailure(String operation, Path path, IOException cause) {
     String reason = String.valueOf(cause.getMessage());
     String message = "cannot %s %s: %s".formatted(operation, path, reason);
+    if (isDeviceError(reason)
+        || reason.contains(describeError(EMFILE))
+        || reason.contains(describeError(ENFILE))) {
+      return new DiskAccessException(message, cause, isDeviceError(reason));
+    }
     return isDiskFull(reason)
         ? new DiskFullException(message)
         : new UncheckedIOException(message, cause);

@@ -15,13 +15,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes and syncs frames on the sync scheduler. A write that finds the disk full is repeated until
- * it succeeds. Any other failure escapes to the scheduler, which stops the node.
+ * Writes and syncs frames on the sync scheduler. A write that finds the disk full or no descriptor
+ * is repeated until it succeeds, and one that the device fails for a limited time. Any other
+ * failure escapes to the scheduler, which stops the node.
  */
 final class SegmentWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentWriter.class);
   private static final String NEXT_FILE_NAME = "next";
   private static final Duration DISK_FULL_RETRY_DELAY = Duration.ofMillis(200);
+  private static final Duration ACCESS_RETRY_DELAY = Duration.ofMillis(200);
+
+  /** 30 s. A bad sector fails every attempt, whereas a restart continues in another file. */
+  private static final int MAX_DEVICE_ERROR_COUNT = 150;
+
   private static final int WRITE_BYTES = 1 << 20;
 
   /** After a smaller batch the next sync starts at once, so light load has no added latency. */
@@ -42,10 +48,13 @@ final class SegmentWriter {
   private ByteWriter buffer = new ByteWriter();
   private Disk.@Nullable File file;
   private int fileSegment;
+  private boolean fileRenamed;
   private int syncedOffset;
   private int preparedSegment;
   private boolean closed;
   private volatile boolean blockedByFullDisk;
+  private volatile @Nullable String writeFailure;
+  private int deviceErrorCount;
   private volatile long syncCount;
 
   /** {@code durabilityListener} gets the end of the synced log, on the sync scheduler. */
@@ -74,7 +83,12 @@ final class SegmentWriter {
     scheduler.execute(
         () -> {
           if (!closed) {
-            spare.recycleFile(SegmentFormat.toFileName(segment), fileSize);
+            try {
+              spare.recycleFile(SegmentFormat.toFileName(segment), fileSize);
+            } catch (DiskAccessException exception) {
+              // The segment is obsolete, and is deleted after the next start.
+              LOGGER.warn("Cannot delete a log segment: {}", exception.getMessage());
+            }
           }
         });
   }
@@ -91,6 +105,10 @@ final class SegmentWriter {
 
   boolean isBlockedByFullDisk() {
     return blockedByFullDisk;
+  }
+
+  @Nullable String getWriteFailure() {
+    return writeFailure;
   }
 
   long getSyncCount() {
@@ -123,8 +141,20 @@ final class SegmentWriter {
       blockedByFullDisk = true;
       scheduler.schedule(DISK_FULL_RETRY_DELAY, this::writePendingFrames);
       return;
+    } catch (DiskAccessException exception) {
+      if (exception.isDeviceError() && ++deviceErrorCount > MAX_DEVICE_ERROR_COUNT) {
+        throw exception;
+      }
+      if (writeFailure == null) {
+        LOGGER.error("The log repeats a failed write: {}", exception.getMessage());
+      }
+      writeFailure = exception.getMessage();
+      scheduler.schedule(ACCESS_RETRY_DELAY, this::writePendingFrames);
+      return;
     }
     blockedByFullDisk = false;
+    writeFailure = null;
+    deviceErrorCount = 0;
     syncCount++;
     Duration delay = config.minSyncInterval().minusNanos(clock.getNanoTime() - startNanos);
     if (delay.isPositive() && frameCount >= MIN_FRAMES_FOR_DELAY && unsyncedFrames.isEmpty()) {
@@ -140,8 +170,11 @@ final class SegmentWriter {
     Disk.File target = file != null && segment == fileSegment ? file : openNextFile(segment);
     int endOffset = writeFrames(target);
     target.sync();
-    if (syncedOffset == 0) {
+    if (!fileRenamed) {
       disk.renameFile(NEXT_FILE_NAME, SegmentFormat.toFileName(segment));
+      fileRenamed = true;
+    }
+    if (syncedOffset == 0) {
       disk.syncDirectory();
     }
     syncedOffset = endOffset;
@@ -189,10 +222,14 @@ final class SegmentWriter {
 
   private Disk.File openNextFile(int segment) {
     closeFile();
+    if (deviceErrorCount > 0) {
+      disk.deleteFile(NEXT_FILE_NAME); // The error may be that of this file's inode.
+    }
     spare.moveTo(NEXT_FILE_NAME);
     Disk.File opened = disk.openOrCreateFile(NEXT_FILE_NAME);
     file = opened;
     fileSegment = segment;
+    fileRenamed = false;
     syncedOffset = 0;
     return opened;
   }

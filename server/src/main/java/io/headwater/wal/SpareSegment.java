@@ -2,12 +2,15 @@ package io.headwater.wal;
 
 import io.headwater.runtime.Scheduler;
 import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps one file whose blocks are already written, so that a sync of the next segment updates no
  * file system metadata. Confined to the sync scheduler.
  */
 final class SpareSegment {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SpareSegment.class);
   private static final String FILE_NAME = "spare";
 
   /** Linux caches a write in one folio, and each later sync visits all blocks of its folio. */
@@ -86,6 +89,9 @@ final class SpareSegment {
       completion = () -> ready = true;
     } catch (DiskFullException exception) {
       completion = () -> disk.deleteFile(FILE_NAME);
+    } catch (DiskAccessException exception) {
+      completion =
+          () -> LOGGER.warn("Cannot prepare a spare log segment: {}", exception.getMessage());
     } catch (RuntimeException exception) {
       completion =
           () -> {

@@ -48,7 +48,8 @@ public final class WriteAheadLog {
     this.config = config;
     this.environment = environment;
     LogRecovery recovery =
-        LogRecovery.recoverLog(environment.disk(), environment.highWaterMark().loadMark());
+        LogRecovery.recoverLog(
+            environment.disk(), environment.highWaterMark().loadMark(), environment.replicated());
     integrityOfAbsentGroups = recovery.getIntegrityOfAbsentGroups();
     closedSegments = recovery.segmentSizes;
     archive = new LogArchive(this, config, environment);
@@ -117,6 +118,13 @@ public final class WriteAheadLog {
   /** Returns whether a write is waiting for free disk space. Thread-safe. */
   public boolean isBlockedByFullDisk() {
     return writer.isBlockedByFullDisk();
+  }
+
+  /**
+   * Returns the error, other than a full disk, for which a write is being repeated. Thread-safe.
+   */
+  public @Nullable String getWriteFailure() {
+    return writer.getWriteFailure();
   }
 
   /** Returns the number of group commits so far. Thread-safe. */

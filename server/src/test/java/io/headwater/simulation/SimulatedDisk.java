@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -31,6 +32,7 @@ public final class SimulatedDisk implements Disk {
   private long freeBytes = 1L << 40;
   private boolean syncFailing;
   private boolean readFailing;
+  private BiConsumer<String, String> accessHook = (_, _) -> {};
   private Runnable syncHook = () -> {};
 
   /** Keeps a random subset of the unsynced sectors and a prefix of the directory changes. */
@@ -95,6 +97,14 @@ public final class SimulatedDisk implements Disk {
     syncHook = hook;
   }
 
+  /**
+   * Runs {@code hook}, which can throw, before each "open", "read" and "write", with the name under
+   * which the file was opened. The directory's name is ".".
+   */
+  public void setAccessHook(BiConsumer<String, String> hook) {
+    accessHook = hook;
+  }
+
   public int getFileSize(String name) {
     return findInode(name).cached.size;
   }
@@ -110,7 +120,8 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public File openFile(String name) {
-    return findInode(name).open(this);
+    accessHook.accept("open", name);
+    return findInode(name).open(this, name);
   }
 
   @Override
@@ -137,6 +148,7 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public void syncDirectory() {
+    accessHook.accept("open", ".");
     directoryVersions.clear();
     recordDirectoryChange();
   }
@@ -203,7 +215,7 @@ public final class SimulatedDisk implements Disk {
       cached.write(0, durable.bytes, 0, durable.size);
     }
 
-    File open(SimulatedDisk disk) {
+    File open(SimulatedDisk disk, String name) {
       return new File() {
         @Override
         public long getSize() {
@@ -212,6 +224,7 @@ public final class SimulatedDisk implements Disk {
 
         @Override
         public boolean read(long position, byte[] target) {
+          disk.accessHook.accept("read", name);
           if (disk.readFailing) {
             throw new UncheckedIOException(new IOException("simulated read failure"));
           }
@@ -224,6 +237,7 @@ public final class SimulatedDisk implements Disk {
 
         @Override
         public void write(long position, byte[] source, int length) {
+          disk.accessHook.accept("write", name);
           if (disk.full && position + length > cached.size) {
             throw new DiskFullException("simulated disk is full");
           }

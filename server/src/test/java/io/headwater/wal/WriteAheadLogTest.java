@@ -13,6 +13,7 @@ import io.headwater.simulation.SimulatedDisk;
 import io.headwater.simulation.SimulatedHighWaterMark;
 import io.headwater.simulation.SimulatedProcess;
 import io.headwater.simulation.Simulator;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteAheadLogTest {
@@ -38,6 +40,7 @@ class WriteAheadLogTest {
   private SimulatedProcess process;
   private WriteAheadLog log;
   private GroupLog group;
+  private boolean replicated = true;
 
   @BeforeEach
   void createCurrentLog() {
@@ -261,6 +264,83 @@ class WriteAheadLogTest {
     assertPayloads(group, 1, 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"open, 1", "read, 1", "open, 2", "read, 2"})
+  void unreadableSegmentIsDamageAlsoOnceItIsReadableAgain(String operation, int segment) {
+    appendEntries(group, 50);
+    failAccess(operation, SegmentFormat.toFileName(segment), true);
+
+    restartProcess();
+    waitUntilDurable();
+
+    assertEquals(Integrity.DAMAGED, group.getIntegrity());
+    long lastIndex = group.getLastIndex();
+    assertTrue(lastIndex < 50);
+    disk.setAccessHook((_, _) -> {});
+    restartProcess();
+    assertEquals(Integrity.DAMAGED, group.getIntegrity());
+    assertEquals(lastIndex, group.getLastIndex());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, false"})
+  void startFailsWithoutOtherReplicasOrWithoutDescriptors(
+      boolean hasReplicas, boolean deviceError) {
+    appendEntries(group, 50);
+    replicated = hasReplicas;
+    failAccess("open", SegmentFormat.toFileName(2), deviceError);
+
+    assertThrows(DiskAccessException.class, this::restartProcess);
+
+    disk.setAccessHook((_, _) -> {});
+    restartProcess();
+    assertEquals(Integrity.CURRENT, group.getIntegrity());
+    assertPayloads(group, 1, 50);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"write, next, true", "open, next, true", "open, next, false", "open, ., false"})
+  void resumesAfterAFailedAccess(String operation, String fileName, boolean deviceError) {
+    failAccess(operation, fileName, deviceError);
+    var durable = new AtomicBoolean();
+    for (int index = 1; index <= 50; index++) {
+      group.appendEntry(createEntry(index));
+    }
+    group.runWhenDurable(() -> durable.set(true));
+    log.submitWrites();
+    simulator.runFor(TIMEOUT);
+    assertEquals("cannot " + operation, log.getWriteFailure());
+    assertFalse(durable.get());
+
+    disk.setAccessHook((_, _) -> {});
+    simulator.runUntil(durable::get, TIMEOUT);
+
+    assertNull(log.getWriteFailure());
+    reboot();
+    assertPayloads(group, 1, 50);
+  }
+
+  @Test
+  void persistentDeviceErrorStopsTheProcess() {
+    failAccess("write", "next", true);
+    group.appendEntry(createEntry(1));
+    log.submitWrites();
+
+    var failure = assertThrows(AssertionError.class, () -> simulator.runFor(Duration.ofMinutes(1)));
+
+    assertTrue(failure.getMessage().contains("cannot write"), failure.getMessage());
+  }
+
+  @Test
+  void continuesWithoutASpareSegment() {
+    failAccess("open", "spare", false);
+
+    appendEntries(group, 100);
+
+    restartProcess();
+    assertPayloads(group, 1, 100);
+  }
+
   @Test
   void forgetsRemovedGroup() {
     appendEntries(group, 3);
@@ -305,6 +385,15 @@ class WriteAheadLogTest {
     assertTrue(lastIndexes.size() > 10, "distinct last indexes: " + lastIndexes);
   }
 
+  private void failAccess(String failedOperation, String failedName, boolean deviceError) {
+    disk.setAccessHook(
+        (operation, name) -> {
+          if (operation.equals(failedOperation) && name.equals(failedName)) {
+            throw new DiskAccessException("cannot " + operation, new IOException(), deviceError);
+          }
+        });
+  }
+
   private void reboot() {
     disk.losePower(simulator.getRandom());
     mark = new SimulatedHighWaterMark();
@@ -327,7 +416,8 @@ class WriteAheadLogTest {
             process.getClock(),
             process.createScheduler(),
             process.createScheduler(),
-            process.createExecutor());
+            process.createExecutor(),
+            replicated);
     log = new WriteAheadLog(CONFIG, environment, simulator.getRandom().nextLong());
     group = log.openGroup(0);
     group.resolveMissingEntries(stateIndex == 0 ? 0 : 1, stateIndex);

@@ -22,7 +22,7 @@ final class RocksErrors {
 
   private static final Pattern OPEN_ERROR =
       Pattern.compile(
-          "While (?:open a file for random read|opening a file for sequentially reading|stat a file).*/(\\d+\\.sst|MANIFEST-\\d+)");
+          "While (?:open a file for random read|opening a file for sequentially reading|stat a file).*/(\\d+\\.sst|MANIFEST-\\d+|CURRENT|IDENTITY)");
 
   private static final String NO_SPACE_MESSAGE = "a flush or a compaction ran out of disk space";
 

@@ -45,6 +45,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -166,10 +167,15 @@ class RocksEngineTest {
         .isInstanceOf(UncheckedIOException.class);
   }
 
-  @Test
-  void deviceErrorAtOpenIsDamageButALackOfDescriptorsIsNot() throws IOException {
-    Path table = Files.createFile(directory.resolve("000008.sst"));
-    String prefix = "While open a file for random read: " + table + ": ";
+  @ParameterizedTest
+  @CsvSource({
+    "000008.sst, While open a file for random read",
+    "CURRENT, While opening a file for sequentially reading"
+  })
+  void deviceErrorAtOpenIsDamageButALackOfDescriptorsIsNot(String fileName, String context)
+      throws IOException {
+    Path file = Files.createFile(directory.resolve(fileName));
+    String prefix = context + ": " + file + ": ";
     // Reading an unmapped address yields EIO, whose text depends on the locale.
     String deviceError =
         catchIOException(() -> Files.readAllBytes(Path.of("/proc/self/mem"))).getMessage();
