@@ -7,6 +7,7 @@ import io.headwater.cluster.model.SiteStatus;
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
 import io.headwater.node.TakeoverScript.Backup;
+import io.headwater.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,30 @@ final class RestoreMembershipTest {
             getMembership("b").addSink("d", List.of(Address.parse("127.0.0.1:999"))));
 
     assertThat(result.sinks()).contains("d");
+  }
+
+  @Test
+  void restoreWaitsForAnUnreachableSinkThatWasAddedAfterTheBackup() {
+    removeSink("c");
+    sites.writeKeys("a", "key=old");
+    Backup backup = sites.createBackup("a");
+    removeSink("b");
+    addSink("c");
+    sites.writeKeys("a", "key=new");
+    sites.runForSeconds(5);
+    assertThat(sites.readKeys("c", "key")).containsExactly("new");
+    deployment.crashNode("b-1");
+    deployment.crashNode("c-1");
+    String configText = deployment.getConfigText("a-1");
+    deployment.configTexts.put(
+        "a-1", configText.substring(0, configText.indexOf("[[replication.sites]]")));
+    deployment.siteMarkers.remove("a-1");
+
+    sites.restoreSource("a", backup, 0);
+    sites.runForSeconds(20);
+
+    ExpectedFailure.assertStillFails(
+        43, "[\"old\"]", () -> assertThat(sites.readKeys("a", "key")).isEmpty());
   }
 
   private void addSink(String sink) {
