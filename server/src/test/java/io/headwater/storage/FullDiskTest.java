@@ -119,7 +119,7 @@ final class FullDiskTest {
       await()
           .atMost(Duration.ofMinutes(1))
           .until(() -> nodeStore.getStatus().writeFailure() == null);
-      writeRecord(store, createKey(0), KEY_COUNT + 3, createRecord(0, PAYLOAD_BYTES));
+      writeRecord(store, createKey(0), sequence, createRecord(0, PAYLOAD_BYTES));
       waitForFlush(store);
       verifyRecords(store, KEY_COUNT + 1);
     }
