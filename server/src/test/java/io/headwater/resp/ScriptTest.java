@@ -6,6 +6,7 @@ import io.headwater.command.ReplyWriter;
 import io.headwater.script.Script;
 import io.headwater.script.ScriptCall;
 import io.headwater.script.ScriptEngine;
+import io.headwater.testing.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -54,6 +55,27 @@ class ScriptTest {
                 "local padding, t = ('a'):rep(500), {}"
                     + " for i = 1, 20000 do t[i] = padding .. (10000 + i) .. '}' end return #t"))
         .isEqualTo(":20000");
+  }
+
+  @Test
+  void internsManySimilarStringsAboveTwoKibibytes() throws IOException {
+    String reply =
+        evaluateScript(
+            "local padding, t = ('a'):rep(2100), {} for i = 1, 20000 do"
+                + " t[i] = padding .. (10000 + i .. ''):gsub('.', '%0a') end return #t");
+
+    ExpectedFailure.assertStillFails(
+        115, "time limit", () -> assertThat(reply).isEqualTo(":20000"));
+  }
+
+  /** A hash of every byte would read 1 GB. */
+  @Test
+  void appendsToALongStringRepeatedly() throws IOException {
+    assertThat(
+            evaluateScript(
+                "local part, text = ('a'):rep(20), ''"
+                    + " for i = 1, 10000 do text = text .. part end return #text"))
+        .isEqualTo(":200000");
   }
 
   @Test
