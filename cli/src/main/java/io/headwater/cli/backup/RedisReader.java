@@ -71,18 +71,8 @@ final class RedisReader {
   /** LZF, which {@code list-compress-depth} uses, encodes up to 264 bytes in 3. */
   private static final int MAX_COMPRESSION_RATIO = 88;
 
-  /** Adds up the sizes of a list's elements, until they exceed {@code ARGV[1]}. */
-  private static final String LIST_SIZE_SCRIPT =
-      """
-      local byteCount, index = 0, 0
-      repeat
-        local page = redis.call('lrange', KEYS[1], index, index + 999)
-        for _, element in ipairs(page) do byteCount = byteCount + #element end
-        index = index + 1000
-      until #page < 1000 or byteCount > tonumber(ARGV[1])
-      collectgarbage()
-      return byteCount
-      """;
+  /** The largest node of a list in Redis, unless it has a single element. */
+  private static final long MAX_LIST_NODE_BYTES = 64 << 10;
 
   private static final Pattern DATABASE_LINE = Pattern.compile("db(\\d+):keys=(\\d+)");
   private static final Pattern FIELD_EXPIRY_COUNT =
@@ -224,7 +214,7 @@ final class RedisReader {
         minBytes = Math.max(length, (usage - length * ELEMENT_OVERHEAD_BYTES) / 2);
         entry.estimatedBytes = usage + length * REPLY_BYTES_PER_ENTRY;
       }
-      if (entry.type == RedisType.LIST) {
+      if (entry.type == RedisType.LIST && minBytes <= Records.MAX_PAYLOAD_BYTES) {
         boundListReply(entry, length, usage);
       }
       if (checkSize(entry, minBytes) && checkFreeMemory(entry)) {
@@ -238,24 +228,38 @@ final class RedisReader {
     return state.freeBytes() / FREE_MEMORY_DIVISOR;
   }
 
-  /**
-   * No command tells whether a list is compressed. If the origin lacks the memory for that case, a
-   * script measures the list. If the origin refuses the script, the worst case counts.
-   */
+  /** No command tells whether a list is compressed, so it is measured if that case does not fit. */
   private void boundListReply(Entry entry, long length, long usage) {
     long maxBytes = usage * MAX_COMPRESSION_RATIO;
     if (maxBytes <= Math.max(MIN_BATCH_BYTES, getExpansionLimit())) {
       entry.maxExpansionBytes = maxBytes;
     } else if (entry.estimatedBytes <= getReplyLimit()) {
-      byte[][] command =
-          encodeCommand("EVAL", LIST_SIZE_SCRIPT, "1", "", Long.toString(getReplyLimit()));
-      command[3] = entry.key;
-      long elementBytes =
-          client.sendCommand(node, command).join().value() instanceof Long measured
-              ? measured
-              : maxBytes;
-      entry.estimatedBytes = elementBytes + length * REPLY_BYTES_PER_ENTRY;
+      entry.estimatedBytes =
+          Math.max(
+              entry.estimatedBytes,
+              measureList(entry.key, length) + length * REPLY_BYTES_PER_ENTRY);
     }
+  }
+
+  /** Adds up the sizes of a list's elements in pages, until they exceed the limit of a reply. */
+  private long measureList(byte[] key, long length) {
+    long byteCount = 0;
+    long maxElementBytes = MAX_LIST_NODE_BYTES;
+    long start = 0;
+    while (start < length && byteCount <= getReplyLimit()) {
+      long end = start + Math.clamp(getExpansionLimit() / maxElementBytes, 1, start + 1);
+      byte[][] command = createCommand("LRANGE", key, Long.toString(start), Long.toString(end - 1));
+      Reply page = client.sendCommand(node, command).join();
+      if (!page.isSuccess()) {
+        break; // The read of the value reports the error.
+      }
+      for (byte[] element : convertElements(page.value())) {
+        byteCount += element.length;
+        maxElementBytes = Math.max(maxElementBytes, element.length);
+      }
+      start = end;
+    }
+    return byteCount;
   }
 
   private long getReplyLimit() {

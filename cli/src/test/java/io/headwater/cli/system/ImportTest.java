@@ -241,6 +241,7 @@ class ImportTest {
         "for i = 1, tonumber(ARGV[1]) do redis.call('rpush', KEYS[1], ('x'):rep(1000)) end";
     runCommand(valkey, "EVAL", script, "1", "large", "12000");
     runCommand(valkey, "EVAL", script, "1", "small", "3000");
+    runCommand(valkey, "ACL", "SETUSER", "default", "-@scripting");
 
     CommandResult result = runImport(address);
 
