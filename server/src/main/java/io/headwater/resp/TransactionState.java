@@ -331,6 +331,7 @@ final class TransactionState {
 
   private void startTransaction(Request request, Transaction transaction) {
     if (request.reply.isError()) {
+      request.reply.setError(markAborted(new CommandException(request.reply.getErrorMessage())));
       resetState();
       session.connection.finishRequest(request);
       return;

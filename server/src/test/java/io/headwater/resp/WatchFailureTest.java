@@ -16,6 +16,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 class WatchFailureTest {
   private static final String ABORTED = "*-1";
   private static final String COMMITTED = "*[+OK]";
+  private static final ClientLimits SMALL_LIMITS =
+      new ClientLimits(
+          10,
+          1 << 20,
+          100,
+          4096,
+          1 << 18,
+          1 << 19,
+          Duration.ofMillis(50),
+          Duration.ofMinutes(1),
+          false,
+          Duration.ofSeconds(5));
 
   private final TestServer server = new TestServer();
   private final WireClient client;
@@ -87,19 +99,7 @@ class WatchFailureTest {
   @CsvSource({"WATCH a, -EXECABORT", "WATCH a b, -EXECABORT", "PING, -TRYAGAIN"})
   void givesAQueuedCommandARetriedErrorOnlyWithoutWatch(String command, String expectedCode)
       throws IOException {
-    var limits =
-        new ClientLimits(
-            10,
-            1 << 20,
-            100,
-            4096,
-            1 << 18,
-            1 << 19,
-            Duration.ofMillis(50),
-            Duration.ofMinutes(1),
-            false,
-            Duration.ofSeconds(5));
-    try (var smallServer = new TestServer(limits)) {
+    try (var smallServer = new TestServer(SMALL_LIMITS)) {
       WireClient sender = smallServer.connectClient();
       sender.callCommands(command, "MULTI");
 
@@ -132,6 +132,19 @@ class WatchFailureTest {
 
     assertThat(client.callCommands("READONLY", "WATCH a", "MULTI", "SET a 1"))
         .containsExactly("+OK", "+OK", "+OK", "-MOVED 15495 127.0.0.1:1");
+  }
+
+  @Test
+  void givesNoRetriedErrorIfTheResultOfAQueryLacksMemory() throws IOException {
+    try (var smallServer = new TestServer(SMALL_LIMITS)) {
+      WireClient sender = smallServer.connectClient();
+      sender.callCommands("WATCH a", "MULTI");
+      for (int index = 0; index < 100; index++) {
+        sender.callCommand("COMMAND");
+      }
+
+      assertThat(sender.callCommand("EXEC").text()).startsWith("EXECABORT").contains("memory");
+    }
   }
 
   private String failTransaction() throws IOException {
