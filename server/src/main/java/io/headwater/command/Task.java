@@ -38,8 +38,10 @@ public interface Task {
   /**
    * If {@code error} comes from this task's {@link MissingInputException}, adds the input to {@link
    * #getArguments} and returns true. The task must then be forwarded again.
+   *
+   * @param speculative whether the run lacked the changes of earlier tasks
    */
-  default boolean addMissingInput(String error) {
+  default boolean addMissingInput(String error, boolean speculative) {
     return false;
   }
 

@@ -47,7 +47,7 @@ public interface TaskBatch {
         changes = task.evaluateTask(keyspace, getReply(index));
       } catch (MissingInputException missing) {
         getReply(index).setError(missing.getMessage());
-        return tryChargeReply(index) ? index + 1 : index;
+        return tryChargeReply(index) ? probeTasks(keyspace, index + 1) : index;
       }
       writtenBytes += changes.getChangedBytes() + KEY_OVERHEAD_BYTES * changes.getChangedKeyCount();
       if ((index > 0 && writtenBytes > maxBytes) || !tryChargeReply(index)) {
@@ -55,11 +55,39 @@ public interface TaskBatch {
         return index;
       }
       changes.commitChanges();
-      if (containsScript()
-          && System.nanoTime() - startNanos > Operation.SCRIPT_TIME_SLICE.toNanos()) {
+      if (hasUsedTimeSlice(startNanos)) {
         return index + 1;
       }
     }
     return getTaskCount();
+  }
+
+  /**
+   * Runs the tasks from {@code firstIndex} without effect, so that one reply requests the missing
+   * input of them all. Returns the index after the last one that got an error as its reply.
+   */
+  private int probeTasks(Keyspace keyspace, int firstIndex) {
+    long startNanos = System.nanoTime();
+    for (int index = firstIndex; index < getTaskCount(); index++) {
+      String error = "ERR the command did not take effect, because an earlier script failed";
+      try {
+        getTask(index).evaluateTask(keyspace, getReply(index));
+      } catch (MissingInputException missing) {
+        error = missing.getMessage();
+      }
+      getReply(index).setError(error);
+      if (!tryChargeReply(index)) {
+        return index;
+      }
+      if (hasUsedTimeSlice(startNanos)) {
+        return index + 1;
+      }
+    }
+    return getTaskCount();
+  }
+
+  private boolean hasUsedTimeSlice(long startNanos) {
+    return containsScript()
+        && System.nanoTime() - startNanos > Operation.SCRIPT_TIME_SLICE.toNanos();
   }
 }

@@ -89,8 +89,8 @@ public final class Transaction implements Task {
   }
 
   @Override
-  public boolean addMissingInput(String error) {
-    return steps.stream().anyMatch(step -> step.addMissingInput(error));
+  public boolean addMissingInput(String error, boolean speculative) {
+    return steps.stream().anyMatch(step -> step.addMissingInput(error, speculative));
   }
 
   @Override

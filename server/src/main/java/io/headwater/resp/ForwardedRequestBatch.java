@@ -32,8 +32,10 @@ record ForwardedRequestBatch(RequestBatch batch) implements ForwardedBatch {
   @Override
   public void onSuccess(int executedCount, int requiredReplyBytes, Version position) {
     batch.executedCount = executedCount;
-    if (executedCount > 0 && addMissingInput(executedCount - 1)) {
-      batch.executedCount--;
+    for (int index = 0; index < executedCount; index++) {
+      if (addMissingInput(index)) {
+        batch.executedCount = Math.min(batch.executedCount, index);
+      }
     }
     if (requiredReplyBytes > CrossSiteService.MAX_FORWARDED_BYTES) {
       batch
@@ -54,7 +56,9 @@ record ForwardedRequestBatch(RequestBatch batch) implements ForwardedBatch {
 
   private boolean addMissingInput(int index) {
     return batch.getReply(index).isError()
-        && batch.getTask(index).addMissingInput(batch.getReply(index).getErrorMessage());
+        && batch
+            .getTask(index)
+            .addMissingInput(batch.getReply(index).getErrorMessage(), index > batch.executedCount);
   }
 
   @Override

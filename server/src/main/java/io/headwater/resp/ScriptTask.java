@@ -100,9 +100,9 @@ final class ScriptTask implements Task {
   }
 
   @Override
-  public synchronized boolean addMissingInput(String error) {
+  public synchronized boolean addMissingInput(String error, boolean speculative) {
     SubscriberCounts extended =
-        sentCounts == null ? null : sentCounts.extendCounts(server.broker, error);
+        sentCounts == null ? null : sentCounts.extendCounts(server.broker, error, speculative);
     if (extended != null) {
       setSentCounts(extended);
     }

@@ -75,9 +75,11 @@ final class SubscriberCounts {
   }
 
   /** Returns the counts for the next transmission, or null if {@code error} is final. */
-  @Nullable SubscriberCounts extendCounts(MessageBroker broker, String error) {
+  @Nullable SubscriberCounts extendCounts(MessageBroker broker, String error, boolean speculative) {
     String prefix = formatErrorPrefix();
-    if (!error.startsWith(prefix) || attemptIndex + 1 == MAX_BYTES_BY_ATTEMPT.size()) {
+    // Only the first task of a batch may carry the largest list.
+    int attemptCount = MAX_BYTES_BY_ATTEMPT.size() - (speculative ? 1 : 0);
+    if (!error.startsWith(prefix) || attemptIndex + 1 >= attemptCount) {
       return null;
     }
     List<Key> requestedChannels =

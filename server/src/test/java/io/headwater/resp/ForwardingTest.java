@@ -181,6 +181,20 @@ class ForwardingTest {
     assertThat(client.readReplies(2)).containsExactly("*[:1, :1]", ":2");
   }
 
+  @Test
+  void oneRoundTripRequestsTheMissingCountsOfAPipeline() throws IOException {
+    subscribeToChannels(2000);
+    String script = "EVAL redis.call('PUBLISH','other',1)return(redis.call('INCR','a')) 1 a";
+    client.sendCommands(script, "INCR a", script, script);
+
+    try (var sourceServer = new TestServer()) {
+      runNextBatch(sourceServer);
+      runNextBatch(sourceServer);
+      assertThat(sourceServer.connectClient().callCommands("GET a")).containsExactly("$4");
+    }
+    assertThat(client.readReplies(4)).containsExactly(":1", ":2", ":3", ":4");
+  }
+
   private void subscribeToChannels(int otherChannelCount) throws IOException {
     WireClient subscriber = server.connectClient();
     subscriber.callCommands("SUBSCRIBE news", "PSUBSCRIBE n*");
