@@ -1,7 +1,7 @@
 # What the fixes of 0.3.0 cost
 
 `headwater bench --cut 30s` with default recovery, on an idle machine with 32 cores, in three alternating runs of each commit.
-`2c4181b` has most of the fixes, but not the later ones to restore, restarts and large reads. Overflow recovery was not measured.
+`2c4181b` has most of the fixes, but not the later ones to restore, restarts and large reads.
 
 | | `2aae191` | `2c4181b` |
 |---|---|---|
@@ -12,3 +12,17 @@
 | Source CPU per write, reads included, µs | 232, 226, 211 | 221, 220, 216 |
 
 Only the link bytes differ beyond the runs' spread, by 1.7%. The output that was kept does not name the invalid run's failed condition.
+
+## Overflow recovery with a tree rebuild
+
+`headwater bench --recovery overflow --cut 60s --rebuild`, on the same kind of machine, also alternating. No run had a wrong answer.
+
+| | `2aae191` | `1778d92` |
+|---|---|---|
+| Verdict | invalid, invalid, invalid | invalid, invalid, valid |
+| Read p99 of the worst window, ms (limit 10) | 13.7, 25.3, 12.4 | 11.7, 14.7, 9.7 |
+| Write p99, ms (limit 25) | 21.4, 40.7, 20.2 | 22.9, 28.4, 19.3 |
+| Steady lag p99, s | 0.238, 0.228, 0.230 | 0.228, 0.237, 0.228 |
+| Catch-up, s | 13.2, 14.0, 12.3 | 12.1, 13.0, 13.4 |
+| Gross repair bytes per missed write and sink | 30.5, 33.3, 29.2 | 30.3, 29.3, 30.0 |
+| Source CPU per write in the catch-up, µs | 568, 611, 541 | 571, 571, 535 |
