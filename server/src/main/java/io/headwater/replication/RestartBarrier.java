@@ -5,6 +5,7 @@ import io.headwater.replication.state.ReplicationState;
 import io.headwater.runtime.Clock;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 
 /**
  * Holds the writes of a source partition that has been down or paused until every sink has
@@ -36,6 +37,10 @@ final class RestartBarrier {
     this.context = context;
     lastTickNanos = context.getNanoTime();
     releasePending = precedesOutage(context.state(), replicaStartMillis, context.getClock());
+    if (context.getDirective().remoteSites().isEmpty()) {
+      // Without a sink to ask, reads need not wait for the first tick.
+      runTick(List.of());
+    }
   }
 
   /** Returns whether no leader in {@code state} is known to have run since a restart or outage. */
