@@ -5,4 +5,4 @@ an outage of 2 s. In both seeds the epoch began late, 6.5 s and 3.1 s after the 
 sink. That wait of up to 6 s is the accepted cost of [bug 39](bug-039-promotion-expires-keys.md).
 
 The checker now starts its 5 s of recovery also when a partition enters its epoch, and ends that period with the first acknowledged
-write. A wait of more than 7 s still fails.
+write. A wait of more than 7 s still fails. A raised epoch has no such wait and gets no such period, as an independent review required.

@@ -1,6 +1,7 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.partition.Role;
+import io.headwater.record.Epochs;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -38,7 +39,8 @@ final class AvailableSource {
         epochStarts.merge(
             log,
             new EpochStart(log.position.epoch(), nowNanos, false),
-            (known, current) -> known.epoch == current.epoch ? known : current);
+            (known, current) ->
+                Epochs.hasSameIdentifier(known.epoch, current.epoch) ? known : current);
     return !start.writeAcknowledged && nowNanos - start.nanos < RECOVERY_NANOS;
   }
 
