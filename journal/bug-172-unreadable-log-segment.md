@@ -4,10 +4,9 @@
 - **Symptom.** With `EIO` from one such file, every start exited with 1, although two healthy replicas existed.
   One `EIO` or `EMFILE` while the log wrote or opened a file halted a running node.
 - **Cause.** The fixes of bugs 108 and 138 covered only reads at run time, table files and `MANIFEST`. The log's writer repeated only `ENOSPC`.
-- **Fix.** The replay uses a segment up to the failed read, and counts the rest as corrupt. That file is never recycled.
-  The writer repeats a failed open, write or rename, and the node reports `write_failure` meanwhile. A spare segment is optional.
-- **Deliberately fatal.** With one replica, the start still fails: the error may be transient, and the log is the only copy.
-  A failed sync cannot be repeated. After 30 s of `EIO` on a write the node exits, because a restart continues in another file.
-- **Test.** `WriteAheadLogTest.unreadableSegmentIsDamageAlsoOnceItIsReadableAgain`, `resumesAfterAFailedAccess` and
-  `continuesWithoutASpareSegment`; `RocksEngineTest.deviceErrorAtOpenIsDamageButALackOfDescriptorsIsNot`
-- **Cost.** A transient `EIO` at a start costs a recovery of the node's replicas, and counts as a damaged disk until then.
+- **Fix.** `CURRENT` counts as `MANIFEST` does. The log repeats a failed open, write or rename, and the node reports `write_failure` meanwhile. A spare segment is optional.
+- **Deliberately fatal.** A failed sync cannot be repeated. After 30 s of `EIO` on a write the node exits, because a restart continues in another file.
+- **Not fixed.** An unreadable segment still fails the start. Counting it as corrupt caused [bug 187](bug-187-transient-read-error.md), and was undone.
+  `WriteAheadLogTest.startsDespiteAnUnreadableSegment` is the expected failure.
+- **Test.** `WriteAheadLogTest.resumesAfterAFailedAccess` and `continuesWithoutASpareSegment`; `RocksEngineTest.deviceErrorAtOpenIsDamageButALackOfDescriptorsIsNot`
+- **Cost.** A transient `EIO` from `CURRENT` costs a copy of that replica.

@@ -11,18 +11,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Replays the segments and judges their {@link Integrity}.
  *
- * <p>Each segment is read up to its first invalid or unreadable frame. Damage before the last
- * segment loses no metadata, because the next checkpoint restores it; the entries that it leaves
- * missing are handled by {@link GroupLog#resolveMissingEntries}. The last segment decides the
- * integrity of all groups.
+ * <p>Each segment is read up to its first invalid frame. Damage before the last segment loses no
+ * metadata, because the next checkpoint restores it; the entries that it leaves missing are handled
+ * by {@link GroupLog#resolveMissingEntries}. The last segment decides the integrity of all groups.
  */
 final class LogRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
 
   final SortedMap<Integer, EntryIndex> groups = new TreeMap<>();
   final TreeMap<Integer, Long> segmentSizes = new TreeMap<>();
-  private final Disk disk;
-  private final boolean replicated;
   private final HighWaterMark.@Nullable Mark mark;
   private boolean markReached;
   private boolean tailDamaged;
@@ -32,14 +29,12 @@ final class LogRecovery {
 
   private int endOffset;
 
-  private LogRecovery(Disk disk, HighWaterMark.@Nullable Mark mark, boolean replicated) {
-    this.disk = disk;
-    this.replicated = replicated;
+  private LogRecovery(HighWaterMark.@Nullable Mark mark) {
     this.mark = mark;
   }
 
-  static LogRecovery recoverLog(Disk disk, HighWaterMark.@Nullable Mark mark, boolean replicated) {
-    var recovery = new LogRecovery(disk, mark, replicated);
+  static LogRecovery recoverLog(Disk disk, HighWaterMark.@Nullable Mark mark) {
+    var recovery = new LogRecovery(mark);
     // After a process crash, what is read here may so far be only in the page cache.
     disk.syncDirectory();
     int[] segments =
@@ -48,36 +43,20 @@ final class LogRecovery {
             .filter(n -> n > 0)
             .toArray();
     for (int segment : segments) {
-      recovery.recoverSegment(segment, segment == segments[segments.length - 1]);
+      try (Disk.File file = disk.openFile(SegmentFormat.toFileName(segment))) {
+        boolean last = segment == segments[segments.length - 1];
+
+        byte[] data = new byte[Math.toIntExact(file.getSize())];
+        file.read(0, data);
+        recovery.segmentSizes.put(segment, (long) data.length);
+        recovery.replaySegment(segment, data, last);
+        if (last) {
+          recovery.rewriteUnsyncedFrames(file, data);
+        }
+      }
     }
     recovery.judgeIntegrity();
     return recovery;
-  }
-
-  private void recoverSegment(int segment, boolean last) {
-    String fileName = SegmentFormat.toFileName(segment);
-    byte[] data = new byte[0];
-    boolean readable = true;
-    try (Disk.File file = disk.openFile(fileName)) {
-      data = new byte[Math.toIntExact(file.getSize())];
-      file.read(0, data);
-    } catch (DiskAccessException exception) {
-      // The error may be transient, so the only copy of the entries is not discarded.
-      if (!exception.isDeviceError() || !replicated) {
-        throw exception;
-      }
-      LOGGER.error("Log segment {} counts as corrupt: {}", fileName, exception.getMessage());
-      readable = false;
-    }
-    // A file of size 0 is deleted instead of recycled.
-    segmentSizes.put(segment, readable ? (long) data.length : 0);
-    replaySegment(segment, data, last);
-    tailDamaged |= last && !readable && !markReached;
-    if (last && endOffset > 0) {
-      try (Disk.File file = disk.openFile(fileName)) {
-        rewriteUnsyncedFrames(file, data);
-      }
-    }
   }
 
   /**

@@ -48,8 +48,7 @@ public final class WriteAheadLog {
     this.config = config;
     this.environment = environment;
     LogRecovery recovery =
-        LogRecovery.recoverLog(
-            environment.disk(), environment.highWaterMark().loadMark(), environment.replicated());
+        LogRecovery.recoverLog(environment.disk(), environment.highWaterMark().loadMark());
     integrityOfAbsentGroups = recovery.getIntegrityOfAbsentGroups();
     closedSegments = recovery.segmentSizes;
     archive = new LogArchive(this, config, environment);

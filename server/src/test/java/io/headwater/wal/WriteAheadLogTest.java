@@ -1,6 +1,7 @@
 package io.headwater.wal;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -13,6 +14,7 @@ import io.headwater.simulation.SimulatedDisk;
 import io.headwater.simulation.SimulatedHighWaterMark;
 import io.headwater.simulation.SimulatedProcess;
 import io.headwater.simulation.Simulator;
+import io.headwater.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,7 +42,6 @@ class WriteAheadLogTest {
   private SimulatedProcess process;
   private WriteAheadLog log;
   private GroupLog group;
-  private boolean replicated = true;
 
   @BeforeEach
   void createCurrentLog() {
@@ -266,29 +267,9 @@ class WriteAheadLogTest {
 
   @ParameterizedTest
   @CsvSource({"open, 1", "read, 1", "open, 2", "read, 2"})
-  void unreadableSegmentIsDamageAlsoOnceItIsReadableAgain(String operation, int segment) {
+  void transientDeviceErrorAtTheStartLosesNothing(String operation, int segment) {
     appendEntries(group, 50);
     failAccess(operation, SegmentFormat.toFileName(segment), true);
-
-    restartProcess();
-    waitUntilDurable();
-
-    assertEquals(Integrity.DAMAGED, group.getIntegrity());
-    long lastIndex = group.getLastIndex();
-    assertTrue(lastIndex < 50);
-    disk.setAccessHook((_, _) -> {});
-    restartProcess();
-    assertEquals(Integrity.DAMAGED, group.getIntegrity());
-    assertEquals(lastIndex, group.getLastIndex());
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false, true", "true, false"})
-  void startFailsWithoutOtherReplicasOrWithoutDescriptors(
-      boolean hasReplicas, boolean deviceError) {
-    appendEntries(group, 50);
-    replicated = hasReplicas;
-    failAccess("open", SegmentFormat.toFileName(2), deviceError);
 
     assertThrows(DiskAccessException.class, this::restartProcess);
 
@@ -296,6 +277,15 @@ class WriteAheadLogTest {
     restartProcess();
     assertEquals(Integrity.CURRENT, group.getIntegrity());
     assertPayloads(group, 1, 50);
+  }
+
+  @Test
+  void startsDespiteAnUnreadableSegment() {
+    appendEntries(group, 50);
+    failAccess("read", SegmentFormat.toFileName(2), true);
+
+    ExpectedFailure.assertStillFails(
+        172, "cannot read", () -> assertDoesNotThrow(() -> restartProcess()));
   }
 
   @ParameterizedTest
@@ -416,8 +406,7 @@ class WriteAheadLogTest {
             process.getClock(),
             process.createScheduler(),
             process.createScheduler(),
-            process.createExecutor(),
-            replicated);
+            process.createExecutor());
     log = new WriteAheadLog(CONFIG, environment, simulator.getRandom().nextLong());
     group = log.openGroup(0);
     group.resolveMissingEntries(stateIndex == 0 ? 0 : 1, stateIndex);
