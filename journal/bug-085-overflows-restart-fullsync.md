@@ -6,3 +6,4 @@
 - **Fix.** A skip only interrupts a range. Its listing or sketches run to their end, and the next pass lists the changes since the first skip. Only a range that was not interrupted is compared. The test then showed a second stall: each key that only the sink had was charged the mean size of the source's records in its leaves, here 2 MiB.
 - **Test.** `FullsyncProgressTest.endsDespiteRecurringOverflows`
 - **Cost.** None measured. A gap still closes only if the changes of one overflow can be repaired before the next. A new session requests the versions of an unfinished group's keys again, but sends no record twice.
+- **Expected failure.** `FullsyncProgressTest.endsAlthoughOverflowsRecurBeforeTheirChangesAreRepaired`. No protocol closes a gap while keys change faster than they can be repaired.

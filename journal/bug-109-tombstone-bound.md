@@ -6,3 +6,4 @@
 - **Fix.** A partition that exceeds its bound by a quarter purges the excess, up to 20,480 keys per entry; one permit per node bounds that heap. The bound also applies above a sink's complete position and during a publication. A former source still keeps those tombstones until it has rejoined, because they may be lost writes.
 - **Test.** `TombstoneBoundTest`
 - **Cost.** A sink that has purged above its complete position stages all further repairs of that gap. After a promotion it then offers a key list, as it does when the source has purged.
+- **Expected failure.** `TombstoneBoundTest.formerSourcePurgesDuringItsRejoin`. Tombstones are purged oldest first under one horizon, so the newer ones cannot go before those that may be lost writes.

@@ -7,3 +7,4 @@
 - **Not fixed.** The queue does not span epochs. A forced reset loses the order of another sink's backlog, and any reset that raises the epoch loses that of the writes then in flight.
 - **Test.** `SinkResetTest`
 - **Cost.** With `catch_up = "replay"` and continuous writes, the reset of a refused sink may need `--force`.
+- **Expected failure.** `SinkResetTest.forcedResetKeepsTheBacklog`

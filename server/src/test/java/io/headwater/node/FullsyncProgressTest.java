@@ -5,8 +5,11 @@ import static io.headwater.node.SitePair.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.replication.state.ReplicationStatus.State;
+import io.headwater.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +55,28 @@ class FullsyncProgressTest {
     }
 
     assertThat(streaming).isTrue();
+    sites.assertConvergence();
+  }
+
+  @Test
+  void endsAlthoughOverflowsRecurBeforeTheirChangesAreRepaired() {
+    var sites =
+        new SitePair(1, NO_TOMBSTONES, process -> process.setBackgroundBytesPerSecond(2 << 20));
+    List<String> keys = createKeys("{slot}", 5_000, 100);
+    sites.runCut(() -> sites.writeKeys(keys, SitePair.createRecord(300)));
+
+    List<State> states = new ArrayList<>();
+    for (int burst = 0; burst < 10; burst++) {
+      sites.writeKeys(List.of("{slot}a", "{slot}b", "{slot}c"), null);
+      sites.writeKeys(List.of("{slot}a", "{slot}b", "{slot}c"), SitePair.createRecord(2 << 20));
+      sites.writeKeys(keys, SitePair.createRecord(burst));
+      sites.writeKeys(List.of("{slot}" + burst), SitePair.createRecord(2 << 20));
+      sites.deployment.simulator.runFor(Duration.ofSeconds(1));
+      states.add(sites.deployment.getStatus("a-1").sinks().getFirst().progress().state());
+    }
+
+    ExpectedFailure.assertStillFails(
+        85, "could not find", () -> assertThat(states).contains(State.STREAMING));
     sites.assertConvergence();
   }
 }

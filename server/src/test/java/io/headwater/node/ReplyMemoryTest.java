@@ -6,6 +6,7 @@ import io.headwater.record.Records;
 import io.headwater.replication.state.WriteSelection;
 import io.headwater.simulation.SimulatedBottleneck;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -67,15 +68,45 @@ class ReplyMemoryTest {
   void boundsTheExportedRecordsOfAllPartitions() {
     writeRecordsWithout("a");
     deployment.awaitResult(deployment.getOperations("b-1").promoteSite(false, 0));
+
+    assertEntriesBoundedUntilEmpty("a-1");
+  }
+
+  @Test
+  void boundsTheRecordsThatTheAdoptionsOfAllPartitionsListAsConflicts() {
+    var sites = new TakeoverScript(deployment);
+    writeRecordsWithout("a");
+    TakeoverScript.Backup backup = sites.createBackup("a");
+    deployment.awaitResult(deployment.getOperations("b-1").promoteSite(false, 0));
+    sites.healLinks("b");
+    sites.discardWrites("a", WriteSelection.DEFAULT);
+    // After a purged delete, a sink offers the absence of every key that it lacks.
+    for (byte[] record : Arrays.asList(SitePair.SMALL_RECORD, null)) {
+      SitePair.createKeys("", 500, 8).stream()
+          .map(key -> deployment.submitRecord("b-1", key, record))
+          .toList()
+          .forEach(deployment::awaitResult);
+    }
+    sites.runForSeconds(10);
+    deployment.crashNode("a-1");
+    deployment.crashNode("c-1");
+    sites.restoreSource("b", backup, 2);
+    sites.runForSeconds(5);
+    deployment.startNode("c-1");
+
+    assertEntriesBoundedUntilEmpty("b-1");
+  }
+
+  private void assertEntriesBoundedUntilEmpty(String node) {
     var partitions =
         IntStream.range(0, PARTITION_COUNT)
-            .mapToObj(deployment.getCore("a-1")::findPartition)
+            .mapToObj(deployment.getCore(node)::findPartition)
             .toList();
     var entries =
         new ReachableBytes(
             "io.headwater.(replication.(ReplicatedPartition|PartitionReplicator|state.LeaderContext)|partition.(Leader|LogEntry))");
     long[] peakBytes = {0};
-    deployment.hosts.get("a-1").process.setSyncDelay(Duration.ofMillis(200));
+    deployment.hosts.get(node).process.setSyncDelay(Duration.ofMillis(200));
 
     deployment.network.healAll();
     deployment.simulator.runUntil(

@@ -3,6 +3,7 @@ package io.headwater.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.headwater.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,12 +42,21 @@ class SinkResetTest {
     assertBacklogIsReplayed();
   }
 
+  @Test
+  void forcedResetKeepsTheBacklog() {
+    deployment.awaitResult(deployment.getOperations("a-1").resetSink("b", true, true));
+
+    ExpectedFailure.assertStillFails(110, "keys sent by fullsync", this::assertBacklogIsReplayed);
+  }
+
   private void resetSink() {
     deployment.awaitResult(deployment.getOperations("a-1").resetSink("b", true, false));
   }
 
   private void assertBacklogIsReplayed() {
     deployment.network.healAll();
-    assertThat(deployment.waitUntilStreaming("a-1").sinks().getLast().fullsyncKeysSent()).isZero();
+    assertThat(deployment.waitUntilStreaming("a-1").sinks().getLast().fullsyncKeysSent())
+        .as("keys sent by fullsync")
+        .isZero();
   }
 }

@@ -51,9 +51,13 @@ final class SitePair {
 
   /** Writes {@code record} to {@code keys} at the source; null deletes them. */
   void writeKeys(List<String> keys, byte[] record) {
+    writeKeys("a-1", keys, record);
+  }
+
+  void writeKeys(String node, List<String> keys, byte[] record) {
     for (int start = 0; start < keys.size(); start += 1000) {
       keys.subList(start, Math.min(keys.size(), start + 1000)).stream()
-          .map(key -> deployment.submitRecord("a-1", key, record))
+          .map(key -> deployment.submitRecord(node, key, record))
           .toList()
           .forEach(result -> assertThat(deployment.awaitResult(result)).isNull());
     }
@@ -74,7 +78,11 @@ final class SitePair {
   }
 
   void assertConvergence() {
-    deployment.waitUntilStreaming("a-1");
+    assertConvergence("a-1");
+  }
+
+  void assertConvergence(String sourceNode) {
+    deployment.waitUntilStreaming(sourceNode);
     for (int partition = 0; partition < deployment.configs.partitionCount(); partition++) {
       assertThat(getStore("b-1", partition).summarizeLeaves(LeafRange.ALL).hash())
           .isEqualTo(getStore("a-1", partition).summarizeLeaves(LeafRange.ALL).hash());

@@ -4,7 +4,10 @@ import static io.headwater.node.SitePair.SMALL_RECORD;
 import static io.headwater.node.SitePair.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +29,33 @@ class TombstoneBoundTest {
       assertThat(sites.getStore("a-1", 0).getTombstoneBytes()).isLessThan(2 * MAX_BYTES);
     }
     sites.assertConvergence();
+  }
+
+  @Test
+  void formerSourcePurgesDuringItsRejoin() {
+    var sites = new SitePair(1, SETTINGS, process -> process.setBackgroundBytesPerSecond(1 << 20));
+    CoreDeployment deployment = sites.deployment;
+    sites.runCut(
+        () -> {
+          deployment.writeKey("a-1", "lost");
+          deployment.awaitResult(deployment.getOperations("b-1").promoteSite(false, 0));
+          sites.writeKeys("b-1", createKeys("repaired", 30_000, 16), SMALL_RECORD);
+        });
+
+    List<Long> tombstoneBytes = new ArrayList<>();
+    for (int round = 0; round < 40; round++) {
+      List<String> keys = createKeys(round + "-", 1000, 16);
+      sites.writeKeys("b-1", keys, SMALL_RECORD);
+      sites.writeKeys("b-1", keys, null);
+      deployment.simulator.runFor(Duration.ofSeconds(1));
+      tombstoneBytes.add(sites.getStore("a-1", 0).getTombstoneBytes());
+    }
+
+    sites.assertConvergence("b-1");
+    ExpectedFailure.assertStillFails(
+        109,
+        "to be less than",
+        () -> assertThat(Collections.max(tombstoneBytes)).isLessThan(3 * MAX_BYTES));
   }
 
   @Test

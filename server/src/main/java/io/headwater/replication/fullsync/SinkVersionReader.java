@@ -26,6 +26,14 @@ final class SinkVersionReader {
   /** A larger record has so many blocks that its signatures give a good delta. */
   private static final int MAX_SENT_RECORD_BYTES = 16 << 10;
 
+  /**
+   * The source sizes a request by its own records, whose signatures stay below this. The sink's may
+   * be far larger, and the rest of such a request is repaired without a base.
+   */
+  private static final int MAX_ANSWER_SIGNATURE_BYTES = 32 << 10;
+
+  private static final int MAX_ANSWER_RECORD_BYTES = 256 << 10;
+
   /** The version and signatures of each key, and the records that may replace signatures. */
   record Answer(List<SinkKeyVersion> keyVersions, List<Statement> records) {
     /** Returns the reply with either the records or their signatures. */
@@ -56,6 +64,8 @@ final class SinkVersionReader {
   Answer readAnswer(PartitionView view, List<Key> keys, BitSet unsignedKeys) {
     List<@Nullable KeyMetadata> allMetadata = view.getAllMetadata(keys);
     var answer = new Answer(new ArrayList<>(keys.size()), new ArrayList<>());
+    long signatureBytes = 0;
+    long recordBytes = 0;
     for (int index = 0; index < keys.size(); index++) {
       Key key = keys.get(index);
       KeyMetadata metadata = allMetadata.get(index);
@@ -68,15 +78,20 @@ final class SinkVersionReader {
           unsignedKeys.get(index)
               && !version.isAfter(coverage.getCompletePosition(key.getLeaf(), position));
       byte[] record =
-          sourceHasRecord || metadata.recordBytes() < MIN_SIGNED_RECORD_BYTES
+          sourceHasRecord
+                  || signatureBytes > MAX_ANSWER_SIGNATURE_BYTES
+                  || metadata.recordBytes() < MIN_SIGNED_RECORD_BYTES
               ? null
               : view.getRecord(key);
       byte[] signatures =
           record == null
               ? SinkKeyVersion.NOTHING.signatures()
               : BlockSignatures.computeSignatures(record);
-      if (record != null && record.length <= MAX_SENT_RECORD_BYTES) {
-
+      signatureBytes += signatures.length;
+      if (record != null
+          && record.length <= MAX_SENT_RECORD_BYTES
+          && recordBytes < MAX_ANSWER_RECORD_BYTES) {
+        recordBytes += record.length;
         var reference = new Version(Epochs.NONE, index);
         answer.records.add(
             Statements.createWhole(null, reference, reference, null, OptionalInt.empty(), record));

@@ -84,7 +84,8 @@ public final class Adoption {
               context,
               new AdoptionProgress(sink.getName(), rule.basis()),
               false,
-              this::commitEntry);
+              this::commitEntry,
+              () -> !window.getScope().isClosed() && !closeIfDraining());
     }
     context.leader().prefetchKeys(keys);
     for (int index = 0; index < statements.size(); index++) {

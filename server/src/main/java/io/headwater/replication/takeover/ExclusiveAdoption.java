@@ -34,7 +34,7 @@ public final class ExclusiveAdoption {
       return;
     }
     running = true;
-    var publisher = new OfferPublisher(context, progress, true, this::commitEntry);
+    var publisher = new OfferPublisher(context, progress, true, this::commitEntry, () -> true);
     setRole(Role.REJOINING);
     commitEntry(
         () -> publisher.publishSlots(Key.SLOT_GROUP_COUNT, () -> finishAdoption(onFinished)));

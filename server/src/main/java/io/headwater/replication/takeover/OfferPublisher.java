@@ -1,11 +1,13 @@
 package io.headwater.replication.takeover;
 
+import io.headwater.partition.EntryReservation;
 import io.headwater.record.Key;
 import io.headwater.replication.state.AdoptionProgress;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.takeover.AdoptionRule.Decision;
 import io.headwater.replication.takeover.AdoptionRule.Outcome;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,9 @@ final class OfferPublisher {
   private final AdoptionConflicts conflicts;
   private final boolean exclusive;
   private final Consumer<Runnable> committer;
+  private final BooleanSupplier active;
+  private final EntryReservation memory;
+  private Runnable memoryRetry = () -> {};
   private @Nullable Key cursor;
   private @Nullable Assessment assessment;
   private @Nullable Key undecidableKey;
@@ -51,12 +56,14 @@ final class OfferPublisher {
   /**
    * @param exclusive whether the partition serves no client and no sink meanwhile
    * @param committer commits the entry with the replication state, and then runs its argument
+   * @param active whether to continue after a wait for memory
    */
   OfferPublisher(
       LeaderContext context,
       AdoptionProgress progress,
       boolean exclusive,
-      Consumer<Runnable> committer) {
+      Consumer<Runnable> committer,
+      BooleanSupplier active) {
     this.context = context;
     this.progress = progress;
     this.rule = new AdoptionRule(progress.sinkName, progress.basis);
@@ -64,6 +71,8 @@ final class OfferPublisher {
     this.conflicts = new AdoptionConflicts(context, rule);
     this.exclusive = exclusive;
     this.committer = committer;
+    this.active = active;
+    this.memory = new EntryReservation(context.leader(), this::useGrantedMemory);
   }
 
   AdoptionProgress getProgress() {
@@ -88,8 +97,15 @@ final class OfferPublisher {
     while (byteCount < MAX_BYTES_PER_TASK) {
       OfferTable.Page page =
           table.readPage(cursor, endSlotGroup, conflicts::estimateOverwrittenBytes);
-      if (page == null) {
+      if (page == null || (byteCount > 0 && page.byteCount() > MAX_BYTES_PER_TASK - byteCount)) {
         break;
+      }
+      // A small change can list a large record, so the size of the offer does not bound the entry.
+      if (byteCount == 0
+          && !memory.tryReserve(
+              page.changes().size(), Math.max(page.byteCount(), MAX_BYTES_PER_TASK))) {
+        memoryRetry = () -> publishSlots(endSlotGroup, onPublished);
+        return;
       }
       byteCount += page.byteCount();
       if (page.slot() == undecidableSlot) {
@@ -104,6 +120,15 @@ final class OfferPublisher {
       onPublished.run();
     } else {
       committer.accept(() -> publishSlots(endSlotGroup, onPublished));
+    }
+    memory.cancelReservation();
+  }
+
+  private void useGrantedMemory() {
+    if (active.getAsBoolean()) {
+      memoryRetry.run();
+    } else {
+      memory.closeReservation();
     }
   }
 
