@@ -1,7 +1,6 @@
 package io.headwater.local;
 
 import io.headwater.config.NodeConfig;
-import io.headwater.runtime.LargeAllocations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,11 +43,6 @@ public final class NodeJvmOptions {
   /** Below this, the garbage that ZGC may keep up to the heap's limit would exceed node.memory. */
   private static final long MIN_ZGC_MEMORY_BYTES = 1L << 30;
 
-  /** The largest write may be in transit from and to each peer, and to each other site. */
-  private static final long HEAP_BYTES_PER_PEER = 64L << 20;
-
-  private static final long HEAP_BYTES_PER_SITE = 32L << 20;
-
   private NodeJvmOptions() {}
 
   /** Returns the variables to add to the environment of a node with {@code config}. */
@@ -83,11 +77,7 @@ public final class NodeJvmOptions {
   /** The heap's target is a fifth of node.memory; its limit also holds the largest writes. */
   private static List<String> createHeapOptions(NodeConfig config) {
     long memoryBytes = config.node().memoryBytes();
-    long requiredBytes =
-        LargeAllocations.MIN_HEAP_BYTES
-            + HEAP_BYTES_PER_PEER * (config.cluster().nodes().size() - 1)
-            + HEAP_BYTES_PER_SITE * config.replication().sites().size();
-    String limit = formatSize("-Xmx", Math.max(config.node().getHeapBytes(), requiredBytes));
+    String limit = formatSize("-Xmx", config.computeHeapLimitBytes());
     if (memoryBytes < MIN_ZGC_MEMORY_BYTES) {
       // With these options the heap grows for live data, not to make collections rarer.
       return List.of(

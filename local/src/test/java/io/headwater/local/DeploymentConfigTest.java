@@ -33,6 +33,15 @@ class DeploymentConfigTest {
   }
 
   @Test
+  void leavesStorageNoMemoryThatTheHeapMayNeed() {
+    NodeConfig config = createConfig(new DeploymentOptions(), 30, 2);
+
+    long runtimeBytes = (320L << 20) + config.node().memoryBytes() / 16;
+    assertThat(config.computeStorageBytes() + config.computeHeapLimitBytes() + runtimeBytes)
+        .isEqualTo(config.node().memoryBytes());
+  }
+
+  @Test
   void sizesNineNodesForTwoCoresAnd24GiB() {
     NodeConfig config = createConfig(new DeploymentOptions(), 24, 2);
 

@@ -25,6 +25,37 @@ public record NodeConfig(
     Storage storage,
     ClientLimits clients,
     @Nullable SecurityFiles security) {
+  /** The largest write may be in transit from and to each peer, and to each other site. */
+  private static final long HEAP_BYTES_PER_PEER = 64L << 20;
+
+  private static final long HEAP_BYTES_PER_SITE = 32L << 20;
+
+  /** The JVM's code, metadata, compiler arenas and thread stacks, and the link's models. */
+  private static final long RUNTIME_BYTES = 320L << 20;
+
+  private static final long MIN_STORAGE_BYTES = 32L << 20;
+
+  /** Storage yields only what it has beyond this size to the heap for the largest writes. */
+  private static final long RETAINED_STORAGE_BYTES = 300L << 20;
+
+  /** Returns the limit of the Java heap, which also holds the largest writes. */
+  public long computeHeapLimitBytes() {
+    return Math.max(
+        node.getHeapBytes(),
+        LargeAllocations.MIN_HEAP_BYTES
+            + HEAP_BYTES_PER_PEER * (cluster.nodes().size() - 1)
+            + HEAP_BYTES_PER_SITE * replication.sites().size());
+  }
+
+  /** Returns what remains of node.memory after the JVM and a sixteenth for network buffers. */
+  public long computeStorageBytes() {
+    long totalBytes = node.memoryBytes();
+    long sharedBytes = totalBytes - totalBytes / 16 - RUNTIME_BYTES;
+    return Math.max(
+        sharedBytes - computeHeapLimitBytes(),
+        Math.clamp(sharedBytes - totalBytes / 3, MIN_STORAGE_BYTES, RETAINED_STORAGE_BYTES));
+  }
+
   /**
    * The {@code [node]} table.
    *

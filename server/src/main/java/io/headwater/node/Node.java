@@ -45,13 +45,8 @@ public final class Node implements AutoCloseable {
   /** A stop that takes longer ends as a crash, which loses nothing. */
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
 
-  /** The JVM's code, metadata, compiler arenas and thread stacks, and the link's models. */
-  private static final long RUNTIME_BYTES = 320L << 20;
-
   /** Lets a removed node answer the command that removed it. */
   private static final Duration REMOVAL_GRACE_PERIOD = Duration.ofSeconds(1);
-
-  private static final long MIN_STORE_BYTES = 32L << 20;
 
   /** The steps of {@link #close}, last started first. */
   private final Deque<Runnable> stopSteps;
@@ -221,14 +216,11 @@ public final class Node implements AutoCloseable {
   }
 
   private static NodeStore openStore(NodeConfig config, Path directory) {
-    // A third of the budget is the Java heap, and a sixteenth is left to network buffers.
-    long totalBytes = config.node().memoryBytes();
-    long storeBytes = totalBytes - totalBytes / 3 - totalBytes / 16 - RUNTIME_BYTES;
     NodeConfig.Cluster cluster = config.cluster();
     return RocksEngineProvider.openStore(
         new RocksEngineProvider.Config(
             directory,
-            Math.max(MIN_STORE_BYTES, storeBytes),
+            config.computeStorageBytes(),
             Math.ceilDiv(
                 cluster.partitionCount() * cluster.replicationFactor(), cluster.nodes().size()),
             cluster.replicationFactor() > 1),

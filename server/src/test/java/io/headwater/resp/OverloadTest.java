@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.headwater.config.ClientLimits;
+import io.headwater.testing.ExpectedFailure;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.RecvByteBufAllocator;
 import java.io.IOException;
@@ -50,6 +51,24 @@ class OverloadTest {
     write.operation().onSuccess();
 
     assertThat(client.callCommands("SET a 5")).containsExactly("+OK");
+  }
+
+  @Test
+  void watchTimesOut() throws IOException {
+    WireClient watcher = server.connectClient();
+    server.service.holding = true;
+    watcher.sendCommands("WATCH a");
+    server.service.takeSubmission();
+
+    // Each of these waits for its own timeout.
+    server.connectClient().callCommand("GET a");
+    server.connectClient().callCommand("GET a");
+
+    ExpectedFailure.assertStillFails(
+        24,
+        "reply bytes",
+        () ->
+            assertThat(watcher.socket.getInputStream().available()).as("reply bytes").isPositive());
   }
 
   @Test

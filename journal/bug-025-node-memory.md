@@ -1,0 +1,9 @@
+# Bug 25: large writes took a node beyond `node.memory`
+
+- **Found by** the measurements of [heap bounds](heap-bounds.md).
+- **Symptom.** Under 24 concurrent writes of 20 MB, nodes of 256 MiB and 1 GiB in a site of three reached 1,235 and 1,267 MiB. A node of 1,536 MiB in a site of five reached 1,572 MiB.
+- **Cause.** The heap may grow to 640 MiB plus 64 MiB per peer, but storage was sized as if it took a third of the budget.
+- **Fix.** Storage yields the difference, down to 300 MiB. The node of 1,536 MiB now reaches 1,408 MiB. Each case ran once.
+- **Not fixed.** That heap and the JVM alone exceed a smaller budget. A lower limit needs fewer copies of a write, which is copied about ten times.
+- **Test.** `DeploymentConfigTest.leavesStorageNoMemoryThatTheHeapMayNeed`; the expected failure `known-issues/clients/large_writes_exceed_node_memory.py`
+- **Cost.** In three sites of three nodes, a default node has 768 MiB for storage instead of 917 MiB.
