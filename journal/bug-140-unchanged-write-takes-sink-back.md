@@ -5,4 +5,4 @@
 - **Cause.** The first fix of bug 64 gave the stale value a new origin, which won once the commands were no longer known.
 - **Fix.** A write that changes no byte gives its key no new version.
 - **Test.** `UnchangedWriteTest.sinkKeepsItsValueAfterMoreCommandsThanAreRepeated`, `sinkKeepsItsValueAtALaterSource`
-- **Cost.** After another change of source, adoption can undo such a write without a report.
+- **Cost.** None, since [the evidence is replicated](adoption-evidence.md).

@@ -1,9 +1,10 @@
 package io.headwater.command;
 
+import io.headwater.keyspace.ExpiryChange;
 import io.headwater.keyspace.ReplayableWrite;
+import io.headwater.keyspace.ReplayableWrite.TimedCommand;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,31 +24,37 @@ public final class CommandReplay extends NoKeyspace {
 
   /**
    * Returns {@code record} after {@code write}, or null if {@code key} is then absent. A command
-   * that fails on this record, such as one for another type, has no effect.
+   * that fails on this record, such as one for another type, has no effect. Each command runs at
+   * its original time.
    */
   public static byte @Nullable [] replayWrite(
-      Key key, byte @Nullable [] record, ReplayableWrite write, long timeMillis) {
-    byte[] renewed = replayExpiry(record, write);
-    boolean expired = renewed != null && Records.getExpiryMillis(renewed) <= timeMillis;
-    var keyspace = new CommandReplay(expired ? null : renewed, timeMillis);
-    for (ByteBuffer command : Objects.requireNonNullElse(write.commands(), List.<ByteBuffer>of())) {
-      List<byte[]> values = new ArrayList<>(ReplayableWrite.decodeCommand(command));
+      Key key, byte @Nullable [] record, ReplayableWrite write) {
+    byte[] current = replayExpiry(record, write);
+    for (TimedCommand command :
+        Objects.requireNonNullElse(write.commands(), List.<TimedCommand>of())) {
+      boolean absent = current == null || Records.getExpiryMillis(current) <= command.timeMillis();
+      var keyspace = new CommandReplay(absent ? null : current, command.timeMillis());
+      List<byte[]> values = new ArrayList<>(command.decodeArguments());
       values.add(1, key.getBytes());
       var arguments = new Arguments(values.toArray(byte[][]::new));
       new Invocation(COMMANDS.resolveCommand(arguments), arguments)
           .evaluateTask(keyspace, new ReplyWriter(false))
           .commitChanges();
+      // An expired record that no command has replaced is left to the source's expiry.
+      if (!absent) {
+        current = keyspace.record;
+      } else if (keyspace.record != null) {
+        current = replayExpiry(keyspace.record, write);
+      }
     }
-    // An expired record that no command has replaced is left to the source's expiry.
-    return expired && keyspace.record == null ? renewed : replayExpiry(keyspace.record, write);
+    return current;
   }
 
-  /** Returns {@code record} with the expiry time that {@code write} has set, if any. */
+  /** Returns {@code record} with the expiry time that {@code write} gives it. */
   public static byte @Nullable [] replayExpiry(byte @Nullable [] record, ReplayableWrite write) {
-    Long expiryMillis = write.expiryMillis();
-    return record == null || expiryMillis == null
+    return record == null || write.expiry().equals(ExpiryChange.NONE)
         ? record
-        : Call.replaceExpiry(record, expiryMillis);
+        : Call.replaceExpiry(record, write.expiry().computeExpiry(Records.getExpiryMillis(record)));
   }
 
   @Override

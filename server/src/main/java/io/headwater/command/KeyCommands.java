@@ -1,6 +1,7 @@
 package io.headwater.command;
 
 import io.headwater.command.Command.KeyPositions;
+import io.headwater.keyspace.ExpiryChange;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import java.util.HashSet;
@@ -82,7 +83,7 @@ final class KeyCommands {
             && (!options.contains("gt") || expiryMillis > previousMillis)
             && (!options.contains("lt") || expiryMillis < previousMillis);
     if (accepted) {
-      call.setExpiry(record, expiryMillis);
+      call.changeExpiry(record, ExpiryChange.createConditional(expiryMillis, options));
     }
     call.reply.writeFlag(accepted);
   }

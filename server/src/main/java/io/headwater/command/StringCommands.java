@@ -179,7 +179,7 @@ final class StringCommands {
     int payloadOffset = Records.getPayloadOffset(base);
     byte[] updated = Arrays.copyOf(base, payloadOffset + length);
     System.arraycopy(bytes, 0, updated, payloadOffset + offset, bytes.length);
-    call.keyspace.putRecord(call.getKey(), updated);
+    call.updateRecord(call.getKey(), updated);
     call.reply.writeInteger(length);
   }
 
@@ -194,19 +194,24 @@ final class StringCommands {
   private static void addInteger(Call call, long increment) {
     byte[] record = getString(call);
     long sum = Numbers.addToInteger(copyValue(record), increment, Numbers.NOT_AN_INTEGER);
-    putString(call, call.getKey(), Numbers.formatLong(sum), getExpiryMillis(record));
+    updateString(call, record, Numbers.formatLong(sum));
     call.reply.writeInteger(sum);
   }
 
   private static void addDecimal(Call call) {
     byte[] record = getString(call);
     byte[] sum = Numbers.addToDecimal(copyValue(record), call.getBytes(2), Numbers.NOT_A_FLOAT);
-    putString(call, call.getKey(), sum, getExpiryMillis(record));
+    updateString(call, record, sum);
     call.reply.writeBulk(sum);
   }
 
   private static byte @Nullable [] getString(Call call) {
     return call.getRecord(call.getKey(), STRING);
+  }
+
+  private static void updateString(Call call, byte @Nullable [] record, byte[] value) {
+    call.updateRecord(
+        call.getKey(), STRING.createRecord(getExpiryMillis(record), value, 0, value.length));
   }
 
   private static void putString(Call call, Key key, byte[] value, long expiryMillis) {

@@ -255,7 +255,7 @@ final class WriteKeyspace implements Keyspace {
           } else {
             listener.onMissedRemoval(key);
           }
-          if (write != null && everyWriteRecorded) {
+          if (write != null) {
             listener.onReplayableWrite(key, previous, write);
           }
         });

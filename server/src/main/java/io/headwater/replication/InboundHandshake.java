@@ -7,6 +7,7 @@ import io.headwater.partition.Role;
 import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.LostWriteExporter;
 import io.headwater.replication.protocol.Coverage;
+import io.headwater.replication.protocol.EvidenceBounds;
 import io.headwater.replication.protocol.History;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
@@ -17,6 +18,7 @@ import io.headwater.replication.session.SessionScope;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.Watermark;
+import io.headwater.replication.takeover.AdoptionEvidence;
 import io.headwater.replication.takeover.OfferReader;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +80,8 @@ final class InboundHandshake {
                     Version.ZERO,
                     InflatedDeltas.DEFLATER_FINGERPRINT,
                     scope.getHeapShareBytes(),
-                    /* continuous= */ false);
+                    /* continuous= */ false,
+                    0);
           } else {
             offers = new OfferReader(context, received.history());
             hello =
@@ -92,7 +95,10 @@ final class InboundHandshake {
                     offers.getTombstoneHorizon(),
                     InflatedDeltas.DEFLATER_FINGERPRINT,
                     scope.getHeapShareBytes(),
-                    state.takeover.continuous);
+                    state.takeover.continuous,
+                    state.evidence.receivedEpoch == state.epoch
+                        ? state.evidence.receivedSequence
+                        : 0);
           }
           channel.sendMessage(hello);
         });
@@ -136,6 +142,7 @@ final class InboundHandshake {
       state.sink.confirmedSequence = 0;
       state.takeover.continuous = false;
       state.inheritedHorizon = start.position();
+      AdoptionEvidence.setBounds(context, EvidenceBounds.NONE);
       role.setCompleteThrough(Watermark.convertWallTime(0, context.getClock()));
     }
     state.takeover.continuous |= start.firstStream() && state.history.isEmpty();
@@ -147,6 +154,7 @@ final class InboundHandshake {
     hello.openStartGap(state.coverage, open.history(), start.position());
     state.history = open.history();
     state.sink.runId = start.runId();
+    state.evidence.sourcePurgedKeysStart = null;
     context
         .leader()
         .setState(partition.withRole(reset ? Role.REJOINING : partition.role(), start.position()));

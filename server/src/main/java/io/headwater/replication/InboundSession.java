@@ -21,6 +21,7 @@ import io.headwater.replication.stream.DivergentTombstones;
 import io.headwater.replication.stream.StagingArea;
 import io.headwater.replication.stream.StatementApplier;
 import io.headwater.replication.stream.StreamReceiver;
+import io.headwater.replication.takeover.AdoptionEvidence;
 import io.headwater.runtime.HeapBudget;
 import io.headwater.storage.KeyReads;
 import java.util.ArrayDeque;
@@ -48,8 +49,9 @@ final class InboundSession {
 
   private record Received(Packet packet, SourceMessage message) {
     boolean hasChanges() {
-      return (message instanceof SourceMessage.Stream || message instanceof SourceMessage.Repair)
-          && !packet.statements().isEmpty();
+      return message instanceof SourceMessage.Evidence
+          || ((message instanceof SourceMessage.Stream || message instanceof SourceMessage.Repair)
+              && !packet.statements().isEmpty());
     }
 
     /** Returns whether it compares stored data with the source's at the stream position. */
@@ -337,6 +339,10 @@ final class InboundSession {
       case SourceMessage.Stream stream ->
           failed = !streamReceiver.evaluateStream(stream, statements);
       case SourceMessage.Reserve reserve -> announcedBytes = reserve.recordBytes();
+      case SourceMessage.Evidence page -> {
+        batches.requireEntry();
+        AdoptionEvidence.applyPage(context, page);
+      }
       case SourceMessage.Skip skip -> streamReceiver.evaluateSkip(skip.position());
       case SourceMessage.Check check -> {
         if (!fullsyncReceiver.evaluateCheck(check)) {

@@ -16,6 +16,7 @@ import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.stream.CatchUpPolicy;
 import io.headwater.replication.stream.StreamSender;
 import io.headwater.replication.takeover.Adoption;
+import io.headwater.replication.takeover.EvidenceSender;
 import io.headwater.replication.takeover.LossWindows;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -41,6 +42,7 @@ final class OutboundSession {
   private boolean helloAnswered;
   private boolean streamDeferred;
   private @Nullable Adoption adoption;
+  private @Nullable EvidenceSender evidence;
   private @Nullable StreamSender stream;
   private @Nullable Fullsync fullsync;
   private long startOffset;
@@ -85,7 +87,9 @@ final class OutboundSession {
   boolean isDrainConfirmed() {
     return probedDrainRevision != 0
         && probedDrainRevision == context.state().source.drainRevision
-        && confirmedOffset > drainProbeOffset;
+        && confirmedOffset > drainProbeOffset
+        && evidence != null
+        && evidence.isConfirmed(confirmedOffset);
   }
 
   boolean isLinkReplaced() {
@@ -323,7 +327,10 @@ final class OutboundSession {
               startOffset =
                   window.sendMessage(
                       new SourceMessage.Start(received.nonce(), runId, start, firstStream));
-              stream = new StreamSender(context, window, sink.getRecord(), start, received);
+              evidence = new EvidenceSender(context, window, received.evidenceSequence());
+              stream =
+                  new StreamSender(
+                      context, window, sink.getRecord(), start, received, evidence::sendPage);
               fullsync = new Fullsync(context, window, stream, sink.getRequests());
               runTick();
             });

@@ -381,7 +381,7 @@ final class SinkTracker implements SessionOwner {
   /** Records that this source has every change that the sink has shown. */
   void finishAdoption() {
     record.awaitingAdoption = false;
-    context.state().source.completeAddition(name);
+    context.state().completeOffer(name);
     refusal = null;
   }
 

@@ -19,6 +19,7 @@ import io.headwater.replication.state.SourceState;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.Watermark;
 import io.headwater.replication.stream.CatchUpPolicy;
+import io.headwater.replication.takeover.AdoptionEvidence;
 import io.headwater.replication.takeover.PurgedKeys;
 import java.time.Duration;
 import java.util.List;
@@ -245,7 +246,7 @@ final class SourceRole implements SiteRole {
         if (sink != null) {
           sink.stopTracking("the sink was removed");
         }
-        source.removeSink(name, context.leader().getState().position());
+        context.state().removeSink(name, context.leader().getState().position());
       }
     }
   }
@@ -329,6 +330,9 @@ final class SourceRole implements SiteRole {
                     : evaluated.queueStart(),
                 confirmed));
     sinks.values().forEach(SinkTracker::countOverflow);
+    if (context.state().evidence.bounds.isRecording()) {
+      AdoptionEvidence.updateRecording(context);
+    }
     context.commitState(() -> {});
   }
 }

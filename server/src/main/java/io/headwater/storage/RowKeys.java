@@ -41,7 +41,8 @@ public final class RowKeys {
     OFFERED_CHANGES,
     PURGED_KEYS,
     SENT_GROUPS,
-    REPLAYABLE_WRITES;
+    REPLAYABLE_WRITES,
+    EVIDENCE_INDEX;
 
     public static Section getSection(Table table) {
       return switch (table) {
@@ -58,6 +59,7 @@ public final class RowKeys {
         case PURGED_KEYS -> PURGED_KEYS;
         case SENT_GROUPS -> SENT_GROUPS;
         case REPLAYABLE_WRITES -> REPLAYABLE_WRITES;
+        case EVIDENCE_INDEX -> EVIDENCE_INDEX;
       };
     }
   }

@@ -22,10 +22,14 @@ public enum Table {
   MISSED_REMOVALS,
   /** At the source, changes that a sink has offered and that may not be adopted yet. */
   OFFERED_CHANGES,
-  /** At the source, the keys whose tombstones it purged while it awaited a sink's offer. */
+  /** The keys whose tombstones were purged while the source awaited a sink's offer. */
   PURGED_KEYS,
   /** At a former source, the groups of lost writes that it has sent without learning the result. */
   SENT_GROUPS,
-  /** At the source, writes that it repeats on a record that it adopts. */
-  REPLAYABLE_WRITES
+  /** Writes that a source repeats on a record that it adopts. */
+  REPLAYABLE_WRITES,
+  /**
+   * The rows of {@link #PURGED_KEYS} and {@link #REPLAYABLE_WRITES} in the order of their changes.
+   */
+  EVIDENCE_INDEX
 }

@@ -87,7 +87,7 @@ public final class FullsyncReceiver {
     }
     boolean equal = staging.computeHash(range).equals(check.hash());
     if (!equal || state.coverage.hasGap()) {
-      state.inheritedHorizon = Version.max(state.inheritedHorizon, check.tombstoneHorizon());
+      state.inheritHorizon(check.tombstoneHorizon());
       batches.requireEntry();
     }
     if (!equal) {
@@ -221,7 +221,7 @@ public final class FullsyncReceiver {
           "Repair with requestId=" + repair.requestId() + " matches no answered version request");
     }
     batches.requireEntry();
-    state.inheritedHorizon = Version.max(state.inheritedHorizon, repair.tombstoneHorizon());
+    state.inheritHorizon(repair.tombstoneHorizon());
     return applier.applyRepairs(
         requested.selectKeys(indexes),
         indexes.stream().mapToObj(requested.versions::get).toList(),

@@ -38,7 +38,8 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
     RESTORE,
     RESERVE,
     PROBE,
-    PROBE_REPLY
+    PROBE_REPLY,
+    EVIDENCE
   }
 
   void writeTo(ByteWriter writer);
@@ -71,6 +72,7 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
       case RESTORE_REPLY ->
           new SourceMessage.RestoreReply(reader.readBoolean(), reader.readBitSet());
       case RESERVE -> new SourceMessage.Reserve(reader.readVarintAsInt());
+      case EVIDENCE -> SourceMessage.Evidence.readFrom(reader);
       case PROBE -> Probe.readFrom(reader);
       case PROBE_REPLY -> new SinkMessage.ProbeReply(Version.readFrom(reader));
       case ANNOUNCE -> SinkMessage.Announce.readFrom(reader);

@@ -71,6 +71,8 @@ public sealed interface SinkMessage extends Message {
    * @param heapShareBytes what the sink can hold of this session's {@link KeyReferences}, and of
    *     its fullsync requests
    * @param continuous if false, the sink may have had epochs that {@code history} omits
+   * @param evidenceSequence the sink has this epoch's {@link SourceMessage.Evidence} through this
+   *     number
    */
   record Hello(
       long nonce,
@@ -82,7 +84,8 @@ public sealed interface SinkMessage extends Message {
       Version tombstoneHorizon,
       int deflaterFingerprint,
       long heapShareBytes,
-      boolean continuous)
+      boolean continuous,
+      long evidenceSequence)
       implements SinkMessage {
     static Hello readFrom(ByteReader reader) {
       return new Hello(
@@ -95,7 +98,8 @@ public sealed interface SinkMessage extends Message {
           Version.readFrom(reader),
           reader.readInt(),
           reader.readVarint(),
-          reader.readBoolean());
+          reader.readBoolean(),
+          reader.readVarint());
     }
 
     /**
@@ -116,6 +120,7 @@ public sealed interface SinkMessage extends Message {
       coverage.writeTo(writer);
       tombstoneHorizon.writeTo(writer.writeLong(runId).writeBoolean(hasOffer));
       writer.writeInt(deflaterFingerprint).writeVarint(heapShareBytes).writeBoolean(continuous);
+      writer.writeVarint(evidenceSequence);
     }
   }
 

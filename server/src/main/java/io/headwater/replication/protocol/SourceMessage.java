@@ -7,6 +7,7 @@ import io.headwater.record.LeafRange;
 import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
 import java.util.BitSet;
+import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
@@ -140,6 +141,39 @@ public sealed interface SourceMessage extends Message {
       long pendingCount,
       long agreementAgeMillis,
       long flushEpoch) {}
+
+  /** Gives the source's rows of adoption evidence that changed through {@code lastSequence}. */
+  record Evidence(EvidenceBounds bounds, long lastSequence, List<EvidenceRow> rows)
+      implements SourceMessage {
+    static Evidence readFrom(ByteReader reader) {
+      return new Evidence(
+          EvidenceBounds.readFrom(reader),
+          reader.readVarint(),
+          reader.readList(
+              input ->
+                  new EvidenceRow(
+                      input.readBoolean(), input.readSizedBytes(), input.readSizedBytes())));
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      bounds.writeTo(writer.writeEnum(Type.EVIDENCE));
+      writer
+          .writeVarint(lastSequence)
+          .writeList(
+              rows,
+              (row, output) ->
+                  output
+                      .writeBoolean(row.listsPurges)
+                      .writeSizedBytes(row.key)
+                      .writeSizedBytes(row.value));
+    }
+  }
+
+  /**
+   * A row of {@code PurgedKeys} if {@code listsPurges}, and otherwise of {@code ReplayableWrites}.
+   */
+  record EvidenceRow(boolean listsPurges, byte[] key, byte[] value) {}
 
   /** Moves the stream to {@code position} without its changes, which opens a gap in every leaf. */
   record Skip(Version position) implements SourceMessage {

@@ -7,6 +7,7 @@ import io.headwater.record.Epochs;
 import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
+import io.headwater.replication.protocol.EvidenceBounds;
 import io.headwater.replication.protocol.History;
 import io.headwater.runtime.Clock;
 import java.util.Map;
@@ -67,6 +68,7 @@ public final class ReplicationState {
   public final SourceState source = new SourceState();
   public final SinkState sink = new SinkState();
   public final TakeoverState takeover = new TakeoverState();
+  public final EvidenceState evidence = new EvidenceState();
   public Incidents incidents = new Incidents();
 
   public static ReplicationState decodeState(byte[] bytes) {
@@ -127,6 +129,7 @@ public final class ReplicationState {
     }
     if (formatVersion > 2) {
       state.takeover.readAdoptionFields(reader);
+      state.evidence.readFrom(reader);
       state.takeover.continuous = reader.readBoolean();
       state.sink.confirmedSequence = reader.readVarint();
       state.takeover.earliestRivalMillis = reader.readVarint();
@@ -176,6 +179,7 @@ public final class ReplicationState {
         takeover.offerHorizons.entrySet(),
         (offer, output) -> offer.getValue().writeTo(output.writeString(offer.getKey())));
     takeover.writeAdoptionFields(writer);
+    evidence.writeTo(writer);
     writer.writeBoolean(takeover.continuous).writeVarint(sink.confirmedSequence);
     writer
         .writeVarint(takeover.earliestRivalMillis)
@@ -209,12 +213,49 @@ public final class ReplicationState {
 
   /** Returns whether some sink may yet offer changes of another epoch to this source. */
   public boolean isAwaitingOffer() {
-    for (SinkRecord record : source.sinks.values()) {
-      if (record.awaitingAdoption) {
-        return history.branches().size() > 1;
-      }
+    return history.branches().size() > 1
+        && (source.isAwaitingOffer() || !evidence.bounds.removedSinks().isEmpty());
+  }
+
+  /**
+   * Returns the bounds of the adoption evidence for a later source, which has not seen the offers.
+   */
+  public EvidenceBounds getEvidenceBounds() {
+    EvidenceBounds bounds = evidence.bounds;
+    for (Version horizon : takeover.offerHorizons.values()) {
+      bounds = bounds.raiseHorizon(horizon);
     }
-    return false;
+    return bounds;
+  }
+
+  /** At a sink, notes that a repair may omit the source's tombstones through {@code horizon}. */
+  public void inheritHorizon(Version horizon) {
+    inheritedHorizon = Version.max(inheritedHorizon, horizon);
+    Version listedAfter = evidence.sourcePurgedKeysStart;
+    evidence.bounds =
+        evidence.bounds.raiseHorizon(
+            listedAfter == null ? horizon : Version.min(horizon, listedAfter));
+  }
+
+  /**
+   * See {@link SourceState#removeSink}. The evidence for the sink's offer is kept for its return.
+   */
+  public void removeSink(String sinkName, Version position) {
+    // What only the replaced source has are lost writes, which it does not offer.
+    boolean replacedSource = sinkName.equals(takeover.previousSource) && !restorePending;
+    if (history.branches().size() > 1
+        && source.isAwaitingOffer(sinkName)
+        && !replacedSource
+        && !evidence.bounds.removedSinks().containsKey(sinkName)) {
+      evidence.bounds = evidence.bounds.withRemovedSink(sinkName, Version.ZERO);
+    }
+    source.removeSink(sinkName, position);
+  }
+
+  /** Notes that the offer of {@code sinkName} is adopted. */
+  public void completeOffer(String sinkName) {
+    source.completeAddition(sinkName);
+    evidence.bounds = evidence.bounds.withRemovedSink(sinkName, null);
   }
 
   /** Returns whether this is a source whose data comes from a backup and may be behind a sink. */

@@ -56,7 +56,22 @@ public final class SourceState {
     return record;
   }
 
-  public void completeAddition(String sinkName) {
+  /** Returns whether some sink has yet to be asked for an offer. */
+  boolean isAwaitingOffer() {
+    for (SinkRecord sink : sinks.values()) {
+      if (sink.awaitingAdoption) {
+        return true;
+      }
+    }
+    return !additionPositions.isEmpty();
+  }
+
+  /** Returns whether {@code sinkName} was a sink at the takeover, and has not been asked since. */
+  boolean isAwaitingOffer(String sinkName) {
+    return Objects.requireNonNull(sinks.get(sinkName)).awaitingAdoption;
+  }
+
+  void completeAddition(String sinkName) {
     additionPositions.remove(sinkName);
   }
 

@@ -64,9 +64,6 @@ public final class TakeoverState {
   /** At the source, by sink, its last offer in this epoch. */
   public final Map<String, ReceivedOffer> receivedOffers = new TreeMap<>();
 
-  /** If not null, {@code PurgedKeys} has every tombstone that was purged after this version. */
-  public @Nullable Version purgedKeysStart;
-
   /**
    * The epoch of the source's last {@code FLUSHALL}, which supersedes all writes of lower epochs.
    */
@@ -98,7 +95,7 @@ public final class TakeoverState {
     reader
         .readList(input -> Map.entry(input.readString(), ReceivedOffer.readFrom(input)))
         .forEach(offer -> receivedOffers.put(offer.getKey(), offer.getValue()));
-    purgedKeysStart = reader.readNullable(Version::readFrom);
+
     flushEpoch = reader.readVarint();
     missedRemovalEpoch = reader.readLong();
     reader
@@ -110,7 +107,7 @@ public final class TakeoverState {
     writer.writeList(
         receivedOffers.entrySet(),
         (offer, output) -> offer.getValue().writeTo(output.writeString(offer.getKey())));
-    writer.writeNullable(purgedKeysStart, Version::writeTo).writeVarint(flushEpoch);
+    writer.writeVarint(flushEpoch);
     writer.writeLong(missedRemovalEpoch);
     writer.writeList(
         unfencedSinceMillis.entrySet(),

@@ -24,6 +24,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,7 @@ public final class StreamSender {
 
   private final LeaderContext context;
   private final SendWindow window;
+  private final BooleanSupplier evidenceSender;
   private final GapTracker gaps;
   private final SinkRecord record;
   private final QueueBuffer buffer;
@@ -90,13 +92,20 @@ public final class StreamSender {
 
   private long agreementProbeMillis = Long.MIN_VALUE;
 
-  /** The coverage of {@code hello} must include the gap that a move to {@code start} leaves. */
+  /**
+   * The coverage of {@code hello} must include the gap that a move to {@code start} leaves.
+   *
+   * @param evidenceSender sends some of what must precede the applied changes, and returns whether
+   *     that was all
+   */
   public StreamSender(
       LeaderContext context,
       SendWindow window,
       SinkRecord record,
       Version start,
-      SinkMessage.Hello hello) {
+      SinkMessage.Hello hello,
+      BooleanSupplier evidenceSender) {
+    this.evidenceSender = evidenceSender;
     this.context = context;
     this.window = window;
     this.gaps = new GapTracker(hello.coverage(), start, context.getConfig().heapShareBytes());
@@ -167,8 +176,14 @@ public final class StreamSender {
     if (sending || !(urgent || blocked || batchDue)) {
       return;
     }
+    blocked = !evidenceSender.getAsBoolean();
+    if (blocked) {
+      if (window.hasCapacity(SiteLink.Traffic.STREAM)) {
+        window.getScope().executeTask(this::resumeStream);
+      }
+      return;
+    }
     sending = true;
-    blocked = false;
     if (batchDue) {
       lastBatchNanos = context.getNanoTime();
     }

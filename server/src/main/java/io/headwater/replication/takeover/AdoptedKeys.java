@@ -28,8 +28,7 @@ public final class AdoptedKeys {
     ReplicationState state = context.state();
     var conflicts = new AdoptionConflicts(context, rule);
     conflicts.addIfOverwritten(change, origin);
-    if (ReplayableWrites.writeAdoptedRecord(
-        context, change.key(), change.record(), origin, transactional)) {
+    if (ReplayableWrites.writeAdoptedRecord(context, change, origin, transactional)) {
       conflicts.addSupersededChange(change);
     }
 

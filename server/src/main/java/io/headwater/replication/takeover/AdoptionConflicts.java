@@ -54,7 +54,7 @@ final class AdoptionConflicts {
 
   /** Lists the source's state of a key if the adopted {@code change} was made without it. */
   void addIfOverwritten(OfferedChange change, Version origin) {
-    if (!isAbsentAtBothSites(change) && overwritesUnknownWrite(change.key(), origin)) {
+    if (!isAbsentAtBothSites(change) && overwritesUnknownWrite(change, origin)) {
       KeyState replaced = context.leader().getKeyState(change.key());
       Version version =
           replaced == null || replaced.metadata().origin().equals(Version.ZERO)
@@ -68,15 +68,15 @@ final class AdoptionConflicts {
    * Returns an upper bound for the bytes that {@link #addIfOverwritten} lists for {@code change}.
    */
   int estimateOverwrittenBytes(OfferedChange change) {
-    return overwritesUnknownWrite(change.key(), change.origin())
+    return overwritesUnknownWrite(change, change.origin())
         ? context.leader().getRecordBytes(change.key())
         : 0;
   }
 
-  private boolean overwritesUnknownWrite(Key key, Version origin) {
-    KeyMetadata local = ReplayableWrites.findBaseMetadata(context, key);
+  private boolean overwritesUnknownWrite(OfferedChange change, Version origin) {
+    KeyMetadata local = ReplayableWrites.findBaseMetadata(context, change);
     return (local != null && rule.isConcurrentChange(local, origin))
-        || ReplayableWrites.hasUnrepeatableWrite(context, key, origin);
+        || ReplayableWrites.hasUnrepeatableWrite(context, change, origin);
   }
 
   private boolean isAbsentAtBothSites(OfferedChange change) {

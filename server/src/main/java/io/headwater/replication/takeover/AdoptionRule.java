@@ -51,7 +51,7 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
   }
 
   Decision decideChange(LeaderContext context, OfferedChange change) {
-    KeyMetadata local = ReplayableWrites.findBaseMetadata(context, change.key());
+    KeyMetadata local = ReplayableWrites.findBaseMetadata(context, change);
     Version origin = change.origin();
     // A lost write can have a higher epoch than a change that the source's sinks have followed.
     if (change.lost() && local != null && basis.isUnknownToLostWrites(local.origin())) {
@@ -165,10 +165,15 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
     Key key = change.key();
     PurgedKeys.Purge purge = PurgedKeys.findLastPurge(context, key);
     if (context.state().takeover.flushEpoch > change.origin().epoch()
-        || (purge.ownDelete() && purge.version().isAfter(change.origin()))) {
+        || (purge.ownDelete()
+            && purge.version().epoch() > change.origin().epoch()
+            && context.state().history.containsVersion(purge.version()))) {
       return Decision.SUPERSEDED;
     }
-    Version horizon = Version.max(context.state().inheritedHorizon, purge.version());
+    Version horizon =
+        Version.max(
+            PurgedKeys.getHorizon(context, key),
+            context.state().evidence.bounds.removedSinks().getOrDefault(sinkName, Version.ZERO));
     if (context.state().takeover.hasMissedRemoval()) {
       horizon = Version.max(horizon, context.state().source.getAdditionPosition(sinkName));
     }
@@ -219,10 +224,7 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
 
   /** Returns whether the source may lack a tombstone of {@code key} outside the sink's history. */
   private boolean hasPurgedUnknownDelete(LeaderContext context, Key key) {
-    Version horizon =
-        Version.max(
-            context.state().inheritedHorizon, PurgedKeys.findLastPurge(context, key).version());
-    return isOutsideSinkHistory(context, horizon)
+    return isOutsideSinkHistory(context, PurgedKeys.getHorizon(context, key))
         || !findOtherOffers(context, key, this::hasUnknownHorizon).isEmpty();
   }
 

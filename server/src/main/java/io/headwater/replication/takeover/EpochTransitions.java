@@ -32,6 +32,7 @@ public final class EpochTransitions {
     ChangeIndex.restartIndex(context, IndexExtent.EMPTY.end());
     ReplicationState state = context.state();
     state.inheritedHorizon = state.getForeignHorizon();
+    state.evidence.bounds = state.getEvidenceBounds();
     state.takeover.offerHorizons.clear();
     state.takeover.receivedOffers.clear();
     state.sink.completeThroughMillis =

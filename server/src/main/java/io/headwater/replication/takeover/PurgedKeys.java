@@ -7,15 +7,17 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.replication.state.LeaderContext;
-import io.headwater.replication.state.RowRange;
-import io.headwater.replication.state.TakeoverState;
+import io.headwater.replication.state.ReplicationState;
 import io.headwater.storage.Table;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
- * Remembers whose tombstones a source purges while it awaits a sink's offer, so that adoption can
- * tell a key that the source has deleted from one that it never had.
+ * Remembers whose tombstones a site purges while its source awaits a sink's offer, so that adoption
+ * can tell a key that the source has deleted from one that it never had.
  *
  * <pre>
  * key    0 (1) | low bits of the key hash (2)
@@ -27,13 +29,12 @@ import java.util.List;
  */
 public final class PurgedKeys {
   private static final int MAX_PURGES_PER_ROW = 16;
-  private static final RowRange ALL_ROWS = RowRange.matchPrefix(new byte[] {0});
 
   /**
    * A purged tombstone, or an upper bound for one.
    *
-   * @param ownDelete whether this source certainly deleted the key at {@code version}, and did not
-   *     receive or adopt that delete
+   * @param ownDelete whether the source of {@code version} deleted the key then, and did not adopt
+   *     that delete
    */
   record Purge(long keyHash, Version version, boolean ownDelete) {
     private static Purge readFrom(ByteReader reader) {
@@ -46,7 +47,13 @@ public final class PurgedKeys {
     }
   }
 
-  private record Row(Version evictedThrough, List<Purge> purges) {}
+  private record Row(Version evictedThrough, List<Purge> purges) {
+    static final Row EMPTY = new Row(Version.ZERO, List.of());
+
+    static Row readFrom(ByteReader reader) {
+      return new Row(Version.readFrom(reader), reader.readList(Purge::readFrom));
+    }
+  }
 
   private PurgedKeys() {}
 
@@ -58,64 +65,71 @@ public final class PurgedKeys {
         (key, tombstone) -> recordPurge(context, key, tombstone));
   }
 
-  /** Returns a purge at or after the last one of {@code key} at this site. */
+  /** Returns a purge at or after the last one of {@code key} that the table has recorded. */
   static Purge findLastPurge(LeaderContext context, Key key) {
-    Version start = context.state().takeover.purgedKeysStart;
-    if (start == null) {
-      return new Purge(key.getHash(), context.leader().getState().purgedThrough(), false);
-    }
-    Row row = readRow(context, key);
+    Row row =
+        context.state().evidence.bounds.isRecording()
+            ? readRow(context, encodeKey(key))
+            : Row.EMPTY;
     return row.purges.stream()
         .filter(purge -> purge.keyHash == key.getHash())
         .findFirst()
-        .orElse(new Purge(key.getHash(), Version.max(start, row.evictedThrough), false));
+        .orElse(new Purge(key.getHash(), row.evictedThrough, false));
   }
 
-  /**
-   * Returns whether an offer may need this table and that of {@link ReplayableWrites}. Empties both
-   * whenever that changes.
-   */
-  static boolean updateRecording(LeaderContext context) {
-    TakeoverState takeover = context.state().takeover;
-    boolean recording = context.state().isAwaitingOffer();
-    if (recording != (takeover.purgedKeysStart != null)) {
-      takeover.purgedKeysStart = recording ? context.leader().getState().purgedThrough() : null;
-      ALL_ROWS.deleteRows(context.leader(), Table.PURGED_KEYS);
-      ReplayableWrites.deleteAllRows(context);
-      context.addStateToEntry();
-    }
-    return recording;
+  /** Returns the version through which a tombstone of {@code key} may be missing at this site. */
+  static Version getHorizon(LeaderContext context, Key key) {
+    return Version.max(
+        AdoptionEvidence.getUnlistedHorizon(context), findLastPurge(context, key).version);
+  }
+
+  /** Adds the purges of the source's row to those of this sink. */
+  static void mergeRow(LeaderContext context, byte[] rowKey, byte[] value) {
+    addPurges(context, rowKey, Row.readFrom(new ByteReader(value)));
   }
 
   private static void recordPurge(LeaderContext context, Key key, KeyMetadata tombstone) {
-    if (!updateRecording(context)) {
+    if (!AdoptionEvidence.updateRecording(context)) {
       return;
     }
-    ReplayableWrites.deleteRow(context, key);
-    boolean ownDelete =
-        tombstone.origin().equals(tombstone.version())
-            && context.state().takeover.isOwnEpoch(tombstone.origin().epoch());
-    Row row = readRow(context, key);
-    List<Purge> purges = new ArrayList<>(row.purges);
-    purges.removeIf(purge -> purge.keyHash == key.getHash());
-    purges.add(new Purge(key.getHash(), tombstone.version(), ownDelete));
-    Version evictedThrough =
-        purges.size() > MAX_PURGES_PER_ROW
-            ? Version.max(row.evictedThrough, purges.removeFirst().version)
-            : row.evictedThrough;
-    var value = new ByteWriter();
-    evictedThrough.writeTo(value);
-    value.writeList(purges, Purge::writeTo);
-    context.leader().changeRow(Table.PURGED_KEYS, encodeKey(key), value.toByteArray());
+    ReplayableWrites.deleteOutdatedRow(context, key, tombstone);
+    ReplicationState state = context.state();
+    if (!state.evidence.bounds.removedSinks().isEmpty()
+        && context.getStore().getTombstoneBytes() <= context.getConfig().tombstoneMaxBytes()) {
+      // Every current sink has this delete, and a removed one may never return.
+      AdoptionEvidence.setBounds(context, state.evidence.bounds.raiseHorizon(tombstone.version()));
+    } else if (!tombstone.origin().equals(Version.ZERO)) {
+      // Without an origin, it stands for no delete or for one that the source's evidence covers.
+      var purge =
+          new Purge(
+              key.getHash(), tombstone.version(), tombstone.origin().equals(tombstone.version()));
+      addPurges(context, encodeKey(key), new Row(Version.ZERO, List.of(purge)));
+    }
   }
 
-  private static Row readRow(LeaderContext context, Key key) {
-    byte[] value = context.leader().findRow(Table.PURGED_KEYS, encodeKey(key));
-    if (value == null) {
-      return new Row(Version.ZERO, List.of());
+  private static void addPurges(LeaderContext context, byte[] rowKey, Row added) {
+    Row row = readRow(context, rowKey);
+    List<Purge> candidates = new ArrayList<>(row.purges);
+    candidates.addAll(added.purges);
+    candidates.sort(Comparator.comparing(Purge::version).reversed());
+    Version evictedThrough = Version.max(row.evictedThrough, added.evictedThrough);
+    Map<Long, Purge> newestPurges = new LinkedHashMap<>();
+    for (Purge purge : candidates) {
+      if (newestPurges.size() < MAX_PURGES_PER_ROW) {
+        newestPurges.putIfAbsent(purge.keyHash, purge);
+      } else if (!newestPurges.containsKey(purge.keyHash)) {
+        evictedThrough = Version.max(evictedThrough, purge.version);
+      }
     }
-    var reader = new ByteReader(value);
-    return new Row(Version.readFrom(reader), reader.readList(Purge::readFrom));
+    var value = new ByteWriter();
+    evictedThrough.writeTo(value);
+    value.writeList(newestPurges.values(), Purge::writeTo);
+    AdoptionEvidence.putRow(context, Table.PURGED_KEYS, rowKey, value.toByteArray());
+  }
+
+  private static Row readRow(LeaderContext context, byte[] rowKey) {
+    ByteReader reader = AdoptionEvidence.findRow(context, Table.PURGED_KEYS, rowKey);
+    return reader == null ? Row.EMPTY : Row.readFrom(reader);
   }
 
   private static byte[] encodeKey(Key key) {

@@ -1,0 +1,10 @@
+# Bug 150: `sink remove` dropped the writes that adoption repeats
+
+- **Found by** an independent model that tested takeover.
+- **Symptom.** After `sink add`, the sink returned to older values, and an `SREM` was undone unlisted.
+- **Cause.** Without an awaited sink, the source deleted its tables.
+- **Fix.** A sink that is removed before its offer stays in `EvidenceBounds.removedSinks`, at later sources too, until a site of that name is added.
+  The replaced source does not, because its lost writes are not adopted.
+- **Test.** `AdoptionEvidenceTest.keepsTheEvidenceForARemovedSink`
+- **Cost.** If that sink never returns, each expiry command, write that changes nothing and purge keeps reading one row. A key that
+  was not rewritten in the current epoch also gets one.

@@ -1,0 +1,78 @@
+package io.headwater.replication.protocol;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.record.Epochs;
+import io.headwater.record.Version;
+import java.util.Collections;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a site's tables of adoption evidence omit. Immutable.
+ *
+ * @param purgedKeysStart the tables name every key whose tombstone from after this version may be
+ *     missing; null while they are not kept
+ * @param unrecordedWriteEpoch the last epoch in which a replayable write of an absent key got no
+ *     row
+ * @param removedSinks for each sink that was removed before its offer was adopted, a tombstone
+ *     horizon for the deletes that have left no tombstone since
+ */
+public record EvidenceBounds(
+    @Nullable Version purgedKeysStart,
+    long unrecordedWriteEpoch,
+    SortedMap<String, Version> removedSinks) {
+  public static final EvidenceBounds NONE =
+      new EvidenceBounds(null, Epochs.NONE, Collections.emptySortedMap());
+
+  public static EvidenceBounds readFrom(ByteReader reader) {
+    SortedMap<String, Version> removedSinks = new TreeMap<>();
+    reader
+        .readList(input -> Map.entry(input.readString(), Version.readFrom(input)))
+        .forEach(sink -> removedSinks.put(sink.getKey(), sink.getValue()));
+    return new EvidenceBounds(
+        reader.readNullable(Version::readFrom), reader.readVarint(), removedSinks);
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeList(
+        removedSinks.entrySet(),
+        (sink, output) -> sink.getValue().writeTo(output.writeString(sink.getKey())));
+    writer.writeNullable(purgedKeysStart, Version::writeTo).writeVarint(unrecordedWriteEpoch);
+  }
+
+  public boolean isRecording() {
+    return purgedKeysStart != null;
+  }
+
+  public EvidenceBounds withPurgedKeysStart(Version start) {
+    return new EvidenceBounds(start, unrecordedWriteEpoch, removedSinks);
+  }
+
+  /** Returns these bounds if any tombstone through {@code horizon} may be missing without a row. */
+  public EvidenceBounds raiseHorizon(Version horizon) {
+    return purgedKeysStart == null
+        ? this
+        : withPurgedKeysStart(Version.max(purgedKeysStart, horizon));
+  }
+
+  public EvidenceBounds withUnrecordedWrite(long epoch) {
+    return new EvidenceBounds(purgedKeysStart, epoch, removedSinks);
+  }
+
+  /** A null {@code horizon} removes {@code sinkName} from {@link #removedSinks}. */
+  public EvidenceBounds withRemovedSink(String sinkName, @Nullable Version horizon) {
+    SortedMap<String, Version> sinks = new TreeMap<>(removedSinks);
+    sinks.compute(sinkName, (_, _) -> horizon);
+    return new EvidenceBounds(purgedKeysStart, unrecordedWriteEpoch, sinks);
+  }
+
+  /** Returns these bounds after a delete in {@code epoch} that has left no tombstone. */
+  public EvidenceBounds withUnrecordedDelete(long epoch) {
+    SortedMap<String, Version> sinks = new TreeMap<>(removedSinks);
+    sinks.replaceAll((_, _) -> new Version(epoch, 0));
+    return new EvidenceBounds(purgedKeysStart, unrecordedWriteEpoch, sinks);
+  }
+}

@@ -1,0 +1,242 @@
+package io.headwater.node;
+
+import static io.headwater.replication.state.UnresolvedWrite.Kind.CONFLICT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.config.Address;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Site b is promoted and writes while site c, which is ahead of it, is unreachable. */
+class AdoptionEvidenceTest {
+  /** What happens between the writes of site b and the return of site c. */
+  enum SourceChange {
+    NONE,
+    SWITCHOVER,
+    SWITCHOVER_AND_BACK,
+    SWITCHOVER_TO_REFILLED_SITE,
+    FAILOVER
+  }
+
+  private TakeoverScript sites;
+
+  @ParameterizedTest
+  @EnumSource
+  void repeatsWritesOnTheAdoptedValues(SourceChange change) {
+    promoteLaggingSite(
+        "",
+        "SET renewed 1;SET deleted 1;SADD set a",
+        "SET renewed 2;DEL deleted;SADD set b c;HSET hash a 1 b 2;SET token 1");
+    runCommands(
+        "b", "EXPIREAT renewed 4000000000;EXPIRE deleted 9000;SREM set b;HDEL hash a;DEL token");
+
+    sites.healLinks(changeSource(change));
+
+    assertThat(
+            runCommands(
+                "c",
+                "GET renewed;EXPIRETIME renewed;EXISTS deleted;SMEMBERS set;HKEYS hash;EXISTS token"))
+        .containsExactly("2", ":4000000000", ":0", "*2 a c", "*1 b", ":0");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void adoptsAfterPurgedDeletes(SourceChange change) {
+    promoteLaggingSite("tombstone_max_bytes = \"1B\"", "SET other 1", "SET kept 1;SET deleted 1");
+    runCommands("b", "DEL deleted;DEL other");
+    sites.runForSeconds(5);
+
+    String source = changeSource(change);
+    sites.healLinks(source);
+
+    assertThat(runCommands("c", "GET kept;EXISTS deleted;EXISTS other"))
+        .containsExactly("1", ":0", ":0");
+    assertThat(sites.listGroups(source, CONFLICT)).containsExactly("deleted");
+  }
+
+  @Test
+  void switchoverIncludesTheLastWriteThatChangedNothing() {
+    promoteLaggingSite("", "SADD k a", "SADD k b c");
+    sites.deployment.network.setLatency("a-1", "b-1", Duration.ofMillis(100), Duration.ZERO);
+    sites.healLinksExcept("c");
+    runCommands("b", "SREM k b");
+    promoteSite("a");
+    sites.deployment.crashNode("b-1");
+
+    sites.healLinksExcept("b");
+
+    assertThat(runCommands("c", "SMEMBERS k")).containsExactly("*2 a c");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keepsTheEvidenceForARemovedSink(SourceChange change) {
+    promoteLaggingSite(
+        "", "SET early 1;SET late 1;SADD set a", "SET early 2;SET late 2;SADD set b c");
+    sites.healLinksExcept("c");
+    runCommands("b", "EXPIRE early 9000");
+    removeSiteC();
+    runCommands("b", "EXPIRE late 9000;SREM set b;SET other 1;DEL other");
+    sites.runForSeconds(5);
+
+    String source = changeSource(change);
+    addSiteC(source);
+    sites.healLinks(source);
+
+    assertThat(runCommands("c", "GET early;GET late;SMEMBERS set"))
+        .containsExactly("2", "2", "*2 a c");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void removedSinkRevivesNoDeletedKey(SourceChange change) {
+    promoteLaggingSite("", "SET other 1", "SET deleted 1");
+    sites.healLinksExcept("c");
+    removeSiteC();
+    runCommands("b", "DEL deleted");
+
+    String source = changeSource(change);
+    addSiteC(source);
+    sites.deployment.network.healAll();
+    sites.runForSeconds(20);
+
+    assertThat(runCommands(source, "EXISTS deleted")).containsExactly(":0");
+    assertThat(sites.listGroups(source, CONFLICT)).containsExactly("deleted");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "EXAT 4000000001, EXAT 4000000009, EXPIREAT k 4000000005 GT, :4000000009",
+    "EXAT 4000000001, GET, EXPIREAT k 4000000005 GT, :-1",
+    "EXAT 4000000001, EXAT 4000000002, EXPIREAT k 4000000005 GT, :4000000005",
+    "EXAT 4000000001, GET, EXPIREAT k 4000000005 XX, :-1",
+    "GET, EXAT 4000000009, EXPIREAT k 4000000005 NX, :4000000009",
+    "GET, EXAT 4000000002, EXPIREAT k 4000000005 LT, :4000000002",
+    "GET, EXAT 4000000009, EXPIREAT k 4000000005 NX;EXPIREAT k 4000000006 GT, :4000000009",
+    "GET, EXAT 4000000009, PERSIST k;EXPIREAT k 4000000005 NX, :4000000005",
+  })
+  void repeatsAnExpiryWithItsCondition(
+      String initialOption, String olderOption, String newer, String expectedTime) {
+    promoteLaggingSite("", "SET k 1 " + initialOption, "SET k 2 " + olderOption);
+    runCommands("b", newer);
+
+    sites.healLinks("b");
+
+    assertThat(runCommands("c", "GET k;EXPIRETIME k")).containsExactly("2", expectedTime);
+  }
+
+  @Test
+  void repeatsACommandAtItsOriginalTime() {
+    promoteLaggingSite("", "SADD k a b", "EXPIRE k 60");
+    runCommands("b", "SADD k a");
+    sites.runForSeconds(60);
+
+    sites.healLinks("b");
+
+    assertThat(runCommands("b", "EXISTS k")).containsExactly(":0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HSET k a 1 b 1, HSET k a 2 b 2, HSET k a 1, HVALS k, *2 1 2",
+    "HSET k a 1, HSET k a 2, HINCRBY k a 0, HGET k a, 2",
+    "SET k 1, SET k 2, INCRBY k 0, GET k, 2",
+    "SET k 1, SET k 2, INCRBYFLOAT k 0, GET k, 2",
+    "SET k ab, SET k cd, SETRANGE k 0 a, GET k, ad",
+    "SETBIT k 1 1, SETBIT k 2 1, SETBIT k 1 1, BITCOUNT k, :2",
+    "SETBIT k 1 1, SETBIT k 2 1, BITFIELD k SET u1 1 1, BITCOUNT k, :2",
+    "RPUSH k a, LPUSH k b, LSET k 0 a, LRANGE k 0 -1, *2 b a",
+    "RPUSH k a, LPUSH k b, RPOPLPUSH k k, LRANGE k 0 -1, *2 b a",
+  })
+  void partialWriteOfTheStoredBytesTakesNoSinkBack(
+      String initial, String older, String newer, String read, String expectedReply) {
+    promoteLaggingSite("", initial, older);
+    runCommands("b", newer);
+
+    sites.healLinks("b");
+
+    assertThat(runCommands("c", read)).containsExactly(expectedReply);
+  }
+
+  @Test
+  void repeatsTheRemovalsOfManyAbsentKeys() {
+    promoteLaggingSite("", "SET other 1", repeatCommand("SADD key%d a"));
+    runCommands("b", repeatCommand("SREM key%d a"));
+
+    sites.healLinks(changeSource(SourceChange.SWITCHOVER));
+
+    assertThat(sites.getReplica("c").getStore().getKeyCount()).isOne();
+  }
+
+  private static String repeatCommand(String format) {
+    return String.join(";", IntStream.range(0, 1500).mapToObj(format::formatted).toList());
+  }
+
+  /** Returns the resulting source. Site c stays unreachable. */
+  private String changeSource(SourceChange change) {
+    if (change == SourceChange.NONE) {
+      return "b";
+    }
+    sites.healLinksExcept("c");
+    if (change == SourceChange.SWITCHOVER_TO_REFILLED_SITE) {
+      sites.deployment.wipeNode("a-1");
+      sites.runForSeconds(20);
+    }
+    if (change == SourceChange.FAILOVER) {
+      sites.promoteIsolatedSite("a");
+    } else {
+      promoteSite("a");
+    }
+    sites.healLinksExcept("c");
+    if (change != SourceChange.SWITCHOVER_AND_BACK) {
+      return "a";
+    }
+    promoteSite("b");
+    return "b";
+  }
+
+  private void promoteSite(String site) {
+    sites.deployment.awaitResult(sites.deployment.getOperations(site + "-1").promoteSite(false, 0));
+  }
+
+  private void removeSiteC() {
+    sites.deployment.awaitResult(
+        sites.deployment.getOperations("b-1").getMembership().removeSink("c"));
+    sites.runForSeconds(5);
+  }
+
+  private void addSiteC(String source) {
+
+    var address = Address.parse(sites.deployment.configs.addresses().apply("c-1/link"));
+    sites.deployment.awaitResult(
+        sites
+            .deployment
+            .getOperations(source + "-1")
+            .getMembership()
+            .addSink("c", List.of(address)));
+  }
+
+  private void promoteLaggingSite(String settings, String initialCommands, String olderCommands) {
+    sites = new TakeoverScript(settings);
+    runCommands("a", initialCommands);
+    sites.runForSeconds(5);
+    sites.cutSites("b");
+    runCommands("a", olderCommands);
+    sites.promoteIsolatedSite("b");
+  }
+
+  private List<String> runCommands(String site, String commands) {
+    List<String> replies =
+        Arrays.stream(commands.split(";", -1))
+            .map(command -> sites.runTransaction(site, command))
+            .toList();
+    assertThat(replies).noneMatch(reply -> reply.startsWith("-"));
+    return replies;
+  }
+}
