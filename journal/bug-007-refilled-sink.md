@@ -6,6 +6,8 @@
 - **Fix.** (a) Each node lists, in its marker directory, the incarnations of each Raft group from which it has served. A replica of an earlier one answers `LOADING`, and the site cannot be promoted, until it has caught up. Refusing to start was rejected, because a sink can repair itself.
 - **Not fixed.** (a) remains on machines that lack the marker directory, or after a crash between the first answer and the file's sync, or if the clock was set back by more than the disks' absence.
   (b) has no fix: once every copy of the value is lost, the sites' state equals one in which it was never shown. Only never refilling would be safe.
-  If the former source survives, the value is its lost write; adopting it on the emptied sink's behalf was not attempted.
+  If the former source survives, the value is its lost write; but no site knows which lost writes the sink had shown.
+  All of them would have to be adopted without the operator, and the sink could serve nothing until that source returned. That was rejected by reasoning.
+  `AdoptionLimitTest.refilledSinkShowsNoOlderValue` is the expected failure.
 - **Test.** `RemountedDiskTest`
 - **Cost.** One small file per node, written when a partition first serves.

@@ -189,13 +189,14 @@ final class InjectedBugTest {
                     .lreturn()));
   }
 
-  /** Only the source that purges a tombstone remembers its key, so another site takes over. */
+  /** The sites that follow a source know whose tombstones it has purged, so the third one takes over. */
   void deleteBeforeAdoption() {
     var sites = ScriptedSites.startSites(1);
     deleteKeyThatOnlyOneSinkHas(sites);
     sites.connectOnly(sites.siteA, sites.siteB);
     sites.runForSeconds(15);
-    sites.promoteSite(sites.siteA, 0);
+ sites.isolateAllSites();
+ sites.forcePromotion(sites.siteC, 2);
     sites.checkConvergence();
   }
 
