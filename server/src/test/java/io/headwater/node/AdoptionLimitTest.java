@@ -41,6 +41,7 @@ class AdoptionLimitTest {
     sites.healLinksExcept("c");
     sites.healLinks("b");
 
-    assertStillFails(7, "older", () -> assertThat(sites.readKeys("c", "key")).containsExactly("newer"));
+    assertStillFails(
+        7, "older", () -> assertThat(sites.readKeys("c", "key")).containsExactly("newer"));
   }
 }

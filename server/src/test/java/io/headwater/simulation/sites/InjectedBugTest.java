@@ -189,14 +189,17 @@ final class InjectedBugTest {
                     .lreturn()));
   }
 
-  /** The sites that follow a source know whose tombstones it has purged, so the third one takes over. */
+  /**
+   * The sites that follow a source know whose tombstones it has purged, so the third one takes
+   * over.
+   */
   void deleteBeforeAdoption() {
     var sites = ScriptedSites.startSites(1);
     deleteKeyThatOnlyOneSinkHas(sites);
     sites.connectOnly(sites.siteA, sites.siteB);
     sites.runForSeconds(15);
- sites.isolateAllSites();
- sites.forcePromotion(sites.siteC, 2);
+    sites.isolateAllSites();
+    sites.forcePromotion(sites.siteC, 2);
     sites.checkConvergence();
   }
 
