@@ -43,9 +43,12 @@ enum RequestLane {
     }
   }
 
-  /** See {@link io.headwater.keyspace.Keyspace#isTimeSliced}. */
+  /**
+   * See {@link io.headwater.keyspace.Keyspace#isTimeSliced}. A small read-only script stays on the
+   * read pool, where no slow read delays it.
+   */
   boolean isTimeSliced(Operation operation) {
-    return this != SLOW && this != UNLIMITED && operation.containsScript();
+    return this == LARGE && operation.containsScript();
   }
 
   /** Returns the lane for an operation that has exceeded the limit on work, or else on memory. */

@@ -51,6 +51,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final ReadAheadBuffer readAhead;
 
   private final ArrayDeque<Request> pendingRequests = new ArrayDeque<>();
+
+  /** Timed-out requests that may still take effect. Later barriers and messages wait for them. */
+  private final ArrayDeque<Request> abandonedRequests = new ArrayDeque<>(0);
+
   private final Int2ObjectOpenHashMap<SlotQueue> queuesBySlot = new Int2ObjectOpenHashMap<>();
   private final Future<?> stallCheck;
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
@@ -164,6 +168,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
    */
   private void closeAccountIfUnused() {
     if (closed && submittedBatchCount == 0) {
+      abandonedRequests.reversed().forEach(pendingRequests::addFirst);
+      abandonedRequests.clear();
       while (!pendingRequests.isEmpty()) {
         publishMessages(pendingRequests.removeFirst());
       }
@@ -280,7 +286,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     releaseAdmission(request);
     if (request.abandoned) {
       memory.chargeBytes(-(request.argumentBytes + request.chargedReplyBytes));
-      publishMessages(request);
+      while (!abandonedRequests.isEmpty() && abandonedRequests.getFirst().finished) {
+        publishMessages(abandonedRequests.removeFirst());
+      }
       dispatcher.markChanged(this);
       return;
     }
@@ -395,7 +403,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void startBarrier() {
     if (barrier != null && barrier.finished) {
       barrier = null;
-    } else if (barrierAction != null && pendingRequests.peek() == barrier) {
+    } else if (barrierAction != null
+        && pendingRequests.peek() == barrier
+        && abandonedRequests.isEmpty()) {
       Runnable action = barrierAction;
       barrierAction = null;
       action.run();
@@ -513,7 +523,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     long replyBytes = 0;
     long chargedBytes = 0;
     for (Request request : pendingRequests) {
-      if (!request.finished) {
+      if (!request.finished
+          || (!abandonedRequests.isEmpty() && request.reply.getPublicationBytes() > 0)) {
         break;
       }
       replyCount++;
@@ -564,15 +575,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
     long timeoutNanos =
         limits.stallTimeout().plus(limits.holdTimeout()).plus(limits.forwardTimeout()).toNanos();
     long nowNanos = System.nanoTime();
+    boolean behindMessage = false;
     for (int count = pendingRequests.size(); count > 0; count--) {
       Request request = pendingRequests.removeFirst();
-      if (request.finished
+      behindMessage |= request.finished && request.reply.getPublicationBytes() > 0;
+      if (behindMessage
+          || request.finished
           || request == barrier
           || request.timeoutError == null
           || nowNanos - request.receivedNanos < timeoutNanos) {
         pendingRequests.add(request);
       } else {
         request.abandoned = true;
+        abandonedRequests.add(request);
         releaseAdmission(request);
         Request substitute = addRequest(0, nowNanos);
         substitute.reply.setError(request.timeoutError);

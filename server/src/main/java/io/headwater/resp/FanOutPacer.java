@@ -18,8 +18,11 @@ final class FanOutPacer {
   private final LongSupplier usedBytes;
   private final long totalMemoryBytes;
 
-  /** The unsent bytes that have outlasted {@link #DRAIN_TIMEOUT}. They are not awaited again. */
-  private long stalledBytes;
+  /** The paced bytes, less all that subscribers have drained since. Zero after a drain timeout. */
+  private long pacedBytes;
+
+  /** The value of {@link #unsentMessageBytes} if nothing has drained since it was last read. */
+  private long expectedUnsentBytes;
 
   /** {@code usedBytes} is the memory of all clients, including {@code unsentMessageBytes}. */
   FanOutPacer(LongSupplier unsentMessageBytes, LongSupplier usedBytes, long totalMemoryBytes) {
@@ -28,8 +31,8 @@ final class FanOutPacer {
     this.totalMemoryBytes = totalMemoryBytes;
   }
 
-  /** Call this before queueing a message for a subscriber. */
-  void awaitCapacity() {
+  /** Call this before queueing {@code byteCount} for a subscriber. */
+  void awaitCapacity(long byteCount) {
     long minBytes = Long.MAX_VALUE;
     long progressNanos = 0;
     while (!hasCapacity()) {
@@ -38,17 +41,20 @@ final class FanOutPacer {
         minBytes = bytes;
         progressNanos = System.nanoTime();
       } else if (System.nanoTime() - progressNanos >= DRAIN_TIMEOUT.toNanos()) {
-        stalledBytes = bytes;
+        pacedBytes = 0;
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
+    pacedBytes += byteCount;
+    expectedUnsentBytes += byteCount;
   }
 
   /** Messages get a quarter of the memory, and less once all clients approach half of it. */
   boolean hasCapacity() {
     long bytes = unsentMessageBytes.getAsLong();
-    stalledBytes = Math.min(stalledBytes, bytes);
+    pacedBytes -= Math.clamp(expectedUnsentBytes - bytes, 0, pacedBytes);
+    expectedUnsentBytes = bytes;
     boolean memoryLow = usedBytes.getAsLong() > totalMemoryBytes / 8 * 3;
-    return bytes - stalledBytes <= totalMemoryBytes / (memoryLow ? 16 : 4);
+    return pacedBytes <= totalMemoryBytes / (memoryLow ? 16 : 4);
   }
 }

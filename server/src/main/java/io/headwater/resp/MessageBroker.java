@@ -145,7 +145,7 @@ final class MessageBroker implements AutoCloseable {
     }
     SubscriberVisitor pacedDelivery =
         (subscriber, kind, name) -> {
-          pacer.awaitCapacity();
+          pacer.awaitCapacity(publication.countBytes());
           delivery.visitSubscriber(subscriber, kind, name);
         };
     queuedMessageCount.incrementAndGet();

@@ -34,7 +34,8 @@ class ReplyMemoryTest {
         "c-1", "b-1", new SimulatedBottleneck(deployment.simulator, 10 << 20));
     deployment.network.healAll();
 
-    assertBoundedUntil("c-1", () -> deployment.getStatus("b-1").keyCount() == PARTITION_COUNT);
+    assertBoundedUntil(
+        "c-1", 32 << 20, () -> deployment.getStatus("b-1").keyCount() == PARTITION_COUNT);
   }
 
   @Test
@@ -60,7 +61,7 @@ class ReplyMemoryTest {
     var result =
         deployment.getOperations("a-1").getLostWrites().applyWrites(WriteSelection.DEFAULT, false);
 
-    assertBoundedUntil("a-1", result::isDone);
+    assertBoundedUntil("a-1", 48 << 20, result::isDone);
     assertThat(deployment.awaitResult(result).appliedCount()).isEqualTo(PARTITION_COUNT);
   }
 
@@ -140,7 +141,7 @@ class ReplyMemoryTest {
     }
   }
 
-  private void assertBoundedUntil(String node, BooleanSupplier finished) {
+  private void assertBoundedUntil(String node, long maxBytes, BooleanSupplier finished) {
     var partitions =
         IntStream.range(0, PARTITION_COUNT)
             .mapToObj(deployment.getCore(node)::findPartition)
@@ -151,7 +152,6 @@ class ReplyMemoryTest {
       peakBytes = Math.max(peakBytes, SENT_RECORDS.countArrayBytes(partitions));
     }
     assertThat(finished.getAsBoolean()).isTrue();
-    assertThat(peakBytes)
-        .isBetween((long) RECORD_BYTES, (long) RECORD_BYTES * PARTITION_COUNT * 3 / 4);
+    assertThat(peakBytes).isBetween((long) RECORD_BYTES, maxBytes);
   }
 }

@@ -13,7 +13,7 @@ class FanOutPacerTest {
   @Test
   void waitsOnlyForMessages() {
     otherBytes = 60 << 20;
-    messageBytes = 20 << 20;
+    queueBytes(20 << 20);
     assertThat(pacer.hasCapacity()).isFalse();
 
     messageBytes = 1 << 20;
@@ -21,15 +21,25 @@ class FanOutPacerTest {
   }
 
   @Test
+  void doesNotWaitForMessagesThatItHasNotPaced() {
+    messageBytes = 80 << 20;
+
+    assertThat(pacer.hasCapacity()).isTrue();
+  }
+
+  @Test
   void waitsOnlyOnceForStalledMessages() {
-    messageBytes = 45 << 20;
-    pacer.awaitCapacity();
-    messageBytes += 1 << 20;
+    queueBytes(45 << 20);
+    queueBytes(1 << 20);
     assertThat(pacer.hasCapacity()).isTrue();
 
     messageBytes = 0;
-    pacer.awaitCapacity();
-    messageBytes = 45 << 20;
+    queueBytes(45 << 20);
     assertThat(pacer.hasCapacity()).isFalse();
+  }
+
+  private void queueBytes(long byteCount) {
+    pacer.awaitCapacity(byteCount);
+    messageBytes += byteCount;
   }
 }

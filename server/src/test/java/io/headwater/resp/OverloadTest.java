@@ -54,6 +54,19 @@ class OverloadTest {
   }
 
   @Test
+  void messageDoesNotOvertakeAWriteThatHasTimedOut() throws IOException {
+    WireClient client = server.connectClient();
+    server.service.holding = true;
+    client.sendCommands("SET a 1", "PUBLISH news ready");
+    assertThat(client.readReplies(1)).containsExactly("-" + Routing.WRITE_TIMEOUT_ERROR);
+    server.connectClient().callCommand("SUBSCRIBE news");
+
+    server.service.completeSubmission(server.service.takeSubmission());
+
+    assertThat(client.readReplies(1)).containsExactly(":1");
+  }
+
+  @Test
   void watchTimesOut() throws IOException {
     WireClient watcher = server.connectClient();
     server.service.holding = true;
