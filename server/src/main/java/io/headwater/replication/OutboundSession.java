@@ -259,18 +259,8 @@ final class OutboundSession {
       return;
     }
     helloAnswered = true;
-    // A sink in no stream has its position from a backup, and has shown nothing that could be lost.
-    boolean restored =
-        received.runId() == 0 && !received.position().isAfter(context.getAppliedState().position());
-    boolean unknownPosition =
-        !restored
-            && state.takeover.isOwnEpoch(received.position().epoch())
-            && !sink.getRecord().isKnownPosition(received.runId(), received.position());
-    // Earlier releases kept no record of a removed sink, so its absence is no evidence of a loss.
-    boolean aheadOfSource =
-        unknownPosition
-            && received.position().isAfter(state.source.getAdditionPosition(sink.getName()));
-    sink.setAheadOfSource(aheadOfSource);
+    boolean unknownPosition = !sink.checkPosition(received.runId(), received.position());
+    boolean aheadOfSource = sink.getRecord().aheadOfSource;
     if (unknownPosition && !aheadOfSource) {
       sink.refuseSession(
           "this source has no record of its stream through position "

@@ -460,15 +460,18 @@ final class PartitionReplicator implements LeaderListener {
     context
         .leader()
         .confirmLeadership(
-            () ->
-                sendReply(
-                    remoteSite,
-                    packet,
-                    new SinkMessage.ProbeReply(
-                        foreign
-                            ? Version.ZERO
-                            : state.coverage.getCompletePosition(
-                                context.getAppliedState().position()))));
+            () -> {
+              Version position = context.getAppliedState().position();
+              sendReply(
+                  remoteSite,
+                  packet,
+                  foreign
+                      ? new SinkMessage.ProbeReply(Version.ZERO, Version.ZERO, 0)
+                      : new SinkMessage.ProbeReply(
+                          state.coverage.getCompletePosition(position),
+                          position,
+                          state.sink.runId));
+            });
   }
 
   private void receiveOpen(String remoteSite, Packet packet, SourceMessage.Open open) {

@@ -161,7 +161,7 @@ final class SinkTracker implements SessionOwner {
   void runTick() {
     SiteDirective.RemoteSite site = context.getDirective().findRemoteSite(name);
     boolean enabled = site != null && !site.paused() && link.isConnected();
-    long pendingResetId = site != null && site.resetId() > record.resetId ? site.resetId() : 0;
+    long pendingResetId = getPendingResetId();
     if (session != null
         && (!enabled || session.isLinkReplaced() || pendingResetId > session.getResetId())) {
       closeSession();
@@ -192,7 +192,7 @@ final class SinkTracker implements SessionOwner {
     }
   }
 
-  /** A paused sink has no session that would reveal a higher epoch or the loss of its data. */
+  /** A paused sink has no session that would reveal a higher epoch or lost data at either site. */
   private void sendProbe() {
     nextProbeNanos =
         context.getNanoTime() + (probeAnswered ? PROBE_INTERVAL : FIRST_PROBE_TIMEOUT).toNanos();
@@ -210,6 +210,10 @@ final class SinkTracker implements SessionOwner {
       if (probeId != 0 && packet.sessionId() == probeId) {
         probeAnswered = true;
         checkForLostData(reply.completePosition());
+        // A sink that is about to be reset counts as empty, as in its next Hello.
+        var _ =
+            checkPosition(
+                reply.runId(), getPendingResetId() == 0 ? reply.position() : Version.ZERO);
       }
       return;
     }
@@ -271,8 +275,26 @@ final class SinkTracker implements SessionOwner {
     return abstained && refusal != null && link.isConnected();
   }
 
-  /** Records whether the sink holds writes that this source has lost. */
-  void setAheadOfSource(boolean value) {
+  /**
+   * Returns whether this source has all its own writes through the sink's {@code position} in the
+   * run {@code runId}, and records whether it has lost some.
+   */
+  boolean checkPosition(long runId, Version position) {
+    ReplicationState state = context.state();
+    // A sink in no stream has its position from a backup, and has shown nothing that could be lost.
+    boolean restored = runId == 0 && !position.isAfter(context.getAppliedState().position());
+    boolean unknownPosition =
+        !restored
+            && state.takeover.isOwnEpoch(position.epoch())
+            && !record.isKnownPosition(runId, position);
+    // Earlier releases kept no record of a removed sink, so its absence is no evidence of a loss.
+    boolean aheadOfSource =
+        unknownPosition && position.isAfter(state.source.getAdditionPosition(name));
+    setAheadOfSource(aheadOfSource);
+    return !unknownPosition;
+  }
+
+  private void setAheadOfSource(boolean value) {
     if (record.aheadOfSource != value) {
       record.aheadOfSource = value;
       context.commitState(() -> {});
@@ -286,7 +308,7 @@ final class SinkTracker implements SessionOwner {
         session != null && session.getLiveness().isEstablished(),
         session != null && session.isDrainConfirmed(),
         record.aheadOfSource,
-        record.awaitingAdoption && isReachable());
+        isAdoptionPending());
   }
 
   void stopTracking(String cause) {
@@ -515,6 +537,18 @@ final class SinkTracker implements SessionOwner {
 
   private boolean isConnected() {
     return session != null && session.isAnswering() && refusal == null;
+  }
+
+  /** Returns 0 if no reset is pending. */
+  private long getPendingResetId() {
+    SiteDirective.RemoteSite site = context.getDirective().findRemoteSite(name);
+    return site != null && site.resetId() > record.resetId ? site.resetId() : 0;
+  }
+
+  /** A pause only postpones an adoption, whereas a refusal has ended it. */
+  private boolean isAdoptionPending() {
+    return refusal == null
+        && (record.awaitingAdoption || (isPaused() && context.state().source.isAdding(name)));
   }
 
   private boolean isPaused() {

@@ -74,7 +74,9 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
       case RESERVE -> new SourceMessage.Reserve(reader.readVarintAsInt());
       case EVIDENCE -> SourceMessage.Evidence.readFrom(reader);
       case PROBE -> Probe.readFrom(reader);
-      case PROBE_REPLY -> new SinkMessage.ProbeReply(Version.readFrom(reader));
+      case PROBE_REPLY ->
+          new SinkMessage.ProbeReply(
+              Version.readFrom(reader), Version.readFrom(reader), reader.readLong());
       case ANNOUNCE -> SinkMessage.Announce.readFrom(reader);
       case REFUSE ->
           new SinkMessage.Refuse(reader.readString(), reader.readLong(), reader.readBoolean());

@@ -45,11 +45,17 @@ public sealed interface SinkMessage extends Message {
     }
   }
 
-  /** Answers a {@code Probe} with the position through which the sink has the source's data. */
-  record ProbeReply(Version completePosition) implements SinkMessage {
+  /**
+   * Answers a {@code Probe}. {@code position} and {@code runId} are as in a {@link Hello}.
+   *
+   * @param completePosition the position through which the sink has the source's data
+   */
+  record ProbeReply(Version completePosition, Version position, long runId) implements SinkMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       completePosition.writeTo(writer.writeEnum(Type.PROBE_REPLY));
+      position.writeTo(writer);
+      writer.writeLong(runId);
     }
   }
 

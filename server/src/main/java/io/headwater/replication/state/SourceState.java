@@ -111,6 +111,11 @@ public final class SourceState {
     writer.writeVarint(additionRevision);
   }
 
+  /** Returns whether this source has yet to adopt from the added sink {@code sinkName}. */
+  public boolean isAdding(String sinkName) {
+    return additionPositions.containsKey(sinkName);
+  }
+
   /** Returns whether this source has lost writes that one of its sinks holds. */
   public boolean isBehindSink() {
     for (SinkRecord sink : sinks.values()) {
