@@ -12,7 +12,6 @@ import java.util.concurrent.Executor;
  * @param syncScheduler writes and syncs the log, and should run nothing else
  * @param ioExecutor runs blocking reads of old entries, and zero-fills segments; it may have
  *     several threads
- * @param replicated whether other nodes can replace the entries of an unreadable segment
  */
 public record LogEnvironment(
     Disk disk,
@@ -20,23 +19,4 @@ public record LogEnvironment(
     Clock clock,
     Scheduler consensusScheduler,
     Scheduler syncScheduler,
-    Executor ioExecutor,
-    boolean replicated) {
-  /** Creates the environment of a replicated log. */
-  public LogEnvironment(
-      Disk disk,
-      HighWaterMark highWaterMark,
-      Clock clock,
-      Scheduler consensusScheduler,
-      Scheduler syncScheduler,
-      Executor ioExecutor) {
-    this(
-        disk,
-        highWaterMark,
-        clock,
-        consensusScheduler,
-        syncScheduler,
-        ioExecutor,
-        /* replicated= */ true);
-  }
-}
+    Executor ioExecutor) {}
