@@ -31,8 +31,6 @@ final class AtomicTransactions {
   /** Reads of entries that no replica had applied, so that their sums were not known yet. */
   private final List<ClientOperation> earlyReads = new ArrayList<>();
 
-  /** By bank, the writes that the adopting site held before the current batch. */
-  final Map<Bank, List<SourceWrite>> writesBeforeAdoption = new HashMap<>();
 
   AtomicTransactions(CommitHistory history) {
     this.history = history;
@@ -99,8 +97,8 @@ final class AtomicTransactions {
         bank.writes.stream()
             .filter(write -> write.repeated && write.committedNanos == history.log.getNanoTime())
             .toList();
-    if (adoptedWrites.stream().anyMatch(adopted -> hasConcurrentWrite(log.site, bank, adopted))
-        || (!adoptedWrites.isEmpty() && inheritsConflict(bank, adoptedWrites))) {
+    if (adoptedWrites.stream().anyMatch(adopted -> hasConcurrentWrite(log, bank, adopted))
+        || (!adoptedWrites.isEmpty() && inheritsConflict(log, bank, adoptedWrites))) {
       conflictingWrites.addAll(adoptedWrites);
       history.log.countEvent("adoptions with a conflict");
       unreportedConflicts.add(
@@ -119,14 +117,14 @@ final class AtomicTransactions {
     bank.validSums.add(sum);
   }
 
-  private boolean hasConcurrentWrite(Site site, Bank bank, SourceWrite adopted) {
+  private boolean hasConcurrentWrite(PartitionLog log, Bank bank, SourceWrite adopted) {
     // The site that wrote `adopted` may have received one of these and rolled it back by a rejoin.
-    List<SourceWrite> heldWrites = writesBeforeAdoption.get(bank);
+    List<SourceWrite> heldWrites = log.writesBeforeAdoption.get(bank);
     return bank.writes.stream()
         .anyMatch(
             write ->
                 write.version.epoch() != adopted.version.epoch()
-                    && write.getReceivedNanos(site) != Long.MAX_VALUE
+                    && write.getReceivedNanos(log.site) != Long.MAX_VALUE
                     && (write.getReceivedNanos(adopted.site) > adopted.committedNanos
                         || (heldWrites.contains(write)
                             && !isBasedOn(adopted, write)
@@ -141,9 +139,9 @@ final class AtomicTransactions {
    * Returns whether {@code adoptedWrites} bring the result of another site's conflict to this site.
    * Its sum can differ here, because this site may have other writes of that conflict.
    */
-  private boolean inheritsConflict(Bank bank, List<SourceWrite> adoptedWrites) {
+  private boolean inheritsConflict(PartitionLog log, Bank bank, List<SourceWrite> adoptedWrites) {
     Set<SourceWrite> newWrites = SourceWrite.collectAncestors(adoptedWrites);
-    newWrites.removeAll(SourceWrite.collectAncestors(writesBeforeAdoption.get(bank)));
+    newWrites.removeAll(SourceWrite.collectAncestors(log.writesBeforeAdoption.get(bank)));
     return newWrites.stream().anyMatch(conflictingWrites::contains);
   }
 

@@ -76,8 +76,6 @@ final class CommitHistory {
   /** A test clears this before it replaces all disks of a site, which rewrites that site's log. */
   boolean recording = true;
 
-  /** The origins of the changes that the current batch has adopted. */
-  private final List<SourceWrite> adoptedWrites = new ArrayList<>();
 
   private final RunParameters parameters;
   private final Map<Key, KeyHistory> keys = new HashMap<>();
@@ -180,15 +178,20 @@ final class CommitHistory {
             && replication.resetId() != partitionLog.replication.resetId();
     partitionLog.resetInProgress |= reset;
     partition.resetStarted |= reset;
-    boolean wasHidden = reset || partitionLog.isHidden();
+    boolean wasHidden = reset || (partitionLog.isHidden() && !partitionLog.adoptingExclusively);
     boolean hidden = wasHidden || role == Role.REJOINING;
     boolean hadData = partitionLog.hasData;
     // One batch can close the last gap and then open another, or enter a higher epoch.
     boolean claimsData = !hadData && role == Role.SINK && replication.seeded();
     boolean equalledSource =
         claimsData && NoAnswerWithoutData.equalsSource(partitionLog, partition);
-    adoptedWrites.clear();
-    transactions.writesBeforeAdoption.clear();
+    List<SourceWrite> adoptedWrites = partitionLog.adoptedWrites;
+    boolean wasAdopting = partitionLog.adoptingExclusively;
+    partitionLog.adoptingExclusively = StoredReplicationState.hasExclusiveAdoption(header.replicationState());
+    if (!wasAdopting) {
+      adoptedWrites.clear();
+      partitionLog.writesBeforeAdoption.clear();
+    }
     List<KeyHistory> changedKeys = new ArrayList<>();
     for (KeyChange change : newChanges) {
       (change.isPurge() ? partitionLog.purgeHashes : partitionLog.changeHashes)
@@ -219,11 +222,14 @@ final class CommitHistory {
       Site source = partition.epochs.get(partitionLog.position.epoch()).source.site;
       partition.keys.forEach(key -> key.getTimeline(partitionLog.site).recordRejoin(source));
     }
+    if (wasAdopting && !partitionLog.adoptingExclusively) {
+      log.countEvent("exclusive adoptions");
+    }
     // A source can adopt and then be fenced in one batch.
-    if (partitionLog.hasData
+    if (partitionLog.hasData && !partitionLog.adoptingExclusively
         && (!partitionLog.isHidden() || (!wasHidden && !adoptedWrites.isEmpty()))) {
       transactions.checkShownKeys(
-          partitionLog, wasHidden || !hadData ? partition.keys : changedKeys, adoptedWrites);
+          partitionLog, wasHidden || wasAdopting || !hadData ? partition.keys : changedKeys, adoptedWrites);
     }
     transactions.checkStreamingSink(partitionLog, onlyStreamed ? changedKeys : partition.keys);
     BoundedResources.checkQueue(partitionLog, header.state(), parameters, log);
@@ -291,7 +297,7 @@ final class CommitHistory {
         }
       } else {
         Optional.ofNullable(partition.writes.get(next.metadata().origin()))
-            .ifPresent(origin -> recordAdoption(partitionLog.site, origin, next));
+            .ifPresent(origin -> recordAdoption(partitionLog, origin, next));
         log.countEvent(next.record() == null ? "adopted deletes" : "adopted records");
       }
     }
@@ -331,14 +337,14 @@ final class CommitHistory {
     }
   }
 
-  private void recordAdoption(Site site, SourceWrite origin, KeyState next) {
+  private static void recordAdoption(PartitionLog partitionLog, SourceWrite origin, KeyState next) {
     if (origin.key.bank != null) {
-      transactions.writesBeforeAdoption.computeIfAbsent(
-          origin.key.bank, bank -> bank.listCurrentWrites(site));
+      partitionLog.writesBeforeAdoption.computeIfAbsent(
+          origin.key.bank, bank -> bank.listCurrentWrites(partitionLog.site));
     }
     // A delete that was adopted by absence has the origin of the record that it removed.
     boolean adoptedByAbsence = next.record() == null && origin.record != null;
-    adoptedWrites.addAll(adoptedByAbsence ? origin.key.listDeletesAfter(origin) : List.of(origin));
+    partitionLog.adoptedWrites.addAll(adoptedByAbsence ? origin.key.listDeletesAfter(origin) : List.of(origin));
   }
 
   private static String describeState(KeyState state) {

@@ -8,7 +8,7 @@ import java.lang.classfile.MethodModel;
 import java.util.function.Consumer;
 
 /** Loads its own copy of the project's classes, in which one method has another body. */
-final class MethodReplacingLoader extends ClassLoader {
+final class MethodReplacingLoader extends TransformingLoader {
   private final String className;
   private final String methodName;
   private final Consumer<CodeBuilder> body;
@@ -16,7 +16,6 @@ final class MethodReplacingLoader extends ClassLoader {
 
   /** {@code className} is relative to {@code io.headwater}. */
   MethodReplacingLoader(String className, String methodName, Consumer<CodeBuilder> body) {
-    super(MethodReplacingLoader.class.getClassLoader());
     this.className = "io.headwater." + className;
     this.methodName = methodName;
     this.body = body;
@@ -27,25 +26,8 @@ final class MethodReplacingLoader extends ClassLoader {
   }
 
   @Override
-  protected synchronized Class<?> loadClass(String name, boolean resolve)
-      throws ClassNotFoundException {
-    if (!name.startsWith("io.headwater.")) {
-      return super.loadClass(name, resolve);
-    }
-    Class<?> loaded = findLoadedClass(name);
-    if (loaded != null) {
-      return loaded;
-    }
-    try (InputStream input = getParent().getResourceAsStream(name.replace('.', '/') + ".class")) {
-      if (input == null) {
-        throw new ClassNotFoundException(name);
-      }
-      byte[] bytes =
-          name.equals(className) ? replaceMethod(input.readAllBytes()) : input.readAllBytes();
-      return defineClass(name, bytes, 0, bytes.length);
-    } catch (IOException failure) {
-      throw new ClassNotFoundException(name, failure);
-    }
+  byte[] transformClass(String name, byte[] bytes) {
+    return name.equals(className) ? replaceMethod(bytes) : bytes;
   }
 
   private byte[] replaceMethod(byte[] bytes) {

@@ -1,5 +1,10 @@
 package io.headwater.simulation.sites;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.HashMap;
+
 import io.headwater.partition.Role;
 import io.headwater.record.Epochs;
 import io.headwater.record.Version;
@@ -49,6 +54,15 @@ final class PartitionLog {
 
   long maxQueueRowBytes;
 
+  /** Whether the partition is a source that serves nothing while it adopts a large slot. */
+  boolean adoptingExclusively;
+
+  /** The origins of the changes that the current batch, or exclusive adoption, has adopted. */
+  final List<SourceWrite> adoptedWrites = new ArrayList<>();
+
+  /** By bank, the writes that the site held before {@link #adoptedWrites}. */
+  final Map<Bank, List<SourceWrite>> writesBeforeAdoption = new HashMap<>();
+
   /** Whether the partition has started a {@code sink reset} and not finished rejoining since. */
   boolean resetInProgress;
 
@@ -71,6 +85,7 @@ final class PartitionLog {
     position = Version.ZERO;
     replication = new StoredReplicationState(Epochs.NONE, true, false, 0, "", false);
     hasData = false;
+    adoptingExclusively = false;
   }
 
   /** Returns whether the partition may hold states that no client is allowed to see. */

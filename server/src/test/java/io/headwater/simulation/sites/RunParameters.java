@@ -25,6 +25,7 @@ record RunParameters(
     Duration fullsyncInterval,
     boolean tinyLog) {
   static final long LARGE_BOUND = 1L << 30;
+  static final int MAX_SITE_COUNT = 4;
 
   /** Returns parameters with bounds that no test reaches. */
   static RunParameters createDefault(int nodeCount, int partitionCount, int keyCount) {
@@ -65,6 +66,19 @@ record RunParameters(
         List.of(1, 1, 1),
         16,
         KeyLayout.BANK_SIZE + 1,
+        100,
+        queueMaxBytes,
+        tombstoneMaxBytes,
+        fullsyncInterval,
+        tinyLog);
+  }
+
+  /** Returns these parameters with small sites, and up to 6 partitions with one bank each. */
+  RunParameters drawSmallSites(RandomGenerator random) {
+    return new RunParameters(
+        IntStream.range(0, 3).mapToObj(_ -> random.nextInt(6) == 0 ? 3 : 1).toList(),
+        pickElement(random, List.of(1, 2, 4, 6)),
+        2 * KeyLayout.BANK_SIZE,
         100,
         queueMaxBytes,
         tombstoneMaxBytes,

@@ -1,5 +1,7 @@
 package io.headwater.simulation.sites;
 
+import java.util.Map;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -10,6 +12,12 @@ import java.util.random.RandomGenerator;
 final class SimulationRun {
   /** Seeds from this one on have single-node sites, and only link faults and takeover commands. */
   static final long FIRST_TAKEOVER_SEED = 100_000_000;
+
+  /** Seeds from this one on have small sites, and all kinds of write and operator command. */
+  static final long FIRST_EXTENDED_SEED = 200_000_000;
+
+  /** Extended seeds from this one on have {@link ReducedLimits}. */
+  static final long FIRST_REDUCED_LIMITS_SEED = 300_000_000;
 
   final Deployment deployment;
   private final boolean takeoversOnly;
@@ -22,15 +30,40 @@ final class SimulationRun {
   /** {@code adjustment} changes the parameters that {@code seed} selects. */
   SimulationRun(long seed, boolean traced, UnaryOperator<RunParameters> adjustment) {
     var random = new SplittableRandom(~seed);
-    takeoversOnly = seed >= FIRST_TAKEOVER_SEED;
+    boolean extended = seed >= FIRST_EXTENDED_SEED;
+    takeoversOnly = extended ? random.nextBoolean() : seed >= FIRST_TAKEOVER_SEED;
     RunParameters parameters = RunParameters.drawParameters(random);
+    if (extended) {
+      parameters = parameters.drawSmallSites(random);
+    } else if (takeoversOnly) {
+      parameters = parameters.withSmallPartitions();
+    }
     deployment =
         new Deployment(
             seed,
-            adjustment.apply(takeoversOnly ? parameters.withSmallPartitions() : parameters),
+            adjustment.apply(parameters),
             traced);
     faults =
         takeoversOnly ? FaultInjector.drawTakeoverFaults(random) : FaultInjector.drawFaults(random);
+  }
+
+  /** Runs a seed of any range, and puts its event counts into {@code counts} even if it fails. */
+  static void runSeed(long seed, boolean traced, Map<String, Long> counts) {
+    if (seed >= FIRST_REDUCED_LIMITS_SEED) {
+      ReducedLimits.runSeed(seed, traced, counts);
+    } else {
+      new SimulationRun(seed, traced).runAndCountEvents(counts);
+    }
+  }
+
+  void runAndCountEvents(Map<String, Long> counts) {
+    try {
+      runSimulation();
+    } finally {
+      counts.putAll(deployment.log.counts);
+      counts.put("events", deployment.simulator.getEventCount());
+      counts.put("simulated seconds", deployment.simulator.getNanoTime() / 1_000_000_000);
+    }
   }
 
   /** Throws a {@link Violation} if a checker finds one. */

@@ -1,5 +1,7 @@
 package io.headwater.simulation.sites;
 
+import java.util.Map;
+
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -60,31 +62,27 @@ public final class SimulationRunner {
   }
 
   private void runSeed(long seed, boolean traced) {
-    var run = new SimulationRun(seed, traced);
+    Map<String, Long> seedCounts = new TreeMap<>();
     Throwable failure = null;
     try {
-      run.runSimulation();
+      SimulationRun.runSeed(seed, traced, seedCounts);
     } catch (AssertionError | RuntimeException thrown) {
       failure = thrown;
     }
-    recordResult(run.deployment, failure);
+    recordResult(seed, traced, seedCounts, failure);
   }
 
-  private synchronized void recordResult(Deployment deployment, Throwable failure) {
-    deployment.log.counts.forEach((name, count) -> counts.merge(name, count, Long::sum));
-    counts.merge("events", deployment.simulator.getEventCount(), Long::sum);
-    counts.merge(
-        "simulated seconds", deployment.simulator.getNanoTime() / 1_000_000_000, Long::sum);
+  private synchronized void recordResult(long seed, boolean traced, Map<String, Long> seedCounts, Throwable failure) {
+    seedCounts.forEach((name, count) -> counts.merge(name, count, Long::sum));
     if (++completedCount % PROGRESS_INTERVAL_SEEDS == 0) {
       System.err.println(completedCount + " seeds completed");
     }
     if (failure != null) {
       failureCount++;
-      long seed = deployment.simulator.getSeed();
       System.out.printf(
           "seed %d failed: %s%n  replay: scripts/simulate --trace %d%n",
-          seed, failure instanceof Violation ? failure.getMessage() : failure, seed);
-      if (deployment.log.traced) {
+          seed, failure instanceof AssertionError ? failure.getMessage() : failure, seed);
+      if (traced) {
         failure.printStackTrace(System.out);
       }
     }
