@@ -1,5 +1,10 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.record.Version;
+
+import io.headwater.keyspace.ReplayableWrite;
+import java.time.Duration;
+
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
@@ -31,7 +36,19 @@ final class ClientOperation implements Operation {
     /** Deletes all keys but the first, which receives their balances. */
     MERGE,
     /** Deletes a key whose balance is 0, and updates any other. */
-    DELETE_IF_EMPTY
+    DELETE_IF_EMPTY,
+    /** Changes only the expiry time of a present key, like {@code PEXPIRE}. */
+    SET_EXPIRY,
+    /** Removes the expiry time of a present key, which changes no byte if it has none. */
+    PERSIST,
+    /** A write of a present key that finds nothing to change, like {@code LREM}. */
+    NO_OP,
+    /** Records a flush and deletes the present keys, like {@code FLUSHALL} in one partition. */
+    FLUSH;
+
+    boolean keepsPayload() {
+      return this == SET_EXPIRY || this == PERSIST || this == NO_OP;
+    }
   }
 
   final int writeId;
@@ -63,6 +80,9 @@ final class ClientOperation implements Operation {
   final byte[][] writtenRecords;
   long submittedNanos;
   long timeMillis;
+
+  /** The epoch in which a write was executed. */
+  long executedEpoch;
 
   /** By key: whether a source has committed this operation's change. */
   final BitSet committedKeys = new BitSet();
@@ -143,10 +163,20 @@ final class ClientOperation implements Operation {
     long expiryMillis =
         kind == Kind.EXPIRE ? timeMillis + 1 + writeId * 397L % 3000 : Records.NO_EXPIRY;
     Arrays.setAll(readRecords, index -> keyspace.getRecord(keys.get(index).key));
+    if (kind != Kind.READ) {
+      executedEpoch = keyspace.getEpoch();
+    }
+    if (kind == Kind.FLUSH) {
+      keyspace.recordFlush();
+      // It also deletes the records of earlier epochs that only a sink has.
+      keys.forEach(key -> key.deleteVersions.add(new Version(executedEpoch, 0)));
+    }
     for (int index = 0; index < keys.size(); index++) {
       Key key = keys.get(index).key;
-      if (kind == Kind.READ) {
+      if (kind == Kind.READ || (readRecords[index] == null && (kind == Kind.FLUSH || kind.keepsPayload()))) {
         writtenRecords[index] = readRecords[index];
+      } else if (kind.keepsPayload()) {
+        writeSamePayload(keyspace);
       } else if (deletesKey(index)) {
         keys.get(index).pendingDeletes.add(this);
         keyspace.deleteRecord(key);
@@ -163,8 +193,26 @@ final class ClientOperation implements Operation {
     }
   }
 
+  private void writeSamePayload(Keyspace keyspace) {
+    byte[] record = readRecords[0];
+    ReplayableWrite write = ReplayableWrite.UNREPEATABLE;
+    if (kind != Kind.NO_OP) {
+      // Most expiry times exceed the offsets between the sites' clocks.
+      long expiryMillis =
+          kind == Kind.PERSIST
+              ? Records.NO_EXPIRY
+              : timeMillis + 1 + writeId * 397L % 3000 + Duration.ofDays(writeId % 4).toMillis();
+      write = ReplayableWrite.createExpiryWrite(expiryMillis, expiryMillis != Records.getExpiryMillis(record));
+      record = Values.replaceExpiry(record, expiryMillis);
+    }
+    writtenRecords[0] = record;
+    keys.getFirst().getTimeline(partitionLog.site).samePayloadWrites.add(this);
+    keyspace.putReplayableWrite(keys.getFirst().key, record, write);
+  }
+
   private boolean deletesKey(int keyIndex) {
     return kind == Kind.DELETE
+        || kind == Kind.FLUSH
         || (kind == Kind.MERGE && keyIndex > 0)
         || (kind == Kind.DELETE_IF_EMPTY && Values.getBalance(readRecords[keyIndex]) == 0);
   }
@@ -177,7 +225,7 @@ final class ClientOperation implements Operation {
               * (keyIndex == 0 ? 1 - keys.size() : 1);
       case MERGE -> Arrays.stream(readRecords).skip(1).mapToLong(Values::getBalance).sum();
       case REPLACE -> Values.getBalance(readRecords[keyIndex]);
-      case READ, UPDATE, EXPIRE, DELETE, DELETE_IF_EMPTY -> 0;
+      case READ, UPDATE, EXPIRE, DELETE, DELETE_IF_EMPTY, SET_EXPIRY, PERSIST, NO_OP, FLUSH -> 0;
     };
   }
 

@@ -30,6 +30,11 @@ final class Clients {
           Kind.DELETE,
           Kind.DELETE);
 
+  private static final List<Kind> SAME_PAYLOAD_KINDS = List.of(Kind.SET_EXPIRY, Kind.PERSIST, Kind.NO_OP);
+
+  /** Whether the load includes flushes, and writes that keep a key's payload. */
+  boolean extendedWorkload;
+
   private final Deployment deployment;
   private final RandomGenerator random;
   private final CommitHistory history;
@@ -151,7 +156,14 @@ final class Clients {
         KeyHistory key = pickKey(partition);
         Kind kind =
             RunParameters.pickElement(random, key.bank == null ? WRITE_KINDS : ACCOUNT_WRITE_KINDS);
-        if (node != null) {
+        if (node == null) {
+          continue;
+        }
+        if (extendedWorkload && random.nextInt(80) == 0) {
+          submitOperation(node, Kind.FLUSH, history.partitions.get(partition).keys);
+        } else if (extendedWorkload && key.bank == null && random.nextBoolean()) {
+          submitOperation(node, RunParameters.pickElement(random, SAME_PAYLOAD_KINDS), List.of(key));
+        } else {
           submitOperation(
               node,
               kind,

@@ -71,6 +71,8 @@ final class CommitHistory {
   final LossWithinReportedWindow loss = new LossWithinReportedWindow(this);
   final AtomicTransactions transactions = new AtomicTransactions(this);
   final SafeLostWriteRecovery lostWrites = new SafeLostWriteRecovery(this);
+  final NoReplacedValueReturns replacedValues = new NoReplacedValueReturns(this);
+  final NoSilentLoss silentLoss = new NoSilentLoss(this);
   final FollowedSourceWins promotions = new FollowedSourceWins(this);
 
   /** A test clears this before it replaces all disks of a site, which rewrites that site's log. */
@@ -285,6 +287,7 @@ final class CommitHistory {
             new SourceWrite(partitionLog.site, version, key, next.record(), log.getNanoTime());
         partition.writes.put(version, write);
         durability.checkWriteWasSubmitted(write);
+        silentLoss.recordWrite(write);
         key.writes.add(write);
         if (key.bank != null) {
           key.bank.writes.add(write);
@@ -298,6 +301,7 @@ final class CommitHistory {
       } else {
         Optional.ofNullable(partition.writes.get(next.metadata().origin()))
             .ifPresent(origin -> recordAdoption(partitionLog, origin, next));
+        silentLoss.recordAdoption(partitionLog.site, key, version.epoch(), next.record());
         log.countEvent(next.record() == null ? "adopted deletes" : "adopted records");
       }
     }
@@ -334,6 +338,7 @@ final class CommitHistory {
     state.hidden = hidden && !sourceChange;
     if (!state.hidden) {
       monotonicReads.checkShownState(partitionLog, key, previous.record != null, state);
+      replacedValues.checkShownState(partitionLog.site, key, state);
     }
   }
 

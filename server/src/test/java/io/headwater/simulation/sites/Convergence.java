@@ -61,8 +61,10 @@ final class Convergence {
               ? deployment.operator.listLostWrites(site)
               : List.of();
       history.loss.checkExportedWrites(site, exported);
-      history.transactions.recordReportedConflicts(
-          site, deployment.operator.listWrites(site, UnresolvedWrite.Kind.CONFLICT));
+      List<UnresolvedWrite> conflicts = deployment.operator.listWrites(site, UnresolvedWrite.Kind.CONFLICT);
+      history.transactions.recordReportedConflicts(site, conflicts);
+      history.silentLoss.recordListedWrites(exported);
+      history.silentLoss.recordListedWrites(conflicts);
       if (!exported.isEmpty() && !site.equals(source) && deployment.random.nextBoolean()) {
         deleteAbsentKeys(source, exported);
         deployment
@@ -74,8 +76,10 @@ final class Convergence {
       }
     }
     history.transactions.checkFinalState();
+    history.silentLoss.checkFinalState(source, deployment.sites);
     BoundedResources.checkIdleSnapshots(deployment);
     deployment.log.throwIfViolated();
+    deployment.log.throwIfOpenBugShown();
   }
 
   /** Gives {@code lost-writes apply} deletes to preserve that change nothing at the source. */

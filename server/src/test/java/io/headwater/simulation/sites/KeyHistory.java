@@ -1,5 +1,7 @@
 package io.headwater.simulation.sites;
 
+import java.util.stream.Stream;
+
 import io.headwater.record.Key;
 import io.headwater.record.Version;
 import java.util.ArrayList;
@@ -62,6 +64,17 @@ final class KeyHistory {
     /** The site's position when its last absence ended. */
     Version lastAbsentPosition = Version.ZERO;
 
+    /** The executed operations that wrote the key and kept its payload, oldest first. */
+    final List<ClientOperation> samePayloadWrites = new ArrayList<>();
+
+    /** Returns the {@link #samePayloadWrites} of {@code epoch} that read the current payload. */
+    List<ClientOperation> listSamePayloadWrites(long epoch) {
+      int writeId = Values.getWriteId(states.getLast().record);
+      return samePayloadWrites.stream()
+          .filter(write -> write.executedEpoch == epoch && Values.getWriteId(write.readRecords[0]) == writeId)
+          .toList();
+    }
+
     Version getAbsentThrough() {
       return states.getLast().record == null ? new Version(Long.MAX_VALUE, 0) : lastAbsentPosition;
     }
@@ -109,7 +122,7 @@ final class KeyHistory {
   /** Null unless this key is an account. */
   Bank bank;
 
-  private final List<Timeline> timelines = List.of(new Timeline(), new Timeline(), new Timeline());
+  private final List<Timeline> timelines = Stream.generate(Timeline::new).limit(RunParameters.MAX_SITE_COUNT).toList();
 
   KeyHistory(int partition, Key key) {
     this.key = key;

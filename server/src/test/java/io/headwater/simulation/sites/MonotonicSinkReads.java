@@ -60,12 +60,14 @@ final class MonotonicSinkReads {
     for (KeyHistory key : history.partitions.get(log.partition).keys) {
       KeyHistory.Timeline timeline = key.getTimeline(log.site);
       KeyHistory.State state = timeline.states.getLast();
-      if (discarded || history.isOwnEpoch(log, timeline.shownVersion.epoch())) {
+      boolean exempt = discarded || history.isOwnEpoch(log, timeline.shownVersion.epoch());
+      if (exempt) {
         timeline.shownVersion = state.record == null ? Version.ZERO : state.write.version;
       } else if (state.hidden) {
         checkShownState(log, key, findLastShownState(timeline).record != null, state);
       }
       state.hidden = false;
+      history.replacedValues.checkRejoinedKey(log.site, key, exempt);
     }
   }
 

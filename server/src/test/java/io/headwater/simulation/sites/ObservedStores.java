@@ -1,5 +1,9 @@
 package io.headwater.simulation.sites;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Arrays;
+
 import static io.headwater.simulation.sites.DurableLinearizableSource.hashChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -91,6 +95,7 @@ final class ObservedStores {
             assertThat(hashChange(change)).isEqualTo(hashChange(recorded.remove()));
           }
         };
+    Set<Key> adoptedKeys = new HashSet<>();
     return decorate(
         StoreBatch.class,
         batch,
@@ -114,6 +119,7 @@ final class ObservedStores {
               batchStates.put(key, next);
             }
             case "commit" -> {
+              log.adoptedKeys = adoptedKeys;
               List<CommitHistory.KeyChange> published = listPublishedChanges(store);
               published.forEach(addWrite);
               assertThat(recorded).as("published changes that have disappeared").isEmpty();
@@ -135,7 +141,10 @@ final class ObservedStores {
               }
             }
             case "putRow" -> {
-              if (arguments[0] == Table.QUEUE) {
+              if (arguments[0] == Table.ADOPTED_KEYS) {
+                byte[] rowKey = (byte[]) arguments[1];
+                adoptedKeys.add(new Key(Arrays.copyOfRange(rowKey, Long.BYTES, rowKey.length)));
+              } else if (arguments[0] == Table.QUEUE) {
                 log.maxQueueRowBytes =
                     Math.max(log.maxQueueRowBytes, ((byte[]) arguments[2]).length);
               }

@@ -1,5 +1,8 @@
 package io.headwater.simulation.sites;
 
+import java.util.Set;
+import io.headwater.record.Key;
+
 import java.util.List;
 import java.util.ArrayList;
 import java.util.Map;
@@ -53,6 +56,9 @@ final class PartitionLog {
   final BitSet appliedPeriods = new BitSet();
 
   long maxQueueRowBytes;
+
+  /** The keys that the batch which is being recorded lists as adopted. */
+  Set<Key> adoptedKeys = Set.of();
 
   /** Whether the partition is a source that serves nothing while it adopts a large slot. */
   boolean adoptingExclusively;

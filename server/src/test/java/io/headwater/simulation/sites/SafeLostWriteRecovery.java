@@ -53,7 +53,7 @@ final class SafeLostWriteRecovery {
     }
     if (!overwriteRequested
         && !Arrays.equals(write.record, write.key.getRecord(write.site))
-        && candidates.stream().allMatch(lost -> hasNewerChange(write.site, lost))) {
+        && (followsSamePayloadWrite(write) || candidates.stream().allMatch(lost -> hasNewerChange(write.site, lost)))) {
       history.log.reportViolation(
           SafeLostWriteRecovery.class,
           "the change %s repeats %s over a client's newer %s"
@@ -63,6 +63,11 @@ final class SafeLostWriteRecovery {
                   Values.describeRecord(write.key.getRecord(write.site))));
     }
     return true;
+  }
+
+  private static boolean followsSamePayloadWrite(SourceWrite write) {
+    return write.key.getTimeline(write.site).listSamePayloadWrites(write.version.epoch()).stream()
+        .anyMatch(operation -> operation.succeeded && !operation.awaitingApply);
   }
 
   boolean wasRequested(SourceWrite lost) {

@@ -45,6 +45,7 @@ final class SimulationRun {
             traced);
     faults =
         takeoversOnly ? FaultInjector.drawTakeoverFaults(random) : FaultInjector.drawFaults(random);
+    deployment.clients.extendedWorkload = extended;
   }
 
   /** Runs a seed of any range, and puts its event counts into {@code counts} even if it fails. */

@@ -27,6 +27,12 @@ final class SourceWrite {
   /** Whether {@code lost-writes apply} made this write. */
   boolean repeated;
 
+  /** Whether an adoption made this write, from a sink's state and a client's expiry time. */
+  boolean replayed;
+
+  /** Whether a client changed only the expiry time. */
+  boolean expiryOnly;
+
   /** The writes of the key's bank that {@link #site} held when it made this one. */
   private final List<SourceWrite> baseWrites;
 

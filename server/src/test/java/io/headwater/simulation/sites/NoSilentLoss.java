@@ -1,0 +1,88 @@
+package io.headwater.simulation.sites;
+
+import io.headwater.record.Key;
+import io.headwater.replication.state.UnresolvedWrite;
+import io.headwater.record.Records;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Promise 4, without the order of the product's versions. In the end, each committed payload is
+ * present, is listed as a lost write or a conflict, or was overwritten by a write at a site that had
+ * it. An adoption keeps the effect of an acknowledged write that kept the payload, or lists its key.
+ */
+final class NoSilentLoss {
+  private record Payload(KeyHistory key, int writeId) {}
+
+  private final CommitHistory history;
+
+  /** The payloads that are not yet known to be overwritten or listed, with their last writes. */
+  private final Map<Payload, SourceWrite> unaccountedPayloads = new LinkedHashMap<>();
+
+  /** The writes that kept a payload, and that an adoption has undone without a known listing. */
+  private final List<ClientOperation> undoneWrites = new ArrayList<>();
+
+  NoSilentLoss(CommitHistory history) {
+    this.history = history;
+  }
+
+  /** Call this before {@code write} replaces its key's record. */
+  void recordWrite(SourceWrite write) {
+    if (write.replayed) {
+      recordAdoption(write.site, write.key, write.version.epoch(), write.record);
+      return;
+    }
+    if (write.expiryOnly) {
+      return;
+    }
+    unaccountedPayloads.remove(new Payload(write.key, Values.getWriteId(write.key.getRecord(write.site))));
+    if (write.record != null) {
+      unaccountedPayloads.put(new Payload(write.key, Values.getWriteId(write.record)), write);
+    }
+  }
+
+  /** Call this before the source of {@code epoch} replaces its record of {@code key} by {@code adopted}. */
+  void recordAdoption(Site site, KeyHistory key, long epoch, byte[] adopted) {
+    if (Values.getWriteId(adopted) == Values.getWriteId(key.getRecord(site))) {
+      return;
+    }
+    boolean expiryKept = adopted == null;
+    for (ClientOperation write : key.getTimeline(site).listSamePayloadWrites(epoch).reversed()) {
+      boolean setsExpiry = write.kind != ClientOperation.Kind.NO_OP;
+      expiryKept = expiryKept || (setsExpiry && Records.getExpiryMillis(adopted) == Records.getExpiryMillis(write.writtenRecords[0]));
+      if (write.succeeded && !(setsExpiry && expiryKept)) {
+        history.log.countEvent("writes of the same payload undone by an adoption");
+        undoneWrites.add(write);
+      }
+    }
+  }
+
+  void recordListedWrites(List<UnresolvedWrite> listed) {
+    for (UnresolvedWrite write : listed) {
+      KeyHistory key = history.getKey(new Key(write.key()));
+      unaccountedPayloads.remove(new Payload(key, Values.getWriteId(write.record())));
+      undoneWrites.removeIf(undone -> undone.keys.contains(key));
+    }
+  }
+
+  /** Call this once the sites have converged on {@code source} and all lists are recorded. */
+  void checkFinalState(Site source, List<Site> sites) {
+    unaccountedPayloads.forEach(
+        (payload, write) -> {
+          // Lost disks may have held the only copy of the payload, or the list with it.
+          boolean destroyed =
+              sites.stream().anyMatch(site -> site.dataLossNanos >= write.committedNanos
+                  || (site.resetRequested && write.getReceivedNanos(site) != Long.MAX_VALUE));
+          if (!destroyed && payload.writeId != Values.getWriteId(payload.key.getRecord(source))) {
+            history.log.reportViolation(NoSilentLoss.class, write + " is not present, listed or overwritten");
+          }
+        });
+    for (ClientOperation write : undoneWrites) {
+      if (write.partitionLog.site.dataLossNanos < write.submittedNanos) {
+        history.log.reportViolation(NoSilentLoss.class, "an adoption listed no conflict and undid " + write);
+      }
+    }
+  }
+}
