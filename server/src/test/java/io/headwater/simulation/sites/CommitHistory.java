@@ -49,6 +49,10 @@ final class CommitHistory {
     /** Whether some site has carried out a {@code sink reset}, which discards tombstones. */
     boolean resetStarted;
 
+    boolean mayLackTombstones() {
+      return tombstoneBoundExceeded || logs.stream().anyMatch(log -> log.site.membershipChanged);
+    }
+
     /**
      * Returns the size of the clock jumps that can affect a time that {@code reporter} reports
      * about {@code epoch}: its own, and those of earlier sources, whose marks it falls back to when

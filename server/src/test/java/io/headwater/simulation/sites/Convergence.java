@@ -22,7 +22,7 @@ import java.util.function.BooleanSupplier;
  * Promise 2. Once all faults have ended, the sites agree on one source, every sink streams, and 2 s
  * after the last write every replica of every site returns the source's record for every key. A
  * sink may need {@code sink reset} only if, in the partition of the key that the refusal names,
- * some replica's tombstones really exceeded their bound or an earlier reset discarded some.
+ * some replica's tombstones really exceeded their bound or an earlier reset discarded some, or if none were kept for that sink before its {@code sink add}.
  */
 final class Convergence {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
@@ -112,6 +112,7 @@ final class Convergence {
 
   private boolean isStreaming() {
     boolean idle = deployment.operator.isIdle();
+    addMissingSinks();
     replaceLostSource();
     Site source = history.findNewestSource();
     SiteStatus status = source == null ? null : getStatus(source);
@@ -119,7 +120,7 @@ final class Convergence {
     if (status == null
         || !status.acceptingWrites()
         || status.draining()
-        || status.sinks().isEmpty()) {
+        || status.sinks().size() < deployment.sites.size() - 1) {
       obstacle = source + " accepts no writes: " + status;
       return false;
     }
@@ -167,6 +168,19 @@ final class Convergence {
         && list != null
         && list.settled()
         && list.nodes().size() == site.nodes.size();
+  }
+
+  /** Adds the sites that an operator has removed, or failed to add, at each source that lacks them. */
+  private void addMissingSinks() {
+    for (Site source : deployment.sites) {
+      List<Site> sinks = deployment.getOtherSites(source).stream().filter(site -> site.membershipChanged).toList();
+      SiteStatus status = sinks.isEmpty() || history.getLog(source, 0).role != Role.SOURCE ? null : getStatus(source);
+      for (Site sink : sinks) {
+        if (status != null && status.sinks().stream().noneMatch(report -> report.name().equals(sink.name))) {
+          deployment.operator.addSink(source, sink);
+        }
+      }
+    }
   }
 
   /** Promotes a sink that still names a source which has lost its disks. */
@@ -231,7 +245,7 @@ final class Convergence {
                           .anyMatch(key -> cause.contains("key " + key.key + ";")))
               .anyMatch(
                   partition ->
-                      partition.tombstoneBoundExceeded
+                      partition.mayLackTombstones()
                           || (earlierResetRequested && partition.resetStarted));
       if (!cause.contains("tombstone_max_bytes") || !tombstonesDiscarded) {
         deployment.log.reportViolation(

@@ -17,7 +17,7 @@ final class ExtendedSimulationTest {
 
   @Test
   void keepsAllPromisesWithAllWritesAndCommands() {
-    runUntilReached(SimulationRun.FIRST_EXTENDED_SEED, "adopted records");
+    runUntilReached(SimulationRun.FIRST_EXTENDED_SEED, "adopted records", "sinks added", "sinks removed");
   }
 
   @Test

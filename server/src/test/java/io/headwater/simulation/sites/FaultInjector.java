@@ -1,5 +1,7 @@
 package io.headwater.simulation.sites;
 
+import java.util.EnumSet;
+
 import io.headwater.record.Epochs;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.simulation.SimulatedBottleneck;
@@ -55,7 +57,10 @@ final class FaultInjector {
     SIMULTANEOUS_PROMOTIONS,
     UNORDERED_PROMOTIONS,
     SOURCE_LOSS,
-    LOST_WRITES_APPLY
+    LOST_WRITES_APPLY,
+    // Only extended seeds have the remaining faults.
+    SINK_REMOVE,
+    SINK_ADD
   }
 
   private static final int BACKLOG_WRITE_COUNT = 4300;
@@ -75,12 +80,17 @@ final class FaultInjector {
     repairs = new RepairSchedule(deployment);
     disks = new DiskFaults(deployment, repairs);
     membership = new MembershipChanges(deployment);
+    for (Site site : deployment.sites) {
+      if (!site.configured) {
+        repairs.scheduleRepair(() -> deployment.operator.addSink(findSource(), site));
+      }
+    }
   }
 
   static List<Fault> drawFaults(RandomGenerator random) {
     double share = RunParameters.pickElement(random, List.of(0.15, 0.3, 0.6));
     List<Fault> faults = new ArrayList<>(List.of(Fault.LINK_CUT));
-    for (Fault fault : Fault.values()) {
+    for (Fault fault : EnumSet.range(Fault.KILL, Fault.LOST_WRITES_APPLY)) {
       if (random.nextDouble()
           < switch (fault) {
             case SINK_RESET -> 0.06;
@@ -116,6 +126,13 @@ final class FaultInjector {
     return faults;
   }
 
+  /** Returns a random subset of the faults that only extended seeds have. */
+  static List<Fault> drawExtendedFaults(RandomGenerator random) {
+    return EnumSet.complementOf(EnumSet.range(Fault.KILL, Fault.LOST_WRITES_APPLY)).stream()
+        .filter(_ -> random.nextInt(3) == 0)
+        .toList();
+  }
+
   /** Stalls other sessions than before, and then promotes a sink or injects a fault. */
   void injectTakeoverFault() {
     stallSessions();
@@ -125,7 +142,7 @@ final class FaultInjector {
     } else {
       Site sink =
           RunParameters.pickElement(
-              random, deployment.getOtherSites(deployment.history.findNewestSource()));
+              random, deployment.getOtherSites(findSource()));
       var _ = deployment.operator.forcePromotion(sink, pickAboveEpoch());
     }
     if (random.nextBoolean()) {
@@ -156,9 +173,7 @@ final class FaultInjector {
 
   void injectFault() {
     Fault fault = RunParameters.pickElement(random, enabledFaults);
-    Site source =
-        Objects.requireNonNullElse(
-            deployment.history.findNewestSource(), deployment.sites.getFirst());
+    Site source = findSource();
     Site site =
         random.nextInt(3) == 0 ? source : RunParameters.pickElement(random, deployment.sites);
     Site other = RunParameters.pickElement(random, deployment.getOtherSites(site));
@@ -257,11 +272,20 @@ final class FaultInjector {
       case LOST_WRITES_APPLY -> {
         var _ = deployment.operator.applyLostWrites(sink, false);
       }
+      case SINK_REMOVE -> {
+        deployment.operator.removeSink(source, sink);
+        repairs.scheduleRepair(() -> deployment.operator.addSink(findSource(), sink));
+      }
+      case SINK_ADD -> deployment.operator.addSink(source, sink);
       case SOURCE_LOSS -> {
         repairs.stopNodes(source.nodes, SiteNode::losePower);
         promoteSite(sink);
       }
     }
+  }
+
+  private Site findSource() {
+    return Objects.requireNonNullElse(deployment.history.findNewestSource(), deployment.sites.getFirst());
   }
 
   /** Ends all faults now. */

@@ -44,7 +44,7 @@ final class LossWithinReportedWindow {
         }
         partition.epochs.forEach(
             (epoch, previous) -> {
-              if (promoted.coversEpoch(previous)) {
+              if (!previous.source.site.removalRequested && promoted.coversEpoch(previous)) {
                 checkWindow(
                     site,
                     previous,
@@ -106,7 +106,7 @@ final class LossWithinReportedWindow {
     if (write.record != null
         || (next.record != null
             && write.version.isAfter(next.write.version)
-            && !history.partitions.get(log.partition).tombstoneBoundExceeded)) {
+            && !history.partitions.get(log.partition).mayLackTombstones())) {
       overwrittenWrites.add(write);
     }
   }

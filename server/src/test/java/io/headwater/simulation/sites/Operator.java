@@ -1,5 +1,7 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.config.Address;
+
 import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.SiteStatus;
@@ -182,6 +184,23 @@ final class Operator {
     return submitCommand(
         site,
         operations -> operations.getLostWrites().applyWrites(WriteSelection.DEFAULT, overwrite));
+  }
+
+  void addSink(Site source, Site sink) {
+    deployment.log.traceEvent(() -> source + " adds " + sink);
+    sink.configured = true;
+    sink.membershipChanged = true;
+    List<Address> addresses = sink.nodes.stream().map(node -> node.getClusterNode().addresses().link()).toList();
+    var _ = submitCommand(source, operations -> operations.getMembership().addSink(sink.name, addresses))
+        .thenRun(() -> deployment.log.countEvent("sinks added"));
+  }
+
+  void removeSink(Site source, Site sink) {
+    deployment.log.traceEvent(() -> source + " removes " + sink);
+    sink.removalRequested = true;
+    sink.membershipChanged = true;
+    var _ = submitCommand(source, operations -> operations.getMembership().removeSink(sink.name))
+        .thenRun(() -> deployment.log.countEvent("sinks removed"));
   }
 
   void resumeSink(Site source, Site sink) {

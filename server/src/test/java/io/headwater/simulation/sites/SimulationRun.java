@@ -45,7 +45,11 @@ final class SimulationRun {
             traced);
     faults =
         takeoversOnly ? FaultInjector.drawTakeoverFaults(random) : FaultInjector.drawFaults(random);
-    deployment.clients.extendedWorkload = extended;
+    if (extended) {
+      deployment.clients.extendedWorkload = true;
+      faults.addAll(FaultInjector.drawExtendedFaults(random));
+      deployment.sites.getLast().configured = deployment.sites.size() < RunParameters.MAX_SITE_COUNT || random.nextBoolean();
+    }
   }
 
   /** Runs a seed of any range, and puts its event counts into {@code counts} even if it fails. */
@@ -83,7 +87,7 @@ final class SimulationRun {
     } else {
       boolean _ =
           deployment.tryRunUntil(
-              () -> deployment.sites.stream().allMatch(deployment.history::hasData),
+              () -> deployment.sites.stream().filter(site -> site.configured).allMatch(deployment.history::hasData),
               Duration.ofSeconds(10));
     }
     var injector = new FaultInjector(deployment, faults);

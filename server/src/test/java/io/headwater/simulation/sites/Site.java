@@ -36,6 +36,15 @@ final class Site {
   /** Whether an operator has discarded this site's data with {@code sink reset}. */
   boolean resetRequested;
 
+  /** Whether the other sites' configuration files list this site. */
+  boolean configured = true;
+
+  /** Whether an operator has run {@code sink add} or {@code sink remove} for this site. */
+  boolean membershipChanged;
+
+  /** Whether an operator has run {@code sink remove}, which releases the tombstones kept for it. */
+  boolean removalRequested;
+
   /** The faults inside the site that have not ended, and when the last one ended. */
   int activeFaultCount;
 
