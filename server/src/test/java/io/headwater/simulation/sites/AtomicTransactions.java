@@ -31,7 +31,6 @@ final class AtomicTransactions {
   /** Reads of entries that no replica had applied, so that their sums were not known yet. */
   private final List<ClientOperation> earlyReads = new ArrayList<>();
 
-
   AtomicTransactions(CommitHistory history) {
     this.history = history;
   }

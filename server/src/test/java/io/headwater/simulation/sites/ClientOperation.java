@@ -1,16 +1,14 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.record.Version;
-
-import io.headwater.keyspace.ReplayableWrite;
-import java.time.Duration;
-
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
+import io.headwater.keyspace.ReplayableWrite;
 import io.headwater.partition.UnappliedReads;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
+import io.headwater.record.Version;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -173,7 +171,8 @@ final class ClientOperation implements Operation {
     }
     for (int index = 0; index < keys.size(); index++) {
       Key key = keys.get(index).key;
-      if (kind == Kind.READ || (readRecords[index] == null && (kind == Kind.FLUSH || kind.keepsPayload()))) {
+      if (kind == Kind.READ
+          || (readRecords[index] == null && (kind == Kind.FLUSH || kind.keepsPayload()))) {
         writtenRecords[index] = readRecords[index];
       } else if (kind.keepsPayload()) {
         writeSamePayload(keyspace);
@@ -202,7 +201,9 @@ final class ClientOperation implements Operation {
           kind == Kind.PERSIST
               ? Records.NO_EXPIRY
               : timeMillis + 1 + writeId * 397L % 3000 + Duration.ofDays(writeId % 4).toMillis();
-      write = ReplayableWrite.createExpiryWrite(expiryMillis, expiryMillis != Records.getExpiryMillis(record));
+      write =
+          ReplayableWrite.createExpiryWrite(
+              expiryMillis, expiryMillis != Records.getExpiryMillis(record));
       record = Values.replaceExpiry(record, expiryMillis);
     }
     writtenRecords[0] = record;

@@ -30,7 +30,8 @@ final class Clients {
           Kind.DELETE,
           Kind.DELETE);
 
-  private static final List<Kind> SAME_PAYLOAD_KINDS = List.of(Kind.SET_EXPIRY, Kind.PERSIST, Kind.NO_OP);
+  private static final List<Kind> SAME_PAYLOAD_KINDS =
+      List.of(Kind.SET_EXPIRY, Kind.PERSIST, Kind.NO_OP);
 
   /** Whether the load includes flushes, and writes that keep a key's payload. */
   boolean extendedWorkload;
@@ -162,7 +163,8 @@ final class Clients {
         if (extendedWorkload && random.nextInt(80) == 0) {
           submitOperation(node, Kind.FLUSH, history.partitions.get(partition).keys);
         } else if (extendedWorkload && key.bank == null && random.nextBoolean()) {
-          submitOperation(node, RunParameters.pickElement(random, SAME_PAYLOAD_KINDS), List.of(key));
+          submitOperation(
+              node, RunParameters.pickElement(random, SAME_PAYLOAD_KINDS), List.of(key));
         } else {
           submitOperation(
               node,

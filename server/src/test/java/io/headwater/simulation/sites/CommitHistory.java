@@ -82,7 +82,6 @@ final class CommitHistory {
   /** A test clears this before it replaces all disks of a site, which rewrites that site's log. */
   boolean recording = true;
 
-
   private final RunParameters parameters;
   private final Map<Key, KeyHistory> keys = new HashMap<>();
 
@@ -193,7 +192,8 @@ final class CommitHistory {
         claimsData && NoAnswerWithoutData.equalsSource(partitionLog, partition);
     List<SourceWrite> adoptedWrites = partitionLog.adoptedWrites;
     boolean wasAdopting = partitionLog.adoptingExclusively;
-    partitionLog.adoptingExclusively = StoredReplicationState.hasExclusiveAdoption(header.replicationState());
+    partitionLog.adoptingExclusively =
+        StoredReplicationState.hasExclusiveAdoption(header.replicationState());
     if (!wasAdopting) {
       adoptedWrites.clear();
       partitionLog.writesBeforeAdoption.clear();
@@ -232,10 +232,13 @@ final class CommitHistory {
       log.countEvent("exclusive adoptions");
     }
     // A source can adopt and then be fenced in one batch.
-    if (partitionLog.hasData && !partitionLog.adoptingExclusively
+    if (partitionLog.hasData
+        && !partitionLog.adoptingExclusively
         && (!partitionLog.isHidden() || (!wasHidden && !adoptedWrites.isEmpty()))) {
       transactions.checkShownKeys(
-          partitionLog, wasHidden || wasAdopting || !hadData ? partition.keys : changedKeys, adoptedWrites);
+          partitionLog,
+          wasHidden || wasAdopting || !hadData ? partition.keys : changedKeys,
+          adoptedWrites);
     }
     transactions.checkStreamingSink(partitionLog, onlyStreamed ? changedKeys : partition.keys);
     BoundedResources.checkQueue(partitionLog, header.state(), parameters, log);
@@ -353,7 +356,8 @@ final class CommitHistory {
     }
     // A delete that was adopted by absence has the origin of the record that it removed.
     boolean adoptedByAbsence = next.record() == null && origin.record != null;
-    partitionLog.adoptedWrites.addAll(adoptedByAbsence ? origin.key.listDeletesAfter(origin) : List.of(origin));
+    partitionLog.adoptedWrites.addAll(
+        adoptedByAbsence ? origin.key.listDeletesAfter(origin) : List.of(origin));
   }
 
   private static String describeState(KeyState state) {

@@ -22,7 +22,8 @@ import java.util.function.BooleanSupplier;
  * Promise 2. Once all faults have ended, the sites agree on one source, every sink streams, and 2 s
  * after the last write every replica of every site returns the source's record for every key. A
  * sink may need {@code sink reset} only if, in the partition of the key that the refusal names,
- * some replica's tombstones really exceeded their bound or an earlier reset discarded some, or if none were kept for that sink before its {@code sink add}.
+ * some replica's tombstones really exceeded their bound or an earlier reset discarded some, or if
+ * none were kept for that sink before its {@code sink add}.
  */
 final class Convergence {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
@@ -61,7 +62,8 @@ final class Convergence {
               ? deployment.operator.listLostWrites(site)
               : List.of();
       history.loss.checkExportedWrites(site, exported);
-      List<UnresolvedWrite> conflicts = deployment.operator.listWrites(site, UnresolvedWrite.Kind.CONFLICT);
+      List<UnresolvedWrite> conflicts =
+          deployment.operator.listWrites(site, UnresolvedWrite.Kind.CONFLICT);
       history.transactions.recordReportedConflicts(site, conflicts);
       history.silentLoss.recordListedWrites(exported);
       history.silentLoss.recordListedWrites(conflicts);
@@ -170,13 +172,20 @@ final class Convergence {
         && list.nodes().size() == site.nodes.size();
   }
 
-  /** Adds the sites that an operator has removed, or failed to add, at each source that lacks them. */
+  /**
+   * Adds the sites that an operator has removed, or failed to add, at each source that lacks them.
+   */
   private void addMissingSinks() {
     for (Site source : deployment.sites) {
-      List<Site> sinks = deployment.getOtherSites(source).stream().filter(site -> site.membershipChanged).toList();
-      SiteStatus status = sinks.isEmpty() || history.getLog(source, 0).role != Role.SOURCE ? null : getStatus(source);
+      List<Site> sinks =
+          deployment.getOtherSites(source).stream().filter(site -> site.membershipChanged).toList();
+      SiteStatus status =
+          sinks.isEmpty() || history.getLog(source, 0).role != Role.SOURCE
+              ? null
+              : getStatus(source);
       for (Site sink : sinks) {
-        if (status != null && status.sinks().stream().noneMatch(report -> report.name().equals(sink.name))) {
+        if (status != null
+            && status.sinks().stream().noneMatch(report -> report.name().equals(sink.name))) {
           deployment.operator.addSink(source, sink);
         }
       }

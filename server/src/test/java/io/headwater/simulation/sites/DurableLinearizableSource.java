@@ -88,7 +88,8 @@ final class DurableLinearizableSource {
 
   /** Checks that a client asked for {@code write}, once, or that the key has expired. */
   void checkWriteWasSubmitted(SourceWrite write) {
-    boolean submitted = write.record == null ? matchDelete(write) : (matchExpiryWrite(write) || matchRecord(write));
+    boolean submitted =
+        write.record == null ? matchDelete(write) : (matchExpiryWrite(write) || matchRecord(write));
     if (!submitted && !matchReplay(write) && !history.lostWrites.checkRepeatedWrite(write)) {
       history.log.reportViolation(
           DurableLinearizableSource.class, "no accepted operation made " + write);
@@ -96,7 +97,8 @@ final class DurableLinearizableSource {
   }
 
   private static boolean matchExpiryWrite(SourceWrite write) {
-    for (ClientOperation operation : write.key.getTimeline(write.site).listSamePayloadWrites(write.version.epoch())) {
+    for (ClientOperation operation :
+        write.key.getTimeline(write.site).listSamePayloadWrites(write.version.epoch())) {
       if (!operation.isRefused()
           && operation.committedKeys.isEmpty()
           && Arrays.equals(operation.readRecords[0], write.key.getRecord(write.site))
@@ -109,16 +111,30 @@ final class DurableLinearizableSource {
     return write.expiryOnly;
   }
 
-  /** An adoption may write an earlier delete again, or an earlier payload with a client's expiry time. */
+  /**
+   * An adoption may write an earlier delete again, or an earlier payload with a client's expiry
+   * time.
+   */
   private boolean matchReplay(SourceWrite write) {
     write.replayed =
         history.getLog(write.site, write.key.partition).adoptedKeys.contains(write.key.key)
             && history.partitions.get(write.key.partition).logs.stream()
-.flatMap(log -> write.key.getTimeline(log.site).samePayloadWrites.stream())
-                .filter(operation -> operation.kind != ClientOperation.Kind.NO_OP && operation.writtenRecords[0] != null)
+                .flatMap(log -> write.key.getTimeline(log.site).samePayloadWrites.stream())
+                .filter(
+                    operation ->
+                        operation.kind != ClientOperation.Kind.NO_OP
+                            && operation.writtenRecords[0] != null)
                 .map(operation -> Records.getExpiryMillis(operation.writtenRecords[0]))
-                .anyMatch(expiryMillis -> write.key.writes.stream().anyMatch(earlier ->
-                    Arrays.equals(write.record, earlier.record == null ? null : Values.replaceExpiry(earlier.record, expiryMillis))));
+                .anyMatch(
+                    expiryMillis ->
+                        write.key.writes.stream()
+                            .anyMatch(
+                                earlier ->
+                                    Arrays.equals(
+                                        write.record,
+                                        earlier.record == null
+                                            ? null
+                                            : Values.replaceExpiry(earlier.record, expiryMillis))));
     if (write.replayed) {
       history.log.countEvent("expiry times replayed");
     }
@@ -182,7 +198,9 @@ final class DurableLinearizableSource {
       }
       if (!changes) {
         timeline.observedIndex = Math.max(timeline.observedIndex, index);
-        if (operation.kind != ClientOperation.Kind.READ && !operation.kind.keepsPayload() && index == states.size() - 1) {
+        if (operation.kind != ClientOperation.Kind.READ
+            && !operation.kind.keepsPayload()
+            && index == states.size() - 1) {
           history.monotonicReads.recordDeleteOfMissingKey(operation, key);
         }
         return;

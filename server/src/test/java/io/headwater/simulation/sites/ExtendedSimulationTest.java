@@ -1,15 +1,15 @@
 package io.headwater.simulation.sites;
 
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 final class ExtendedSimulationTest {
   private static final int FIXED_SEED_COUNT = 8;
@@ -17,27 +17,39 @@ final class ExtendedSimulationTest {
 
   @Test
   void keepsAllPromisesWithAllWritesAndCommands() {
-    runUntilReached(SimulationRun.FIRST_EXTENDED_SEED, "adopted records", "sinks added", "sinks removed");
+    runUntilReached(
+        SimulationRun.FIRST_EXTENDED_SEED, "adopted records", "sinks added", "sinks removed");
   }
 
   @Test
   void keepsAllPromisesWithReducedLimits() {
-    runUntilReached(SimulationRun.FIRST_REDUCED_LIMITS_SEED, "offers with a further page", "exclusive adoptions");
+    runUntilReached(
+        SimulationRun.FIRST_REDUCED_LIMITS_SEED,
+        "offers with a further page",
+        "exclusive adoptions");
   }
 
   private static void runUntilReached(long firstSeed, String... eventNames) {
     Set<String> missingEvents = new ConcurrentSkipListSet<>(List.of(eventNames));
-    for (long start = firstSeed; start < firstSeed + MAX_SEED_COUNT && !missingEvents.isEmpty(); start += FIXED_SEED_COUNT) {
-      LongStream.range(start, start + FIXED_SEED_COUNT).parallel().forEach(seed -> missingEvents.removeAll(runSeed(seed)));
+    for (long start = firstSeed;
+        start < firstSeed + MAX_SEED_COUNT && !missingEvents.isEmpty();
+        start += FIXED_SEED_COUNT) {
+      LongStream.range(start, start + FIXED_SEED_COUNT)
+          .parallel()
+          .forEach(seed -> missingEvents.removeAll(runSeed(seed)));
     }
     assertThat(missingEvents).isEmpty();
   }
 
-  /** Returns the names of the seed's events. Any change of timing changes which seeds show an open bug. */
+  /**
+   * Returns the names of the seed's events. Any change of timing changes which seeds show an open
+   * bug.
+   */
   private static Set<String> runSeed(long seed) {
     Map<String, Long> counts = new HashMap<>();
     Throwable failure = catchThrowable(() -> SimulationRun.runSeed(seed, false, counts));
-    if (failure != null && !String.valueOf(failure.getMessage()).startsWith(RunLog.OPEN_BUG_PREFIX)) {
+    if (failure != null
+        && !String.valueOf(failure.getMessage()).startsWith(RunLog.OPEN_BUG_PREFIX)) {
       throw new AssertionError("replay with: scripts/simulate --trace " + seed, failure);
     }
     return counts.keySet();

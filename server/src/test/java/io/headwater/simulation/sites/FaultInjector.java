@@ -1,7 +1,5 @@
 package io.headwater.simulation.sites;
 
-import java.util.EnumSet;
-
 import io.headwater.record.Epochs;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.simulation.SimulatedBottleneck;
@@ -10,6 +8,7 @@ import io.headwater.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -140,9 +139,7 @@ final class FaultInjector {
     if (random.nextBoolean()) {
       injectFault();
     } else {
-      Site sink =
-          RunParameters.pickElement(
-              random, deployment.getOtherSites(findSource()));
+      Site sink = RunParameters.pickElement(random, deployment.getOtherSites(findSource()));
       var _ = deployment.operator.forcePromotion(sink, pickAboveEpoch());
     }
     if (random.nextBoolean()) {
@@ -285,7 +282,8 @@ final class FaultInjector {
   }
 
   private Site findSource() {
-    return Objects.requireNonNullElse(deployment.history.findNewestSource(), deployment.sites.getFirst());
+    return Objects.requireNonNullElse(
+        deployment.history.findNewestSource(), deployment.sites.getFirst());
   }
 
   /** Ends all faults now. */

@@ -1,13 +1,12 @@
 package io.headwater.simulation.sites;
 
-import java.util.stream.Stream;
-
 import io.headwater.record.Key;
 import io.headwater.record.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Every state that one key has had at each site. */
 final class KeyHistory {
@@ -71,7 +70,10 @@ final class KeyHistory {
     List<ClientOperation> listSamePayloadWrites(long epoch) {
       int writeId = Values.getWriteId(states.getLast().record);
       return samePayloadWrites.stream()
-          .filter(write -> write.executedEpoch == epoch && Values.getWriteId(write.readRecords[0]) == writeId)
+          .filter(
+              write ->
+                  write.executedEpoch == epoch
+                      && Values.getWriteId(write.readRecords[0]) == writeId)
           .toList();
     }
 
@@ -122,7 +124,8 @@ final class KeyHistory {
   /** Null unless this key is an account. */
   Bank bank;
 
-  private final List<Timeline> timelines = Stream.generate(Timeline::new).limit(RunParameters.MAX_SITE_COUNT).toList();
+  private final List<Timeline> timelines =
+      Stream.generate(Timeline::new).limit(RunParameters.MAX_SITE_COUNT).toList();
 
   KeyHistory(int partition, Key key) {
     this.key = key;

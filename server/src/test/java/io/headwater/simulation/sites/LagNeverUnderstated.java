@@ -76,7 +76,8 @@ final class LagNeverUnderstated {
       }
     }
     if (report.pendingWrites() < missing.size()) {
-      String description = "%s reports pending_writes=%d in epoch=%s for %s, which lacks %d writes, such as %s"
+      String description =
+          "%s reports pending_writes=%d in epoch=%s for %s, which lacks %d writes, such as %s"
               .formatted(
                   reporter,
                   report.pendingWrites(),
@@ -84,7 +85,11 @@ final class LagNeverUnderstated {
                   sink,
                   missing.size(),
                   missing.iterator().next());
-if (sink.membershipChanged) { deployment.log.reportOpenBug(160, description); } else { deployment.log.reportViolation(LagNeverUnderstated.class, description); }
+      if (sink.membershipChanged) {
+        deployment.log.reportOpenBug(160, description);
+      } else {
+        deployment.log.reportViolation(LagNeverUnderstated.class, description);
+      }
     }
   }
 

@@ -30,7 +30,8 @@ final class NoReplacedValueReturns {
 
   /** {@code state} has become readable. */
   void checkShownState(Site site, KeyHistory key, KeyHistory.State state) {
-    ShownPayloads shown = shownPayloads.computeIfAbsent(key.getTimeline(site), _ -> new ShownPayloads());
+    ShownPayloads shown =
+        shownPayloads.computeIfAbsent(key.getTimeline(site), _ -> new ShownPayloads());
     int writeId = Values.getWriteId(state.record);
     if (writeId == shown.currentId) {
       return;
@@ -40,8 +41,10 @@ final class NoReplacedValueReturns {
       ClientOperation operation = history.durability.operations.get(replacedId);
       replacedId = Values.getWriteId(operation.readRecords[operation.keys.indexOf(key)]);
     }
-    if (shown.replacedIds.contains(writeId) && listWrites(key, writeId).noneMatch(write -> write.repeated)) {
-      String description = "%s went back to the replaced payload of %s".formatted(site, state.write);
+    if (shown.replacedIds.contains(writeId)
+        && listWrites(key, writeId).noneMatch(write -> write.repeated)) {
+      String description =
+          "%s went back to the replaced payload of %s".formatted(site, state.write);
       if (state.write.expiryOnly || state.write.replayed) {
         history.log.reportOpenBug(40, description);
       } else {
@@ -55,7 +58,8 @@ final class NoReplacedValueReturns {
   /** {@code site} has finished rejoining, which may take an {@code exempt} key back. */
   void checkRejoinedKey(Site site, KeyHistory key, boolean exempt) {
     KeyHistory.Timeline timeline = key.getTimeline(site);
-    shownPayloads.computeIfPresent(timeline, (_, shown) -> exempt || shown.ownChange ? null : shown);
+    shownPayloads.computeIfPresent(
+        timeline, (_, shown) -> exempt || shown.ownChange ? null : shown);
     checkShownState(site, key, timeline.states.getLast());
   }
 

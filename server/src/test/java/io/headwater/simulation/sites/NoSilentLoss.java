@@ -1,8 +1,8 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.record.Key;
-import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.record.Records;
+import io.headwater.replication.state.UnresolvedWrite;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,8 +10,9 @@ import java.util.Map;
 
 /**
  * Promise 4, without the order of the product's versions. In the end, each committed payload is
- * present, is listed as a lost write or a conflict, or was overwritten by a write at a site that had
- * it. An adoption keeps the effect of an acknowledged write that kept the payload, or lists its key.
+ * present, is listed as a lost write or a conflict, or was overwritten by a write at a site that
+ * had it. An adoption keeps the effect of an acknowledged write that kept the payload, or lists its
+ * key.
  */
 final class NoSilentLoss {
   private record Payload(KeyHistory key, int writeId) {}
@@ -37,13 +38,17 @@ final class NoSilentLoss {
     if (write.expiryOnly) {
       return;
     }
-    unaccountedPayloads.remove(new Payload(write.key, Values.getWriteId(write.key.getRecord(write.site))));
+    unaccountedPayloads.remove(
+        new Payload(write.key, Values.getWriteId(write.key.getRecord(write.site))));
     if (write.record != null) {
       unaccountedPayloads.put(new Payload(write.key, Values.getWriteId(write.record)), write);
     }
   }
 
-  /** Call this before the source of {@code epoch} replaces its record of {@code key} by {@code adopted}. */
+  /**
+   * Call this before the source of {@code epoch} replaces its record of {@code key} by {@code
+   * adopted}.
+   */
   void recordAdoption(Site site, KeyHistory key, long epoch, byte[] adopted) {
     if (Values.getWriteId(adopted) == Values.getWriteId(key.getRecord(site))) {
       return;
@@ -51,7 +56,11 @@ final class NoSilentLoss {
     boolean expiryKept = adopted == null;
     for (ClientOperation write : key.getTimeline(site).listSamePayloadWrites(epoch).reversed()) {
       boolean setsExpiry = write.kind != ClientOperation.Kind.NO_OP;
-      expiryKept = expiryKept || (setsExpiry && Records.getExpiryMillis(adopted) == Records.getExpiryMillis(write.writtenRecords[0]));
+      expiryKept =
+          expiryKept
+              || (setsExpiry
+                  && Records.getExpiryMillis(adopted)
+                      == Records.getExpiryMillis(write.writtenRecords[0]));
       if (write.succeeded && !(setsExpiry && expiryKept)) {
         history.log.countEvent("writes of the same payload undone by an adoption");
         undoneWrites.add(write);
@@ -73,15 +82,21 @@ final class NoSilentLoss {
         (payload, write) -> {
           // Lost disks may have held the only copy of the payload, or the list with it.
           boolean destroyed =
-              sites.stream().anyMatch(site -> site.dataLossNanos >= write.committedNanos
-                  || (site.resetRequested && write.getReceivedNanos(site) != Long.MAX_VALUE));
+              sites.stream()
+                  .anyMatch(
+                      site ->
+                          site.dataLossNanos >= write.committedNanos
+                              || (site.resetRequested
+                                  && write.getReceivedNanos(site) != Long.MAX_VALUE));
           if (!destroyed && payload.writeId != Values.getWriteId(payload.key.getRecord(source))) {
-            history.log.reportViolation(NoSilentLoss.class, write + " is not present, listed or overwritten");
+            history.log.reportViolation(
+                NoSilentLoss.class, write + " is not present, listed or overwritten");
           }
         });
     for (ClientOperation write : undoneWrites) {
       if (write.partitionLog.site.dataLossNanos < write.submittedNanos) {
-        history.log.reportViolation(NoSilentLoss.class, "an adoption listed no conflict and undid " + write);
+        history.log.reportViolation(
+            NoSilentLoss.class, "an adoption listed no conflict and undid " + write);
       }
     }
   }

@@ -1,9 +1,5 @@
 package io.headwater.simulation.sites;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Arrays;
-
 import static io.headwater.simulation.sites.DurableLinearizableSource.hashChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,10 +17,13 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 

@@ -1,13 +1,12 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.config.Address;
-
 import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.cluster.operations.LostWriteOperations;
 import io.headwater.cluster.operations.SinkResetReport;
 import io.headwater.cluster.operations.SiteOperations;
+import io.headwater.config.Address;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
@@ -190,17 +189,21 @@ final class Operator {
     deployment.log.traceEvent(() -> source + " adds " + sink);
     sink.configured = true;
     sink.membershipChanged = true;
-    List<Address> addresses = sink.nodes.stream().map(node -> node.getClusterNode().addresses().link()).toList();
-    var _ = submitCommand(source, operations -> operations.getMembership().addSink(sink.name, addresses))
-        .thenRun(() -> deployment.log.countEvent("sinks added"));
+    List<Address> addresses =
+        sink.nodes.stream().map(node -> node.getClusterNode().addresses().link()).toList();
+    var _ =
+        submitCommand(
+                source, operations -> operations.getMembership().addSink(sink.name, addresses))
+            .thenRun(() -> deployment.log.countEvent("sinks added"));
   }
 
   void removeSink(Site source, Site sink) {
     deployment.log.traceEvent(() -> source + " removes " + sink);
     sink.removalRequested = true;
     sink.membershipChanged = true;
-    var _ = submitCommand(source, operations -> operations.getMembership().removeSink(sink.name))
-        .thenRun(() -> deployment.log.countEvent("sinks removed"));
+    var _ =
+        submitCommand(source, operations -> operations.getMembership().removeSink(sink.name))
+            .thenRun(() -> deployment.log.countEvent("sinks removed"));
   }
 
   void resumeSink(Site source, Site sink) {

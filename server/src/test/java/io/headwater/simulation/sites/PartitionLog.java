@@ -1,20 +1,18 @@
 package io.headwater.simulation.sites;
 
-import java.util.Set;
-import io.headwater.record.Key;
-
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.HashMap;
-
 import io.headwater.partition.Role;
 import io.headwater.record.Epochs;
+import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.replication.state.StoredReplicationState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** What the replicas of one partition at one site have applied. */
 final class PartitionLog {

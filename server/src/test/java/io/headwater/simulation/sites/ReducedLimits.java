@@ -60,12 +60,16 @@ public final class ReducedLimits extends TransformingLoader {
   /** Like {@link SimulationRun#runSeed}. */
   static void runSeed(long seed, boolean traced, Map<String, Long> counts) {
     try {
-      Method method = LOADER.loadClass(ReducedLimits.class.getName())
-          .getDeclaredMethod("runWithDrawnLimits", long.class, boolean.class, Map.class);
+      Method method =
+          LOADER
+              .loadClass(ReducedLimits.class.getName())
+              .getDeclaredMethod("runWithDrawnLimits", long.class, boolean.class, Map.class);
       method.setAccessible(true);
       method.invoke(null, seed, traced, counts);
     } catch (InvocationTargetException failure) {
-      throw failure.getCause() instanceof AssertionError violation ? violation : new AssertionError(failure.getCause());
+      throw failure.getCause() instanceof AssertionError violation
+          ? violation
+          : new AssertionError(failure.getCause());
     } catch (ReflectiveOperationException failure) {
       throw new LinkageError(failure.getMessage(), failure);
     }
@@ -73,9 +77,12 @@ public final class ReducedLimits extends TransformingLoader {
 
   static void runWithDrawnLimits(long seed, boolean traced, Map<String, Long> counts) {
     var random = new SplittableRandom(-seed);
-    MAX_VALUES.set(LIMITS.stream()
-        .mapToInt(limit -> random.nextBoolean() ? limit.minValue << random.nextInt(3) : Integer.MAX_VALUE)
-        .toArray());
+    MAX_VALUES.set(
+        LIMITS.stream()
+            .mapToInt(
+                limit ->
+                    random.nextBoolean() ? limit.minValue << random.nextInt(3) : Integer.MAX_VALUE)
+            .toArray());
     var run = new SimulationRun(seed, traced);
     run.deployment.log.traceEvent(() -> "limits " + Arrays.toString(MAX_VALUES.get()));
     run.runAndCountEvents(counts);
@@ -100,13 +107,17 @@ public final class ReducedLimits extends TransformingLoader {
         ClassTransform.transformingMethodBodies(
             (code, element) -> {
               code.with(element);
-              if (element instanceof ConstantInstruction constant && limitIndexes.containsKey(constant.constantValue())) {
+              if (element instanceof ConstantInstruction constant
+                  && limitIndexes.containsKey(constant.constantValue())) {
                 boolean narrow = constant.typeKind() == TypeKind.INT;
                 if (narrow) {
                   code.i2l();
                 }
                 code.loadConstant(limitIndexes.get(constant.constantValue()))
-                    .invokestatic(ClassDesc.of(ReducedLimits.class.getName()), "reduceLimit", MethodTypeDesc.ofDescriptor("(JI)J"));
+                    .invokestatic(
+                        ClassDesc.of(ReducedLimits.class.getName()),
+                        "reduceLimit",
+                        MethodTypeDesc.ofDescriptor("(JI)J"));
                 if (narrow) {
                   code.l2i();
                 }

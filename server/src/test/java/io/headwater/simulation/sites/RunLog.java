@@ -53,7 +53,8 @@ final class RunLog {
   /** Records a violation by a bug in the README's known issues. The run's other checks continue. */
   void reportOpenBug(int bugNumber, String description) {
     if (openBug == null) {
-      openBug = new Violation(OPEN_BUG_PREFIX + bugNumber, description + " (" + simulator + ")", null);
+      openBug =
+          new Violation(OPEN_BUG_PREFIX + bugNumber, description + " (" + simulator + ")", null);
       traceEvent(openBug::getMessage);
     }
   }

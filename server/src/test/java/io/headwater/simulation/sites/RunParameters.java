@@ -73,10 +73,14 @@ record RunParameters(
         tinyLog);
   }
 
-  /** Returns these parameters with 3 or 4 small sites, and up to 6 partitions with one bank each. */
+  /**
+   * Returns these parameters with 3 or 4 small sites, and up to 6 partitions with one bank each.
+   */
   RunParameters drawSmallSites(RandomGenerator random) {
     return new RunParameters(
-        IntStream.range(0, random.nextInt(3) == 0 ? MAX_SITE_COUNT : 3).mapToObj(_ -> random.nextInt(6) == 0 ? 3 : 1).toList(),
+        IntStream.range(0, random.nextInt(3) == 0 ? MAX_SITE_COUNT : 3)
+            .mapToObj(_ -> random.nextInt(6) == 0 ? 3 : 1)
+            .toList(),
         pickElement(random, List.of(1, 2, 4, 6)),
         2 * KeyLayout.BANK_SIZE,
         100,

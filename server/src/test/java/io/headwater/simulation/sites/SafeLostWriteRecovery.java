@@ -53,7 +53,8 @@ final class SafeLostWriteRecovery {
     }
     if (!overwriteRequested
         && !Arrays.equals(write.record, write.key.getRecord(write.site))
-        && (followsSamePayloadWrite(write) || candidates.stream().allMatch(lost -> hasNewerChange(write.site, lost)))) {
+        && (followsSamePayloadWrite(write)
+            || candidates.stream().allMatch(lost -> hasNewerChange(write.site, lost)))) {
       history.log.reportViolation(
           SafeLostWriteRecovery.class,
           "the change %s repeats %s over a client's newer %s"

@@ -1,9 +1,8 @@
 package io.headwater.simulation.sites;
 
-import java.util.Map;
-
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -38,17 +37,14 @@ final class SimulationRun {
     } else if (takeoversOnly) {
       parameters = parameters.withSmallPartitions();
     }
-    deployment =
-        new Deployment(
-            seed,
-            adjustment.apply(parameters),
-            traced);
+    deployment = new Deployment(seed, adjustment.apply(parameters), traced);
     faults =
         takeoversOnly ? FaultInjector.drawTakeoverFaults(random) : FaultInjector.drawFaults(random);
     if (extended) {
       deployment.clients.extendedWorkload = true;
       faults.addAll(FaultInjector.drawExtendedFaults(random));
-      deployment.sites.getLast().configured = deployment.sites.size() < RunParameters.MAX_SITE_COUNT || random.nextBoolean();
+      deployment.sites.getLast().configured =
+          deployment.sites.size() < RunParameters.MAX_SITE_COUNT || random.nextBoolean();
     }
   }
 
@@ -87,7 +83,10 @@ final class SimulationRun {
     } else {
       boolean _ =
           deployment.tryRunUntil(
-              () -> deployment.sites.stream().filter(site -> site.configured).allMatch(deployment.history::hasData),
+              () ->
+                  deployment.sites.stream()
+                      .filter(site -> site.configured)
+                      .allMatch(deployment.history::hasData),
               Duration.ofSeconds(10));
     }
     var injector = new FaultInjector(deployment, faults);
@@ -107,6 +106,9 @@ final class SimulationRun {
     }
     injector.repairFaults();
     deployment.log.traceEvent(() -> "all faults have ended");
+    if (deployment.simulator.getSeed() >= FIRST_EXTENDED_SEED && random.nextBoolean()) {
+      SingleWritableSite.checkWithCutLink(deployment);
+    }
     var convergence = new Convergence(deployment);
     if (random.nextInt(5) == 0) {
       LosslessHandover.checkHandover(deployment, convergence.waitUntilStreaming());

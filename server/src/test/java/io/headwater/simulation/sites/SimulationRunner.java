@@ -1,8 +1,7 @@
 package io.headwater.simulation.sites;
 
-import java.util.Map;
-
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
@@ -72,7 +71,8 @@ public final class SimulationRunner {
     recordResult(seed, traced, seedCounts, failure);
   }
 
-  private synchronized void recordResult(long seed, boolean traced, Map<String, Long> seedCounts, Throwable failure) {
+  private synchronized void recordResult(
+      long seed, boolean traced, Map<String, Long> seedCounts, Throwable failure) {
     seedCounts.forEach((name, count) -> counts.merge(name, count, Long::sum));
     if (++completedCount % PROGRESS_INTERVAL_SEEDS == 0) {
       System.err.println(completedCount + " seeds completed");

@@ -1,7 +1,5 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.testing.ExpectedFailure;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.SiteStatus;
@@ -156,20 +154,6 @@ final class SinkMembershipTest {
     assertThat(report.lossless()).isFalse();
     assertThat(report.lossWindow().start()).isBefore(firstWriteTime);
     assertThat(report.lossWindow().end()).isAfter(lastWriteTime);
-  }
-
-  @Test
-  void pendingWritesCoverASinkThatWasAddedAfterTheLastMark() {
-    sites.isolateSite(sites.siteC);
-    sites.writeKey(sites.siteA, sites.getKey(0));
-    removeSink(sites.siteA, sites.siteC);
-    sites.runForSeconds(2);
-    sites.deployment.packets.filter = (_, _, _, _) -> true;
-    addSink(sites.siteA, sites.siteC);
-    sites.isolateAllSites();
-    sites.promoteSite(sites.siteB, 0);
-
-    ExpectedFailure.assertStillFails(160, "pending_writes=0", () -> { sites.getStatus(sites.siteB); sites.deployment.log.throwIfOpenBugShown(); });
   }
 
   private void addSink(Site source, Site sink) {

@@ -227,7 +227,7 @@ final class SiteNode {
             0,
             /* relay= */ deployment.simulator.getSeed() % 4 == 3,
             deployment.getOtherSites(site).stream()
-.filter(other -> other.configured)
+                .filter(other -> other.configured)
                 .map(
                     other ->
                         new NodeConfig.RemoteSite(

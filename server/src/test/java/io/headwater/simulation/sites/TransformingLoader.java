@@ -9,7 +9,9 @@ abstract class TransformingLoader extends ClassLoader {
     super(TransformingLoader.class.getClassLoader());
   }
 
-  /** Returns the class file to define for the class {@code name}, whose original is {@code bytes}. */
+  /**
+   * Returns the class file to define for the class {@code name}, whose original is {@code bytes}.
+   */
   abstract byte[] transformClass(String name, byte[] bytes);
 
   @Override
@@ -26,12 +28,10 @@ abstract class TransformingLoader extends ClassLoader {
       if (input == null) {
         throw new ClassNotFoundException(name);
       }
-      byte[] bytes =
-          transformClass(name, input.readAllBytes());
+      byte[] bytes = transformClass(name, input.readAllBytes());
       return defineClass(name, bytes, 0, bytes.length);
     } catch (IOException failure) {
       throw new ClassNotFoundException(name, failure);
     }
   }
-
 }
