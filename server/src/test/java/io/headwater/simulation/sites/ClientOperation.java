@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.keyspace.ExpiryChange;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
@@ -194,7 +195,7 @@ final class ClientOperation implements Operation {
 
   private void writeSamePayload(Keyspace keyspace) {
     byte[] record = readRecords[0];
-    ReplayableWrite write = ReplayableWrite.UNREPEATABLE;
+    ReplayableWrite write = ReplayableWrite.createUnrepeatableWrite(false);
     if (kind != Kind.NO_OP) {
       // Most expiry times exceed the offsets between the sites' clocks.
       long expiryMillis =
@@ -203,7 +204,8 @@ final class ClientOperation implements Operation {
               : timeMillis + 1 + writeId * 397L % 3000 + Duration.ofDays(writeId % 4).toMillis();
       write =
           ReplayableWrite.createExpiryWrite(
-              expiryMillis, expiryMillis != Records.getExpiryMillis(record));
+              ExpiryChange.createUnconditional(expiryMillis),
+              expiryMillis != Records.getExpiryMillis(record));
       record = Values.replaceExpiry(record, expiryMillis);
     }
     writtenRecords[0] = record;

@@ -85,11 +85,17 @@ final class LagNeverUnderstated {
                   sink,
                   missing.size(),
                   missing.iterator().next());
-      if (sink.membershipChanged) {
-        deployment.log.reportOpenBug(160, description);
-      } else {
-        deployment.log.reportViolation(LagNeverUnderstated.class, description);
-      }
+      reportViolation(reporter, sink, description);
+    }
+  }
+
+  private void reportViolation(Site reporter, Site sink, String description) {
+    boolean sourceChanged =
+        deployment.history.partitions.stream().anyMatch(partition -> partition.epochs.size() > 1);
+    if (sourceChanged && sink.membershipChanged && !reporter.equals(sink)) {
+      deployment.log.reportOpenBug(160, description);
+    } else {
+      deployment.log.reportViolation(LagNeverUnderstated.class, description);
     }
   }
 
@@ -155,8 +161,9 @@ final class LagNeverUnderstated {
         for (KeyHistory key : partition.keys) {
           SourceWrite write = epoch.findAcknowledgedWrite(key, timeNanos - toleranceNanos);
           if (write != null && !key.hasReceived(sink, write)) {
-            deployment.log.reportViolation(
-                LagNeverUnderstated.class,
+            reportViolation(
+                reporter,
+                sink,
                 "%s reports %s in epoch=%s for %s, which lacks %s, acknowledged at %.3f s"
                     .formatted(
                         reporter, progress, epochId, sink, write, write.acknowledgedNanos / 1e9));

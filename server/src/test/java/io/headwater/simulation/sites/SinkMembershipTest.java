@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.config.Address;
+import io.headwater.testing.ExpectedFailure;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -154,6 +155,26 @@ final class SinkMembershipTest {
     assertThat(report.lossless()).isFalse();
     assertThat(report.lossWindow().start()).isBefore(firstWriteTime);
     assertThat(report.lossWindow().end()).isAfter(lastWriteTime);
+  }
+
+  @Test
+  void progressCoversASinkThatWasAddedAfterTheLastMark() {
+    sites.isolateSite(sites.siteC);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    removeSink(sites.siteA, sites.siteC);
+    sites.runForSeconds(2);
+    sites.deployment.packets.filter = (_, _, _, _) -> true;
+    addSink(sites.siteA, sites.siteC);
+    sites.isolateAllSites();
+    sites.promoteSite(sites.siteB, 0);
+
+    ExpectedFailure.assertStillFails(
+        160,
+        "for site-c, which lacks",
+        () -> {
+          sites.getStatus(sites.siteB);
+          sites.deployment.log.throwIfOpenBugShown();
+        });
   }
 
   private void addSink(Site source, Site sink) {
