@@ -68,12 +68,41 @@ final class ReintroducedFaultTest {
             "replication.lostwrites.MissedRemovals", "recordRemoval", CodeBuilder::return_));
   }
 
+  /** Only about one random seed in 1,000 loses writes twice at one site and then applies them. */
   @Test
   void findsADeclinedWriteThatIsAppliedLater() throws ReflectiveOperationException {
-    assertFound(
-        "SafeLostWriteRecovery: the declined",
+    Method runFaultyScript =
         new MethodReplacingLoader(
-            "replication.LostWriteRequests", "isApplicable", code -> code.iconst_1().ireturn()));
+                "replication.LostWriteRequests", "isApplicable", code -> code.iconst_1().ireturn())
+            .loadClass(ReintroducedFaultTest.class.getName())
+            .getDeclaredMethod("applyAfterSecondLoss");
+    runFaultyScript.setAccessible(true);
+
+    assertThat(catchThrowable(() -> runFaultyScript.invoke(null)))
+        .cause()
+        .hasMessageStartingWith("SafeLostWriteRecovery: the declined");
+    applyAfterSecondLoss();
+  }
+
+  static void applyAfterSecondLoss() {
+    ScriptedSites sites = ScriptedSites.startSites(1);
+    loseWrite(sites, sites.getKey(0));
+    sites.switchSource(sites.siteB, sites.siteA);
+    sites.waitUntilStreaming();
+    loseWrite(sites, sites.getKey(1));
+    Operator operator = sites.deployment.operator;
+    assertThat(operator.awaitResult(operator.applyLostWrites(sites.siteA, /* overwrite= */ true)))
+        .isPresent();
+    sites.checkConvergence();
+  }
+
+  private static void loseWrite(ScriptedSites sites, KeyHistory key) {
+    sites.isolateSite(sites.siteA);
+    sites.writeKey(sites.siteA, key);
+    sites.promoteSite(sites.siteB, 0);
+    sites.deployment.reconnectSite(sites.siteA);
+    sites.runForSeconds(10);
+    sites.waitUntilStreaming();
   }
 
   @Test
