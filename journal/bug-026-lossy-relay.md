@@ -6,4 +6,4 @@
 - **Fix.** Sessions tell their link whether they get replies. If none of a node's sessions with a sink gets one for 4 s, or 30 s behind a backlog, the node goes direct
   for a minute, and twice as long each further time. Replies in a session's first second do not count, because a lossy path still completes handshakes.
 - **Test.** `PartialLinkFailureTest.bypassesARelayThatLosesPackets`
-- **Cost.** A sink without leaders also suspends the relay. Each return to a faulty relay stalls the stream for another 4 s.
+- **Cost.** See also [bug 195](bug-195-healthy-relay-suspended.md). Each return to a faulty relay stalls the stream for another 4 s.

@@ -32,6 +32,9 @@ final class RoutedLink implements SiteLink {
   /** The same while data waits on the path, because a reply can follow a large frame. */
   private static final int BACKLOGGED_REPLY_TIMEOUT_TICKS = 120;
 
+  /** Covers a handshake, and the first second of a session, whose replies do not count. */
+  private static final int DIRECT_PROBE_TICKS = 10;
+
   /** Each return to a faulty relay stalls the stream, so each suspension is twice as long. */
   private static final long FIRST_SUSPENSION_TICKS = 240;
 
@@ -53,6 +56,7 @@ final class RoutedLink implements SiteLink {
   private final AtomicBoolean replyExpected = new AtomicBoolean();
   private final AtomicBoolean replyReceived = new AtomicBoolean();
   private int unansweredTickCount;
+  private boolean probingDirectPath;
   private long remainingSuspensionTicks;
   private long nextSuspensionTicks = FIRST_SUSPENSION_TICKS;
   private int relayTickCount;
@@ -197,13 +201,19 @@ final class RoutedLink implements SiteLink {
     if (direct.isConnected()
         && unansweredTickCount
             >= (isBacklogged() ? BACKLOGGED_REPLY_TIMEOUT_TICKS : REPLY_TIMEOUT_TICKS)) {
+      // The sink may be at fault, so only a prompt reply on the direct path suspends the relay.
+      remainingSuspensionTicks = DIRECT_PROBE_TICKS;
+      probingDirectPath = true;
+    } else if (probingDirectPath && remainingSuspensionTicks > 0 && received) {
+      probingDirectPath = false;
       remainingSuspensionTicks = nextSuspensionTicks;
       nextSuspensionTicks = Math.min(2 * nextSuspensionTicks, MAX_SUSPENSION_TICKS);
       LOGGER.warn(
-          "{} does not answer packets relayed by {}; the relay is suspended for {} s",
+          "{} answers direct but not relayed packets; the relay is suspended for {} s",
           route.destinationSite(),
-          path.link.getSiteName(),
           LinkConfig.TICK_PERIOD.multipliedBy(remainingSuspensionTicks).toSeconds());
+    } else if (received && !path.link.equals(direct)) {
+      nextSuspensionTicks = Math.max(FIRST_SUSPENSION_TICKS, nextSuspensionTicks - 1);
     }
   }
 

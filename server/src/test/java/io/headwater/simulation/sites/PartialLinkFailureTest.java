@@ -3,6 +3,7 @@ package io.headwater.simulation.sites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +72,29 @@ final class PartialLinkFailureTest {
     sites.runForSeconds(60);
     assertThat(isRelayed(sites)).isTrue();
     sites.checkConvergence();
+  }
+
+  @Test
+  void keepsTheRelayAfterAnOutageOfTheSink() {
+    assertRelayedAfterOutage(10);
+  }
+
+  @Test
+  void keepsTheRelayIfTheSinkRecoversDuringTheDirectProbe() {
+    ExpectedFailure.assertStillFails(
+        195, "the relay is in use", () -> assertRelayedAfterOutage(4.2));
+  }
+
+  private static void assertRelayedAfterOutage(double outageSeconds) {
+    ScriptedSites sites =
+        new ScriptedSites(RELAY_SEED, RunParameters.createDefault(1, 1, 12)).startNodes();
+    sites.runForSeconds(10);
+    sites.deployment.packets.filter = (_, toSite, _, _) -> toSite.equals(sites.siteC);
+    sites.runForSeconds(outageSeconds);
+    sites.deployment.packets.filter = (_, _, _, _) -> false;
+    sites.runForSeconds(15);
+
+    assertThat(isRelayed(sites)).as("the relay is in use").isTrue();
   }
 
   private static boolean isRelayed(ScriptedSites sites) {
