@@ -47,3 +47,9 @@ These were read, not counted. It sees only requests and replies, so some exempti
 | An increment with an unknown outcome may explain a count that is also a lost write | Both produce that count. |
 | `verify` may differ in a partition with a known gap under `--small-bounds` | One root hash cannot separate a gap from a divergence. The last `verify` has no exemption. |
 | Admin commands are repeated until a timeout | They run during faults. This would also hide a failure on healthy sites, which only the simulation checks. |
+
+An independent review found these exemptions wider than their arguments:
+
+- The one for a refilled sink applies even if a copy survives, and a second wipe before the refill clears `lostEpoch`.
+- `NoSilentLoss` excuses a payload after a later wipe of any site, and all undone writes of a listed key.
+- `NoReplacedValueReturns` exempts a repeated payload for good, and attributes every reversion by an expiry or a replay to bug 40.

@@ -18,11 +18,11 @@ neither the journal nor the commits record an attempt.
 | 20: writes stall when a node returns | Open; not tried. |
 | 22: TLS handshakes fill a slow link | Open; not tried. |
 | 24: unlimited waits in overload | Fixed, except for blocking commands, `WATCH`, scans and scripts without keys in a stall ([bug 24](bug-024-unlimited-waits.md)). |
-| 25: a small node exceeds its memory | Open; not tried. |
+| 25: a small node exceeds its memory | Fixed, except for concurrent large writes at the smallest sizes ([bug 25](bug-025-node-memory.md)). |
 | 26: a lossy relay is not detected | Fixed ([bug 26](bug-026-lossy-relay.md)). |
 | 27: commands fail on healthy sites or act late | Fixed; a crashed `promote` can still act for 5 s ([bug 27](bug-027-commands-fail-or-act-late.md)). |
 | 28: steady lag of 16 s | Not reproduced on an idle machine: p99 was 0.23 s in [six runs](cost-of-fixes.md). Not tried with steal time. |
-| 29: read p99 above 10 ms in a rebuild with a catch-up | Open; not tried. |
+| 29: read p99 above 10 ms in a rebuild with a catch-up | Open. The worst window had 9.7 to 14.7 ms in [three such runs](cost-of-fixes.md); no fix was tried. |
 | 30 to 32: lag above 2 s with a hung node, a changed delay or a fullsync | Open; not tried. |
 | 33: incompressible values exceed the link | Impossible: a physical limit. |
 | 34: unexplained failures of early builds | Not tried. |

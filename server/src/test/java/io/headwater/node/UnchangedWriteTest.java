@@ -12,6 +12,7 @@ import io.headwater.keyspace.KeyValueService;
 import io.headwater.record.Key;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.storage.PartitionStore;
+import io.headwater.testing.ExpectedFailure;
 import java.util.Collections;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -202,6 +203,17 @@ class UnchangedWriteTest {
     sites.healLinksExcept("c");
 
     assertThat(listConfirmedSinks("b")).containsExactly("a");
+  }
+
+  @Test
+  void waitCountsNoSinkThatLacksAnUnchangedWrite() {
+    promoteLaggingSite("SADD items shield", "SADD items sword");
+    sites.healLinksExcept("c");
+    sites.cutSites("a");
+    runCommands("b", "SREM items sword");
+
+    ExpectedFailure.assertStillFails(
+        193, "[\"a\"]", () -> assertThat(listConfirmedSinks("b")).isEmpty());
   }
 
   private Set<String> listConfirmedSinks(String site) {
