@@ -317,7 +317,7 @@ final class OutboundSession {
               startOffset =
                   window.sendMessage(
                       new SourceMessage.Start(received.nonce(), runId, start, firstStream));
-              evidence = new EvidenceSender(context, window, received.evidenceSequence());
+              evidence = new EvidenceSender(context, window, sink.getName(), received);
               stream =
                   new StreamSender(
                       context, window, sink.getRecord(), start, received, evidence::sendPage);

@@ -4,9 +4,14 @@ import static io.headwater.replication.state.UnresolvedWrite.Kind.CONFLICT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.config.Address;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.simulation.SimulatedBottleneck;
+import io.headwater.testing.ExpectedFailure;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -172,6 +177,58 @@ class AdoptionEvidenceTest {
     sites.healLinks(changeSource(SourceChange.SWITCHOVER));
 
     assertThat(sites.getReplica("c").getStore().getKeyCount()).isOne();
+  }
+
+  @Test
+  void rowOfALostAdoptionStillCoversTheStaleValue() {
+    String value = new BigInteger(1 << 19, new Random(1)).toString(16);
+    promoteLaggingSite("", "SET k 1", "SET k " + value);
+    runCommands("b", "EXPIRE k 9000");
+    sites.healLinksExcept("c");
+    long sequence = getEvidenceSequence("a");
+    sites.deployment.network.setBottleneck(
+        "b-1", "a-1", new SimulatedBottleneck(sites.deployment.simulator, 2000));
+    sites.deployment.network.healAll();
+    sites.deployment.simulator.runUntil(
+        () -> getEvidenceSequence("a") > sequence, CoreDeployment.TIMEOUT);
+    sites.deployment.crashNode("b-1");
+    sites.cutSites("a");
+    sites.promoteIsolatedSite("a");
+    assertThat(runCommands("a", "STRLEN k")).containsExactly(":1");
+
+    sites.healLinksExcept("b");
+
+    assertThat(runCommands("c", "STRLEN k")).containsExactly(":" + value.length());
+  }
+
+  @Test
+  void switchoverReturnsNoRowToTheFormerSource() {
+    promoteLaggingSite("", "SET k 1", "SET k 2");
+    runCommands("b", "EXPIRE k 9000");
+
+    changeSource(SourceChange.SWITCHOVER);
+
+    assertThat(getEvidenceSequence("b")).as("row changes").isEqualTo(1);
+  }
+
+  @Test
+  void restoredSourceKeepsTheEvidence() {
+    promoteLaggingSite("", "SET k 1", "SET k 2");
+    runCommands("b", "EXPIRE k 9000");
+    sites.deployment.crashNode("a-1");
+
+    sites.restoreSource("b", sites.createBackup("b"), 2);
+    sites.deployment.wipeNode("a-1");
+    sites.runForSeconds(30);
+
+    ExpectedFailure.assertStillFails(
+        192, "[\"1\"]", () -> assertThat(runCommands("c", "GET k")).containsExactly("2"));
+  }
+
+  private long getEvidenceSequence(String site) {
+    return ReplicationState.decodeState(sites.getReplica(site).getAppliedReplicationState())
+        .evidence
+        .lastSequence;
   }
 
   private static String repeatCommand(String format) {

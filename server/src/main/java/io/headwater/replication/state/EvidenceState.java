@@ -21,6 +21,9 @@ public final class EvidenceState {
 
   public long receivedEpoch;
 
+  /** The {@link #lastSequence} after the last page from that source. */
+  public long inheritedSequence;
+
   /**
    * The {@link EvidenceBounds#purgedKeysStart} of the current session's source. It is not stored.
    */
@@ -32,11 +35,12 @@ public final class EvidenceState {
     absentKeyBytes = reader.readVarint();
     receivedSequence = reader.readVarint();
     receivedEpoch = reader.readVarint();
+    inheritedSequence = reader.readVarint();
   }
 
   void writeTo(ByteWriter writer) {
     bounds.writeTo(writer);
     writer.writeVarint(lastSequence).writeVarint(absentKeyBytes);
-    writer.writeVarint(receivedSequence).writeVarint(receivedEpoch);
+    writer.writeVarint(receivedSequence).writeVarint(receivedEpoch).writeVarint(inheritedSequence);
   }
 }

@@ -69,6 +69,7 @@ public final class AdoptionEvidence {
     evidence.sourcePurgedKeysStart = bounds.purgedKeysStart();
     evidence.receivedSequence = page.lastSequence();
     evidence.receivedEpoch = context.state().epoch;
+    evidence.inheritedSequence = evidence.lastSequence;
   }
 
   /**

@@ -2,6 +2,7 @@ package io.headwater.replication.takeover;
 
 import io.headwater.link.SiteLink;
 import io.headwater.replication.protocol.EvidenceBounds;
+import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.session.SendWindow;
 import io.headwater.replication.state.LeaderContext;
@@ -21,8 +22,15 @@ public final class EvidenceSender {
   private @Nullable EvidenceBounds sentBounds;
   private long lastOffset = -1;
 
-  /** The sink has the rows through {@code receivedSequence}. */
-  public EvidenceSender(LeaderContext context, SendWindow window, long receivedSequence) {
+  public EvidenceSender(
+      LeaderContext context, SendWindow window, String sinkName, SinkMessage.Hello hello) {
+    ReplicationState state = context.state();
+    boolean sentOwnRows =
+        sinkName.equals(state.takeover.previousSource)
+            && hello.history().getLastEpoch() == state.evidence.receivedEpoch
+            && state.takeover.handedOver;
+    long receivedSequence =
+        sentOwnRows ? state.evidence.inheritedSequence : hello.evidenceSequence();
     this.context = context;
     this.window = window;
     this.sentSequence =

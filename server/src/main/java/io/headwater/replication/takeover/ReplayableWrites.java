@@ -30,13 +30,19 @@ public final class ReplayableWrites {
    * @param start the source's position after the first of the writes
    * @param end its position after the last one
    * @param base the key's metadata without {@code write}
+   * @param firstBase the same before any adoption
    */
   private record Row(
-      Version start, Version end, @Nullable KeyMetadata base, ReplayableWrite write) {
+      Version start,
+      Version end,
+      @Nullable KeyMetadata base,
+      @Nullable KeyMetadata firstBase,
+      ReplayableWrite write) {
     static Row readFrom(ByteReader reader) {
       return new Row(
           Version.readFrom(reader),
           Version.readFrom(reader),
+          reader.readNullable(KeyMetadata::readFrom),
           reader.readNullable(KeyMetadata::readFrom),
           ReplayableWrite.readFrom(reader));
     }
@@ -45,7 +51,10 @@ public final class ReplayableWrites {
       var writer = new ByteWriter();
       start.writeTo(writer);
       end.writeTo(writer);
-      write.writeTo(writer.writeNullable(base, KeyMetadata::writeTo));
+      write.writeTo(
+          writer
+              .writeNullable(base, KeyMetadata::writeTo)
+              .writeNullable(firstBase, KeyMetadata::writeTo));
       return writer.toByteArray();
     }
 
@@ -94,8 +103,9 @@ public final class ReplayableWrites {
     }
     byte[] value =
         row == null
-            ? new Row(position, position, previous, write).encodeRow()
-            : new Row(row.start, position, row.base, row.write.appendWrite(write)).encodeRow();
+            ? new Row(position, position, previous, previous, write).encodeRow()
+            : new Row(row.start, position, row.base, row.firstBase, row.write.appendWrite(write))
+                .encodeRow();
     if (isAbsent(previous)) {
       EvidenceState evidence = context.state().evidence;
       int addedBytes =
@@ -158,7 +168,7 @@ public final class ReplayableWrites {
         context,
         Table.REPLAYABLE_WRITES,
         encodeKey(key),
-        new Row(row.start, version, base.metadata(), row.write).encodeRow());
+        new Row(row.start, version, base.metadata(), row.firstBase, row.write).encodeRow());
     return !Arrays.equals(result, renewed);
   }
 
@@ -183,6 +193,13 @@ public final class ReplayableWrites {
   private static @Nullable Row findCurrentRow(
       LeaderContext context, Key key, @Nullable KeyMetadata metadata) {
     Row row = findRow(context, key);
+    if (row != null
+        && row.base != null
+        && !context.state().history.containsVersion(row.base.version())
+        && (metadata == null || row.base.version().isAfter(metadata.version()))) {
+      // This site took over with the row of an adoption, but without the adopted record.
+      row = new Row(row.start, row.end, row.firstBase, row.firstBase, row.write);
+    }
     if (row == null || row.hasProduced(metadata)) {
       return row;
     }
