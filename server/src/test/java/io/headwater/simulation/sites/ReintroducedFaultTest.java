@@ -11,7 +11,10 @@ import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Random seeds, not scripts, find each fault of release 0.1.0 when one method brings it back. */
+/**
+ * Random seeds, or one script for the rarest, find each fault of release 0.1.0 when one method
+ * brings it back.
+ */
 final class ReintroducedFaultTest {
   private static final int MAX_SEED_COUNT = 1000;
   private static final int PARALLEL_SEED_COUNT = 20;
@@ -71,9 +74,11 @@ final class ReintroducedFaultTest {
   /** Only about one random seed in 1,000 loses writes twice at one site and then applies them. */
   @Test
   void findsADeclinedWriteThatIsAppliedLater() throws ReflectiveOperationException {
-    Method runFaultyScript =
+    var loader =
         new MethodReplacingLoader(
-                "replication.LostWriteRequests", "isApplicable", code -> code.iconst_1().ireturn())
+            "replication.LostWriteRequests", "isApplicable", code -> code.iconst_1().ireturn());
+    Method runFaultyScript =
+        loader
             .loadClass(ReintroducedFaultTest.class.getName())
             .getDeclaredMethod("applyAfterSecondLoss");
     runFaultyScript.setAccessible(true);
@@ -81,6 +86,7 @@ final class ReintroducedFaultTest {
     assertThat(catchThrowable(() -> runFaultyScript.invoke(null)))
         .cause()
         .hasMessageStartingWith("SafeLostWriteRecovery: the declined");
+    assertThat(loader.getReplacedCount()).as("replaced methods").isEqualTo(1);
     applyAfterSecondLoss();
   }
 
