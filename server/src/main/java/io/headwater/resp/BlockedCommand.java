@@ -115,7 +115,12 @@ final class BlockedCommand {
             task,
             false,
             () -> {
-              if (request.reply.isError()) {
+              // The wait between two tasks has only the command's own timeout.
+              request.timeoutError = null;
+              request.timeoutHandler = null;
+              if (request.abandoned) {
+                connection.finishRequest(request);
+              } else if (request.reply.isError()) {
                 finishWithoutElement();
               } else if (request.reply.isNull()) {
                 scheduleCheck();
@@ -125,6 +130,7 @@ final class BlockedCommand {
             });
     // An element that is popped for a disconnected client would be lost.
     routed.cancelledByClose = true;
+    request.timeoutHandler = this::stopWaiting;
     connection.submitTask(slot, routed);
   }
 
@@ -161,12 +167,17 @@ final class BlockedCommand {
     }
   }
 
-  /** Discards the commands that waited behind this one if the connection is ending. */
   private void finishWithoutElement() {
+    stopWaiting();
+    connection.finishRequest(request);
+  }
+
+  /** Discards the commands that waited behind this one if the connection is ending. */
+  private void stopWaiting() {
     if (connection.isEnding()) {
       connection.closeAfterReplies();
     }
-    finishCommand();
+    removeWaiter();
   }
 
   private long getRemainingMillis() {

@@ -52,7 +52,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final ArrayDeque<Request> pendingRequests = new ArrayDeque<>();
 
-  /** Timed-out requests that may still take effect. Later barriers and messages wait for them. */
+  /** Timed-out requests that may still take effect or publish. Later messages wait for them. */
   private final ArrayDeque<Request> abandonedRequests = new ArrayDeque<>(0);
 
   private final Int2ObjectOpenHashMap<SlotQueue> queuesBySlot = new Int2ObjectOpenHashMap<>();
@@ -66,6 +66,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Whether {@link #barrier} may wait without a limit. */
   private boolean barrierBlocks;
+
+  /** Whether {@link #barrier} also waits for {@link #abandonedRequests}. */
+  private boolean barrierFollowsEffects;
 
   /** The number of finished requests whose messages wait for earlier requests. */
   private int unpublishedRequestCount;
@@ -149,8 +152,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (session.blockedCommand != null) {
       session.blockedCommand.removeWaiter();
     }
-    pendingRequests.removeIf(
-        request -> request.finished && request.reply.getPublicationBytes() == 0);
+    pendingRequests.removeIf(request -> request.finished && !publishesWithReply(request));
     readAhead.discardChunks();
     closeAccountIfUnused();
     admissionShare.releaseAllBytes();
@@ -218,13 +220,32 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * Runs {@code action} after all earlier requests, and parses on once {@code request} finishes.
+   * Runs {@code action} once all earlier requests are answered, and parses on once {@code request}
+   * finishes.
    */
   void runAlone(Request request, Runnable action) {
     barrier = request;
     barrierAction = action;
     barrierBlocks = false;
+    barrierFollowsEffects = false;
     dispatcher.markChanged(this);
+  }
+
+  /**
+   * Like {@link #runAlone}, for an {@code action} that must not overtake a request that has timed
+   * out. If {@code request} times out behind one, {@code action} never runs.
+   */
+  void runAfterEffects(Request request, Runnable action) {
+    runAlone(request, action);
+    barrierFollowsEffects = true;
+    request.timeoutHandler =
+        () -> {
+          if (barrierAction != null) {
+            barrierAction = null;
+            request.reply.setError(Routing.READ_TIMEOUT_ERROR);
+            finishRequest(request);
+          }
+        };
   }
 
   /** Like {@link #runAlone}, but keeps reading, so that the node notices the client's close. */
@@ -244,7 +265,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Finishes {@code request} with {@code action}, once all earlier requests have taken effect. */
+  /**
+   * Finishes {@code request} with {@code action}, once all earlier requests have taken effect or
+   * timed out.
+   */
   void runInOrder(Request request, Runnable action) {
     Runnable finishingAction =
         () -> {
@@ -255,26 +279,29 @@ final class Connection extends ChannelInboundHandlerAdapter {
           }
           finishRequest(request);
         };
-    if (undeliveredMessageCount == 0) {
-      startInOrder(request, finishingAction);
+    if (undeliveredMessageCount == 0 && canStartInOrder()) {
+      finishingAction.run();
     } else {
       runAlone(request, finishingAction);
     }
   }
 
   /**
-   * Like {@link #runInOrder}, for an {@code action} that finishes {@code request} itself. It may
-   * overlap the delivery of earlier messages.
+   * Like {@link #runAfterEffects}, but {@code action} may overlap the delivery of earlier messages.
    */
   void startInOrder(Request request, Runnable action) {
-    // A subscriber's earlier replies must also have been written, because messages follow them.
-    if (queuesBySlot.isEmpty()
-        && unpublishedRequestCount == 0
-        && !session.subscriptions.isSubscribed()) {
+    if (abandonedRequests.isEmpty() && canStartInOrder()) {
       action.run();
     } else {
-      runAlone(request, action);
+      runAfterEffects(request, action);
     }
+  }
+
+  private boolean canStartInOrder() {
+    // A subscriber's earlier replies must also have been written, because messages follow them.
+    return queuesBySlot.isEmpty()
+        && unpublishedRequestCount == 0
+        && !session.subscriptions.isSubscribed();
   }
 
   /** Marks the reply of {@code request} as complete. */
@@ -285,11 +312,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     releaseAdmission(request);
     if (request.abandoned) {
-      memory.chargeBytes(-(request.argumentBytes + request.chargedReplyBytes));
-      while (!abandonedRequests.isEmpty() && abandonedRequests.getFirst().finished) {
-        publishMessages(abandonedRequests.removeFirst());
-      }
-      dispatcher.markChanged(this);
+      removeFinishedAbandonedRequests();
       return;
     }
     if (request.reply.getLength() > request.chargedReplyBytes) {
@@ -299,6 +322,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (paused || request == pendingRequests.peek()) {
       dispatcher.markChanged(this);
     }
+  }
+
+  private void removeFinishedAbandonedRequests() {
+    while (!abandonedRequests.isEmpty() && abandonedRequests.getFirst().finished) {
+      Request request = abandonedRequests.removeFirst();
+      memory.chargeBytes(-(request.argumentBytes + request.chargedReplyBytes));
+      publishMessages(request);
+    }
+    dispatcher.markChanged(this);
+  }
+
+  private static boolean publishesWithReply(Request request) {
+    return request.reply.getPublicationBytes() > 0 && !request.abandoned;
   }
 
   /** Call this in request order, once no earlier request can still take effect. */
@@ -334,6 +370,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
           dispatcher.markChanged(this);
         },
         dispatcher::executeTask);
+  }
+
+  /** Records the progress of a request with many steps, which times out only if one stalls. */
+  void postponeTimeout() {
+    repliedSinceLastCheck = true;
   }
 
   /** Stops counting {@code request} in {@link AdmissionControl}. */
@@ -405,7 +446,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       barrier = null;
     } else if (barrierAction != null
         && pendingRequests.peek() == barrier
-        && abandonedRequests.isEmpty()) {
+        && (!barrierFollowsEffects || abandonedRequests.isEmpty())) {
       Runnable action = barrierAction;
       barrierAction = null;
       action.run();
@@ -523,8 +564,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     long replyBytes = 0;
     long chargedBytes = 0;
     for (Request request : pendingRequests) {
-      if (!request.finished
-          || (!abandonedRequests.isEmpty() && request.reply.getPublicationBytes() > 0)) {
+      if (!request.finished || (!abandonedRequests.isEmpty() && publishesWithReply(request))) {
         break;
       }
       replyCount++;
@@ -540,7 +580,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     output.startReplies(replyBytes);
     for (int index = 0; index < replyCount; index++) {
       Request request = pendingRequests.removeFirst();
-      publishMessages(request);
+      if (publishesWithReply(request)) {
+        publishMessages(request);
+      }
       ReplyWriter reply = request.reply;
       if (reply.isError()) {
         server.metrics.addCount(Counter.ERROR_REPLIES, 1);
@@ -566,34 +608,56 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /**
-   * Answers the requests that a partition has held beyond all timeouts. Another thread may still
-   * write their replies, so a substitute takes their position, and their memory stays charged.
-   */
+  /** Answers the requests that have waited beyond all timeouts. */
   private void abandonTimedOutRequests() {
     ClientLimits limits = server.limits;
     long timeoutNanos =
         limits.stallTimeout().plus(limits.holdTimeout()).plus(limits.forwardTimeout()).toNanos();
     long nowNanos = System.nanoTime();
-    boolean behindMessage = false;
     for (int count = pendingRequests.size(); count > 0; count--) {
       Request request = pendingRequests.removeFirst();
-      behindMessage |= request.finished && request.reply.getPublicationBytes() > 0;
-      if (behindMessage
-          || request.finished
-          || request == barrier
-          || request.timeoutError == null
-          || nowNanos - request.receivedNanos < timeoutNanos) {
+      if (nowNanos - request.receivedNanos < timeoutNanos) {
         pendingRequests.add(request);
+      } else if (request.finished) {
+        pendingRequests.add(request);
+        deferMessages(request);
       } else {
-        request.abandoned = true;
-        abandonedRequests.add(request);
-        releaseAdmission(request);
-        Request substitute = addRequest(0, nowNanos);
-        substitute.reply.setError(request.timeoutError);
-        finishRequest(substitute);
-        dispatcher.markChanged(this);
+        timeOutRequest(request, nowNanos);
       }
+    }
+    removeFinishedAbandonedRequests();
+  }
+
+  /** Lets the reply of a finished request precede its messages, which keep their order. */
+  private void deferMessages(Request request) {
+    if (publishesWithReply(request)) {
+      request.abandoned = true;
+      abandonedRequests.add(request);
+      // The request is in both queues now, and each releases this charge.
+      memory.chargeBytes(request.argumentBytes + request.chargedReplyBytes);
+    }
+  }
+
+  /**
+   * Appends {@code request} to the pending ones, or a substitute if a partition's thread may still
+   * write its reply. Its memory then stays charged.
+   */
+  private void timeOutRequest(Request request, long nowNanos) {
+    if (request.timeoutError == null) {
+      pendingRequests.add(request);
+    } else {
+      request.abandoned = true;
+      abandonedRequests.add(request);
+      releaseAdmission(request);
+      Request substitute = addRequest(0, nowNanos);
+      substitute.reply.setError(request.timeoutError);
+      finishRequest(substitute);
+      if (request == barrier) {
+        barrier = substitute;
+      }
+    }
+    if (request.timeoutHandler != null) {
+      request.timeoutHandler.run();
     }
   }
 

@@ -6,8 +6,10 @@ import io.headwater.keyspace.TimeSliceException;
 import io.headwater.keyspace.WorkMeter;
 import io.headwater.runtime.LargeAllocations;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Runs the scripts that have no keys, and therefore no partition, on a thread of its own: they may
@@ -20,8 +22,14 @@ final class KeylessScriptRunner implements AutoCloseable {
    */
   private static final long MAX_INLINE_QUERY_UNITS = 4 << 20;
 
-  private final ExecutorService executor =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("script").daemon().factory());
+  final ThreadPoolExecutor executor =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("script").daemon().factory());
 
   /** Runs {@code task} and finishes {@code request}. Call this on the connection's event loop. */
   void submitTask(Connection connection, Request request, Task task) {
@@ -58,13 +66,27 @@ final class KeylessScriptRunner implements AutoCloseable {
 
   private void submitWork(
       Connection connection, Request request, Runnable work, Runnable continuation) {
-    connection.runAlone(request, () -> startWork(connection, work, continuation));
+    connection.runAlone(request, () -> startWork(connection, request, work, continuation));
   }
 
-  private void startWork(Connection connection, Runnable work, Runnable continuation) {
+  private void startWork(
+      Connection connection, Request request, Runnable work, Runnable continuation) {
     connection.addSubmittedBatches(1);
+    // Work that has started is not abandoned, because it may use the session.
+    Executor cancellingExecutor =
+        job -> {
+          request.timeoutHandler =
+              () -> {
+                if (executor.remove(job)) {
+                  request.reply.setError(Routing.READ_TIMEOUT_ERROR);
+                  continuation.run();
+                  connection.addSubmittedBatches(-1);
+                }
+              };
+          executor.execute(job);
+        };
     var _ =
-        CompletableFuture.supplyAsync(() -> tryRunWork(connection, work), executor)
+        CompletableFuture.supplyAsync(() -> tryRunWork(connection, work), cancellingExecutor)
             .whenCompleteAsync(
                 (finished, failure) -> {
                   if (failure != null) {

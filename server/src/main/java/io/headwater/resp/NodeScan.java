@@ -76,6 +76,7 @@ final class NodeScan {
   private NodeScan(Session session, Request request) {
     connection = session.connection;
     this.request = request;
+    request.timeoutError = Routing.READ_TIMEOUT_ERROR;
     topology = session.server.topology.get();
     partitionCount = topology.partitions().size();
   }
@@ -266,6 +267,11 @@ final class NodeScan {
 
   private void readPage(
       int partition, PartitionScan scan, Consumer<PartitionScan.Page> continuation) {
+    if (request.abandoned) {
+      connection.finishRequest(request);
+      return;
+    }
+    connection.postponeTimeout();
     int slot = Slots.getFirstSlot(partition, partitionCount);
     if (Routing.chooseNode(topology, slot, true) != Routing.Route.REDIRECT) {
       readPartition(partition, scan::readPage, continuation);

@@ -34,7 +34,15 @@ final class Request {
   /** The reply after a timeout, or null if the request does not wait for a partition. */
   @Nullable String timeoutError;
 
-  /** Whether the client has got {@link #timeoutError}. The request then must not start. */
+  /**
+   * Runs on the event loop at a timeout. With a {@link #timeoutError}, it updates the session's
+   * state for that reply. Without one, it may finish the request.
+   */
+  @Nullable Runnable timeoutHandler;
+
+  /**
+   * Whether the reply no longer waits for the request's effects. The request then must not start.
+   */
   volatile boolean abandoned;
 
   Request(boolean resp3, long receivedNanos) {

@@ -48,7 +48,7 @@ public final class RespServer implements AutoCloseable {
   private static final byte[] PLAINTEXT_REPLY =
       "-ERR this port requires TLS\r\n".getBytes(StandardCharsets.US_ASCII);
 
-  private final ServerState state;
+  final ServerState state;
   private final Map<EventExecutor, Dispatcher> dispatchers = new HashMap<>();
   private final ConnectionDrainer drainer;
   private final int maxConnectionCount;

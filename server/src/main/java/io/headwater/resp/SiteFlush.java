@@ -41,7 +41,7 @@ final class SiteFlush {
           (session, arguments, request) -> {
             boolean hasMode = arguments.getCount() > 1 && arguments.getKeyword(1).matches("a?sync");
             arguments.requireAtMost(hasMode ? 2 : 1);
-            session.connection.runAlone(
+            session.connection.runAfterEffects(
                 request, new SiteFlush(session.connection, request)::startFlush);
           });
     }

@@ -392,18 +392,26 @@ final class TransactionState {
     }
     WatchTask task = new WatchTask(keys, new ArrayList<>());
     boolean sentToLeader = !session.readOnly || isLocalLeader(slot);
+    Runnable failureHandler =
+        () -> {
+          watchFailed = failedBefore || connection.hasUnparsedInput();
+          unguardedKeys.addKeys(newKeys);
+        };
     Runnable completionHandler =
         () -> {
-          watchFailed = failedBefore || (request.reply.isError() && connection.hasUnparsedInput());
-          if (request.reply.isError()) {
-            unguardedKeys.addKeys(newKeys);
+          if (request.abandoned) {
+            // The client has got an error, and may have begun another transaction.
+          } else if (request.reply.isError()) {
+            failureHandler.run();
           } else {
+            watchFailed = failedBefore;
             unguardedKeys.removeKeys(keys);
             watchedAtLeader |= sentToLeader || isLocalLeader(slot);
             task.result.forEach(watched -> watchedKeys.putIfAbsent(watched.key(), watched));
           }
           connection.finishRequest(request);
         };
+    request.timeoutHandler = failureHandler;
     connection.runAlone(
         request,
         () ->

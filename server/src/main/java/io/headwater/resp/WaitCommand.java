@@ -21,6 +21,9 @@ final class WaitCommand {
   static final String LOST_ERROR =
       "ERR a promotion may have lost an earlier write of this connection";
 
+  /** How long after the command's timeout a leader's answer still counts. */
+  private static final long ANSWER_GRACE_MILLIS = 1000;
+
   private final Connection connection;
   private final Request request;
   private final int requiredCount;
@@ -74,8 +77,8 @@ final class WaitCommand {
       return;
     }
     pendingQueryCount = positions.size();
-    long queryMillis =
-        Math.clamp(getRemainingMillis(), 0, ConfirmationQuery.MAX_TIMEOUT.toMillis());
+    long remainingMillis = Math.clamp(getRemainingMillis(), 0, Integer.MAX_VALUE);
+    long queryMillis = Math.min(remainingMillis, ConfirmationQuery.MAX_TIMEOUT.toMillis());
     for (PartitionPosition written : positions) {
       var _ =
           connection
@@ -85,6 +88,8 @@ final class WaitCommand {
                   written.partition(),
                   new ConfirmationQuery(written.position(), requiredCount, queryMillis))
               .exceptionally(_ -> Confirmation.NONE)
+              .completeOnTimeout(
+                  Confirmation.NONE, remainingMillis + ANSWER_GRACE_MILLIS, TimeUnit.MILLISECONDS)
               .thenAcceptAsync(
                   confirmation -> receiveConfirmation(written, confirmation),
                   connection.channel.eventLoop());

@@ -4,17 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.headwater.config.ClientLimits;
-import io.headwater.testing.ExpectedFailure;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.RecvByteBufAllocator;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No request waits without a limit for an overloaded node. */
 class OverloadTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final String READ_TIMEOUT = "-" + Routing.READ_TIMEOUT_ERROR;
+  private static final String WRITE_TIMEOUT = "-" + Routing.WRITE_TIMEOUT_ERROR;
 
   @AutoClose
   private final TestServer server =
@@ -55,33 +59,148 @@ class OverloadTest {
 
   @Test
   void messageDoesNotOvertakeAWriteThatHasTimedOut() throws IOException {
+    WireClient subscriber = server.connectClient();
+    subscriber.callCommand("SUBSCRIBE news");
     WireClient client = server.connectClient();
-    server.service.holding = true;
-    client.sendCommands("SET a 1", "PUBLISH news ready");
-    assertThat(client.readReplies(1)).containsExactly("-" + Routing.WRITE_TIMEOUT_ERROR);
-    server.connectClient().callCommand("SUBSCRIBE news");
+    MemoryService.Submission write = holdCommand(client, "SET a 1");
+    client.sendCommands("PUBLISH news early");
+    assertThat(client.readReplies(2)).containsExactly(WRITE_TIMEOUT, READ_TIMEOUT);
 
-    server.service.completeSubmission(server.service.takeSubmission());
+    server.service.completeSubmission(write);
 
-    assertThat(client.readReplies(1)).containsExactly(":1");
+    assertThat(client.callCommands("PUBLISH news late")).containsExactly(":1");
+    assertThat(subscriber.readReplies(1).getFirst()).contains("late");
   }
 
   @Test
-  void watchTimesOut() throws IOException {
-    WireClient watcher = server.connectClient();
+  void transactionIsAnsweredWhileItsMessageWaitsForATimedOutWrite() throws IOException {
+    WireClient subscriber = server.connectClient();
+    subscriber.callCommand("SUBSCRIBE news");
+    WireClient client = server.connectClient();
+    MemoryService.Submission write = holdCommand(client, "SET a 1");
+    client.sendCommands("MULTI", "SET b 1", "PUBLISH news second", "EXEC", "PING");
+    assertThat(client.readReplies(6)).startsWith(WRITE_TIMEOUT).endsWith("*[+OK, :1]", "+PONG");
+    server.connectClient().callCommand("PUBLISH news first");
+    assertThat(subscriber.readReplies(1).getFirst()).contains("first");
+
+    server.service.completeSubmission(write);
+
+    client.callCommand("PUBLISH news third");
+    assertThat(subscriber.readReplies(1).getFirst()).contains("second");
+    assertThat(subscriber.readReplies(1).getFirst()).contains("third");
+    subscriber.close();
+    await().until(() -> server.metrics.getMemoryBytes() == 0);
+  }
+
+  @Test
+  void flushTimesOutBehindATimedOutWriteAndNeverRuns() throws IOException {
+    WireClient client = server.connectClient();
+    client.callCommand("SET b 1");
+    MemoryService.Submission write = holdCommand(client, "SET a 1");
+    client.sendCommands("FLUSHALL");
+    assertThat(client.readReplies(2)).containsExactly(WRITE_TIMEOUT, READ_TIMEOUT);
+
+    server.service.completeSubmission(write);
+
+    assertThat(client.callCommands("PUBLISH news 1", "EXISTS b")).containsExactly(":0", ":1");
+  }
+
+  @Test
+  void independentCommandsDoNotWaitForATimedOutWrite() throws IOException {
+    WireClient client = server.connectClient();
+    client.callCommand("SET b 1");
+    holdCommand(client, "SET a 1");
+    assertThat(client.readReplies(1)).containsExactly(WRITE_TIMEOUT);
+
+    assertThat(
+            client.callCommands(
+                "WAIT 1 10",
+                "BLPOP jobs 0.01",
+                "WATCH b",
+                "DBSIZE",
+                "EVAL return(7) 0",
+                "SUBSCRIBE news"))
+        .startsWith(":0", "*-1", "+OK", ":1", ":7")
+        .doesNotContain(READ_TIMEOUT);
+  }
+
+  @Test
+  void waitEndsAtItsTimeoutIfALeaderDoesNotAnswer() throws IOException {
+    server.crossSite.stalled = true;
+
+    assertThat(server.connectClient().callCommands("SET a 1", "WAIT 1 10"))
+        .containsExactly("+OK", ":0");
+  }
+
+  @Test
+  void watchTimesOutAndItsLateResultGuardsNoTransaction() throws IOException {
+    WireClient client = server.connectClient();
+    MemoryService.Submission watch = holdCommand(client, "WATCH a");
+    server.service.executeWithoutEffect(watch);
+    assertThat(client.readReplies(1)).containsExactly(READ_TIMEOUT);
+
+    watch.operation().onSuccess();
+
+    client.callCommand("GET a");
+    assertThat(client.callCommands("MULTI", "SET a 1", "EXEC", "EXISTS a")).endsWith(":0");
+  }
+
+  @Test
+  void popTimesOutInAStalledPartitionAndTakesNoElement() throws IOException {
+    WireClient client = server.connectClient();
+    client.callCommand("RPUSH a 1");
+    MemoryService.Submission pop = holdCommand(client, "BLPOP a 0");
+    assertThat(client.readReplies(1)).containsExactly(WRITE_TIMEOUT);
+    assertThat(client.callCommands("PING")).containsExactly("+PONG");
+
+    server.service.completeSubmission(pop);
+
+    assertThat(client.callCommands("LLEN a")).containsExactly(":1");
+    await().until(() -> server.metrics.getMemoryBytes() == 0);
+  }
+
+  @Test
+  void popWithoutAStallOutlastsTheRequestTimeout() throws IOException {
+    assertThat(server.connectClient().callCommands("BLPOP a 5")).containsExactly("*-1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SCAN 0", "DBSIZE"})
+  void scanTimesOutInAStalledPartition(String command) throws IOException {
+    WireClient client = server.connectClient();
     server.service.holding = true;
-    watcher.sendCommands("WATCH a");
-    server.service.takeSubmission();
+    assertThat(client.callCommands(command, "PING")).containsExactly(READ_TIMEOUT, "+PONG");
 
-    // Each of these waits for its own timeout.
-    server.connectClient().callCommand("GET a");
-    server.connectClient().callCommand("GET a");
+    server.service.holding = false;
+    server.service.heldSubmissions.forEach(server.service::completeSubmission);
 
-    ExpectedFailure.assertStillFails(
-        24,
-        "reply bytes",
-        () ->
-            assertThat(watcher.socket.getInputStream().available()).as("reply bytes").isPositive());
+    await().until(() -> server.metrics.getMemoryBytes() == 0);
+    assertThat(client.callCommands("DBSIZE")).containsExactly(":0");
+  }
+
+  @Test
+  void queuedKeylessScriptTimesOutAndNeverRuns() throws IOException {
+    WireClient subscriber = server.connectClient();
+    subscriber.callCommand("SUBSCRIBE news");
+    WireClient client = server.connectClient();
+    var blocker = new Semaphore(0);
+    server.server.state.keylessScriptRunner.executor.execute(blocker::acquireUninterruptibly);
+    assertThat(client.callCommands("EVAL redis.call('publish','news','early') 0"))
+        .containsExactly(READ_TIMEOUT);
+
+    blocker.release();
+
+    client.callCommand("EVAL redis.call('publish','news','late') 0");
+    assertThat(subscriber.readReplies(1).getFirst()).contains("late");
+  }
+
+  private MemoryService.Submission holdCommand(WireClient client, String command)
+      throws IOException {
+    server.service.holding = true;
+    client.sendCommands(command);
+    MemoryService.Submission submission = server.service.takeSubmission();
+    server.service.holding = false;
+    return submission;
   }
 
   @Test

@@ -25,6 +25,7 @@ final class ScriptedCrossSiteService implements CrossSiteService {
   volatile Function<Arguments, Task> taskFactory;
   volatile Set<String> sinkNames = Set.of("b", "c");
   volatile Function<Version, Confirmation> confirmer = _ -> Confirmation.NONE;
+  volatile boolean stalled;
 
   @Override
   public void acceptForwardedBatches(Function<Arguments, Task> factory) {
@@ -39,7 +40,9 @@ final class ScriptedCrossSiteService implements CrossSiteService {
   @Override
   public CompletableFuture<Confirmation> awaitConfirmations(
       int partition, ConfirmationQuery query) {
-    return CompletableFuture.completedFuture(confirmer.apply(query.position()));
+    return stalled
+        ? new CompletableFuture<>()
+        : CompletableFuture.completedFuture(confirmer.apply(query.position()));
   }
 
   @Override
