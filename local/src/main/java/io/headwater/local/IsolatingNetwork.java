@@ -94,6 +94,11 @@ final class IsolatingNetwork implements Network {
     }
 
     @Override
+    public boolean hasReceivedTlsData() {
+      return remote != null && remote.hasReceivedTlsData();
+    }
+
+    @Override
     public void close() {
       local = null;
       closeBothEnds("closed locally");

@@ -78,6 +78,24 @@ class LinkPacingTest {
   }
 
   @Test
+  void keepsTheDelayWithinTwoSecondsAfterThePathGetsLonger() {
+    var sites = startSites(MBPS);
+    var load = new LinkLoad(sites, PACKET_BYTES);
+    Sender sender = load.startSender("a0", "c", Traffic.STREAM);
+    sender.bytesPerSecond = SimulatedSites.toBytesPerSecond(MBPS) / 4.0;
+    load.runSeconds(6);
+    sites.setRoundTrip("a", "c", 600);
+
+    double maxLagSeconds = 0;
+    for (int step = 1; step <= 200; step++) {
+      load.runSeconds(0.1);
+      maxLagSeconds =
+          Math.max(maxLagSeconds, 6 + step / 10.0 - sender.deliveredBytes / sender.bytesPerSecond);
+    }
+    assertThat(maxLagSeconds).isLessThan(2);
+  }
+
+  @Test
   void nodeThatStartsBehindStandingQueueGetsEqualShare() {
     var sites = startSites(MBPS);
     var load = new LinkLoad(sites, PACKET_BYTES).startSite("a");

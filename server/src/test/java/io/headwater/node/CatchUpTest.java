@@ -60,6 +60,16 @@ class CatchUpTest {
   }
 
   @Test
+  void liveWritesStayWithinTwoSecondsDuringAFullsyncOnASlowLink() {
+    Result result =
+        measureCatchUp(
+            "nodes=1 partitions=8 writes_per_second=400 cut_seconds=400 players=33000 queue=1MiB"
+                + " timeout_seconds=300 seed=2");
+
+    assertThat(result.maxLiveLagSeconds()).isLessThan(2);
+  }
+
+  @Test
   void replayIsThrottledAndFinishesWithALimitBelowTheWriteRate() {
     String settings =
         "nodes=1 partitions=1 writers=UNIFORM players=100000 cut_seconds=15 timeout_seconds=40";

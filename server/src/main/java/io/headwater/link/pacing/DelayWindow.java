@@ -2,6 +2,7 @@ package io.headwater.link.pacing;
 
 import io.headwater.binary.MalformedDataException;
 import java.util.ArrayDeque;
+import java.util.LongSummaryStatistics;
 
 /**
  * The congestion window of one connection. It keeps the link's queue at a target delay, so that the
@@ -57,6 +58,19 @@ public final class DelayWindow {
   /** The minimum covers one to two of these periods, and so at least one drain. */
   private static final long BASE_PERIOD_NANOS = 6_000_000_000L;
 
+  /** In a drain, a queue shrinks by at least the margin. A delay that varies less is the path's. */
+  private static final long MAX_PATH_JITTER_NANOS = DRAIN_MARGIN_NANOS / 3;
+
+  private static final int MIN_PAUSE_SAMPLE_COUNT = 5;
+
+  /** The time over which the delivery rate is averaged. */
+  private static final double DELIVERY_AVERAGE_NANOS = 1e9;
+
+  /** For this long after a standing queue, the delivery rate tells the link's capacity. */
+  private static final long CAPACITY_LIFETIME_NANOS = 4_000_000_000L;
+
+  private static final double CAPACITY_GAIN = 2;
+
   private record SentChunk(long sendNanos, int byteCount, long inFlightBytes) {}
 
   private final PathHistory history;
@@ -76,6 +90,23 @@ public final class DelayWindow {
   /** Chunks sent before this time saw a drained queue, which does not mean spare capacity. */
   private long drainEndNanos;
 
+  /**
+   * The range of the delays of the chunks that were sent in the last pause, until it is evaluated.
+   */
+  private LongSummaryStatistics pauseDelayNanos = new LongSummaryStatistics();
+
+  private long pauseStartNanos;
+
+  /**
+   * The round trip without a queue that {@link PathHistory} has implied; 0 after the first base
+   * period.
+   */
+  private long assumedRoundTripNanos;
+
+  private double deliveryBytesPerSecond;
+  private long lastAcknowledgementNanos;
+  private long capacityExpiryNanos;
+
   private long basePeriodStartNanos;
   private long currentBaseNanos = Long.MAX_VALUE;
   private long previousBaseNanos = Long.MAX_VALUE;
@@ -89,7 +120,10 @@ public final class DelayWindow {
     this.history = history;
     this.site = site;
     nextSendNanos = nowNanos;
+    pauseStartNanos = nowNanos;
     pauseEndNanos = nowNanos;
+    lastAcknowledgementNanos = nowNanos;
+    capacityExpiryNanos = nowNanos;
     drainEndNanos = nowNanos;
     basePeriodStartNanos = nowNanos;
     intervalStartNanos = nowNanos;
@@ -122,9 +156,19 @@ public final class DelayWindow {
     return acknowledgedBytes;
   }
 
-  /** Returns the rate that the window allows. */
+  /**
+   * Returns the rate at which chunks are paced and senders size their queues. On a full link, the
+   * window briefly allows a multiple of the capacity, and what was queued at that rate would delay
+   * the stream for seconds.
+   */
   public double getBytesPerSecond() {
-    return windowBytes * 1e9 / roundTripNanos;
+    double bytesPerSecond = windowBytes * 1e9 / roundTripNanos;
+    return lastAcknowledgementNanos < capacityExpiryNanos
+        ? Math.clamp(
+            CAPACITY_GAIN * deliveryBytesPerSecond,
+            MIN_BYTES * 1e9 / roundTripNanos,
+            bytesPerSecond)
+        : bytesPerSecond;
   }
 
   public double getRoundTripNanos() {
@@ -164,8 +208,15 @@ public final class DelayWindow {
     long sampleNanos = Math.max(1, nowNanos - chunk.sendNanos);
     if (acknowledgedBytes == chunk.byteCount) {
       roundTripNanos = (double) sampleNanos;
-      previousBaseNanos = delayNanos - history.estimateQueueDelay(site, sampleNanos, nowNanos);
+      long estimateNanos = history.estimateQueueDelay(site, sampleNanos, nowNanos);
+      assumedRoundTripNanos = sampleNanos - estimateNanos;
+      previousBaseNanos = delayNanos - estimateNanos;
     }
+    // The estimate takes all of the excess for a forward queue, so later round trips bound it.
+    previousBaseNanos =
+        Math.max(previousBaseNanos, delayNanos - Math.max(0, sampleNanos - assumedRoundTripNanos));
+    detectLongerPath(chunk, delayNanos);
+    recordDelivery(chunk, nowNanos);
     history.recordSample(site, sampleNanos, delayNanos - getBaseNanos(), nowNanos);
     // After a stall, roundTripNanos is seconds too high. Without this limit, one drain would last
     // until the next, and no sample would correct it.
@@ -202,9 +253,41 @@ public final class DelayWindow {
     long pauseNanos = Math.min(delayNanos + DRAIN_MARGIN_NANOS, MAX_DRAIN_NANOS);
     // A longer queue has already shrunk the windows, and may be gone by now.
     if (delayNanos > DRAIN_MARGIN_NANOS && delayNanos < MAX_DRAIN_NANOS) {
+      pauseStartNanos = nowNanos;
+      pauseDelayNanos = new LongSummaryStatistics();
       pauseEndNanos = nowNanos + pauseNanos;
       nextSendNanos = Math.max(nextSendNanos, pauseEndNanos);
       drainEndNanos = nowNanos + pauseNanos + (long) (2 * roundTripNanos);
+    }
+  }
+
+  /** Takes a delay that stayed constant through a pause as the new base delay. */
+  private void detectLongerPath(SentChunk chunk, long delayNanos) {
+    if (chunk.sendNanos >= pauseStartNanos && chunk.sendNanos < pauseEndNanos) {
+      pauseDelayNanos.accept(delayNanos);
+    } else if (pauseDelayNanos.getCount() > 0) {
+      if (pauseDelayNanos.getCount() >= MIN_PAUSE_SAMPLE_COUNT
+          && pauseDelayNanos.getMax() - pauseDelayNanos.getMin() < MAX_PATH_JITTER_NANOS
+          && pauseDelayNanos.getMin() - getBaseNanos() > DRAIN_MARGIN_NANOS) {
+        currentBaseNanos = pauseDelayNanos.getMin();
+        previousBaseNanos = currentBaseNanos;
+        windowBytes = Math.max(windowBytes, IDLE_BYTES);
+        drainEndNanos = pauseEndNanos;
+        queueDelayNanos = 0;
+        capacityExpiryNanos = pauseEndNanos;
+      }
+      pauseDelayNanos = new LongSummaryStatistics();
+    }
+  }
+
+  private void recordDelivery(SentChunk chunk, long nowNanos) {
+    deliveryBytesPerSecond =
+        deliveryBytesPerSecond
+                * StrictMath.exp((lastAcknowledgementNanos - nowNanos) / DELIVERY_AVERAGE_NANOS)
+            + chunk.byteCount * 1e9 / DELIVERY_AVERAGE_NANOS;
+    lastAcknowledgementNanos = nowNanos;
+    if (isCongested()) {
+      capacityExpiryNanos = nowNanos + CAPACITY_LIFETIME_NANOS;
     }
   }
 
@@ -215,6 +298,7 @@ public final class DelayWindow {
   private void updateBaseDelay(long delayNanos, long nowNanos) {
     if (nowNanos - basePeriodStartNanos >= BASE_PERIOD_NANOS) {
       basePeriodStartNanos = nowNanos;
+      assumedRoundTripNanos = 0;
       previousBaseNanos = currentBaseNanos;
       currentBaseNanos = delayNanos;
     }

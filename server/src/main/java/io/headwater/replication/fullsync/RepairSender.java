@@ -37,7 +37,7 @@ final class RepairSender {
    * link, full chunks would delay the stream and the heartbeats behind them past the silence
    * timeout.
    */
-  private static final double CHUNK_SECONDS = 0.05;
+  private static final double CHUNK_SECONDS = 0.02;
 
   private static final int MIN_CHUNK_BYTES = 4 << 10;
   private static final int MAX_CHUNK_KEYS = 128;
@@ -61,7 +61,7 @@ final class RepairSender {
    * Its replies may take this share of the repairs' bytes; a full reverse link would delay
    * acknowledgements and slow the repairs (journal/repair-bases.md).
    */
-  private static final double REPLY_SHARE = 0.7;
+  private static final double REPLY_SHARE = 0.5;
 
   /**
    * Records are compressed on disk, and the second sink's reads are cached. Charged in full, the

@@ -50,6 +50,23 @@ final class DelayWindowTest {
     assertFalse(window.isCongested());
   }
 
+  @Test
+  void seesNoQueueOnceTheDelayAtWhichItReconnectedHasEnded() {
+    exchangeChunk(0);
+    history.recordSample("site-b", 380 * MILLISECOND, 300 * MILLISECOND, nowNanos);
+    window = new DelayWindow(history, "site-c", nowNanos);
+    // Each direction takes 400 ms instead of 50.
+    window.recordChunk(1000, nowNanos);
+    nowNanos += 800 * MILLISECOND;
+    window.recordAcknowledgement(nowNanos - 400 * MILLISECOND, nowNanos);
+
+    for (int index = 0; index < 4; index++) {
+      exchangeChunk(0);
+    }
+
+    assertFalse(window.isCongested());
+  }
+
   private void reconnectWithDelay(long delayNanos) {
     window = new DelayWindow(history, "site-c", nowNanos);
     exchangeChunk(delayNanos);
