@@ -8,6 +8,7 @@ import java.nio.ByteOrder;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,15 @@ public final class DumpCommands {
     var loader = new CollectionLoader(Objects.requireNonNull(ValueType.findType(typeName)));
     elements.forEach(loader::addElement);
     return encodePayload(null, loader.createRecord()).toByteArray();
+  }
+
+  /** Returns the uncompressed size of the list in {@code payload}, if that is a known encoding. */
+  public static OptionalLong measureList(byte[] payload) {
+    try {
+      return OptionalLong.of(RdbReader.measureList(ByteBuffer.wrap(payload)));
+    } catch (CommandException _) {
+      return OptionalLong.empty();
+    }
   }
 
   private static ByteWriter encodePayload(@Nullable Key key, byte[] record) {

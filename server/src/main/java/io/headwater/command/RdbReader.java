@@ -11,6 +11,11 @@ import java.nio.ByteOrder;
 /** Decodes an RDB value. The input is untrusted: each length is checked before it is allocated. */
 final class RdbReader {
   private static final int PLAIN_QUICKLIST_NODE = 1;
+
+  /** The type of lists from Redis 3.2 to 6.2, in which each node is one string. */
+  private static final int ZIPLIST_QUICKLIST_CODE = 14;
+
+  private static final int LZF_STRING_TAG = 0xC3;
   private static final int UNKNOWN_ELEMENT_COUNT = 0xFFFF;
   private static final int LISTPACK_END = 0xFF;
 
@@ -29,6 +34,36 @@ final class RdbReader {
     } catch (BufferUnderflowException _) {
       throw new CommandException(CollectionLoader.FORMAT_ERROR);
     }
+  }
+
+  /** Returns the uncompressed size of the nodes of the list in {@code input}. */
+  static long measureList(ByteBuffer input) {
+    try {
+      return new RdbReader(input).skipList();
+    } catch (BufferUnderflowException _) {
+      throw new CommandException(CollectionLoader.FORMAT_ERROR);
+    }
+  }
+
+  private long skipList() {
+    int code = readUnsignedByte();
+    boolean hasNodeKinds = code == RdbType.LIST_QUICKLIST.code;
+    requireValid(hasNodeKinds || code == RdbType.LIST.code || code == ZIPLIST_QUICKLIST_CODE);
+    long byteCount = 0;
+    for (int count = readLength(); count > 0; count--) {
+      if (hasNodeKinds) {
+        readLength();
+      }
+      int tag = readUnsignedByte();
+      if (tag == LZF_STRING_TAG) {
+        int compressedBytes = readLength();
+        byteCount += readLength();
+        readBytes(compressedBytes);
+      } else {
+        byteCount += readString(tag).length;
+      }
+    }
+    return byteCount;
   }
 
   private byte[] readRecord() {
@@ -126,10 +161,13 @@ final class RdbReader {
   }
 
   private byte[] readString() {
-    int tag = readUnsignedByte();
+    return readString(readUnsignedByte());
+  }
+
+  private byte[] readString(int tag) {
     return switch (tag) {
       case 0xC0, 0xC1, 0xC2 -> readInteger(1 << (tag & 3));
-      case 0xC3 -> {
+      case LZF_STRING_TAG -> {
         int compressedBytes = readLength();
         int byteCount = readLength();
         yield new RdbReader(ByteBuffer.wrap(readBytes(compressedBytes))).decompressLzf(byteCount);

@@ -21,6 +21,10 @@ record OriginState(String runId, long evictedKeyCount, long freeBytes) {
         evicting ? Math.max(0, maxBytes - usedBytes) : Long.MAX_VALUE);
   }
 
+  boolean canEvict() {
+    return freeBytes != Long.MAX_VALUE;
+  }
+
   private static long parseNumber(String info, String name) {
     String text = findField(info, name);
     return text.isEmpty() ? 0 : Long.parseLong(text);

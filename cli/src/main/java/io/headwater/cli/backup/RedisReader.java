@@ -6,6 +6,7 @@ import static io.headwater.client.ClusterClient.encodeCommand;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.headwater.client.Reply;
+import io.headwater.command.DumpCommands;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import java.io.IOException;
@@ -70,9 +71,6 @@ final class RedisReader {
 
   /** LZF, which {@code list-compress-depth} uses, encodes up to 264 bytes in 3. */
   private static final int MAX_COMPRESSION_RATIO = 88;
-
-  /** The largest node of a list in Redis, unless it has a single element. */
-  private static final long MAX_LIST_NODE_BYTES = 64 << 10;
 
   private static final Pattern DATABASE_LINE = Pattern.compile("db(\\d+):keys=(\\d+)");
   private static final Pattern FIELD_EXPIRY_COUNT =
@@ -213,6 +211,12 @@ final class RedisReader {
       if (usage > 0) {
         minBytes = Math.max(length, (usage - length * ELEMENT_OVERHEAD_BYTES) / 2);
         entry.estimatedBytes = usage + length * REPLY_BYTES_PER_ENTRY;
+      } else if (usage < 0 && state.canEvict()) {
+        report.skipKey(
+            entry.key,
+            "low memory: %s can evict keys and does not report the value's size; permit MEMORY USAGE or set maxmemory-policy noeviction"
+                .formatted(node));
+        continue;
       }
       if (entry.type == RedisType.LIST && minBytes <= Records.MAX_PAYLOAD_BYTES) {
         boundListReply(entry, length, usage);
@@ -234,32 +238,14 @@ final class RedisReader {
     if (maxBytes <= Math.max(MIN_BATCH_BYTES, getExpansionLimit())) {
       entry.maxExpansionBytes = maxBytes;
     } else if (entry.estimatedBytes <= getReplyLimit()) {
-      entry.estimatedBytes =
-          Math.max(
-              entry.estimatedBytes,
-              measureList(entry.key, length) + length * REPLY_BYTES_PER_ENTRY);
+      // Any reply with an element could be too large, but DUMP leaves the nodes compressed.
+      Reply dump = client.sendCommand(node, createCommand("DUMP", entry.key)).join();
+      long listBytes =
+          dump.value() instanceof byte[] payload
+              ? DumpCommands.measureList(payload).orElse(maxBytes)
+              : maxBytes;
+      entry.estimatedBytes = Math.max(usage, listBytes) + length * REPLY_BYTES_PER_ENTRY;
     }
-  }
-
-  /** Adds up the sizes of a list's elements in pages, until they exceed the limit of a reply. */
-  private long measureList(byte[] key, long length) {
-    long byteCount = 0;
-    long maxElementBytes = MAX_LIST_NODE_BYTES;
-    long start = 0;
-    while (start < length && byteCount <= getReplyLimit()) {
-      long end = start + Math.clamp(getExpansionLimit() / maxElementBytes, 1, start + 1);
-      byte[][] command = createCommand("LRANGE", key, Long.toString(start), Long.toString(end - 1));
-      Reply page = client.sendCommand(node, command).join();
-      if (!page.isSuccess()) {
-        break; // The read of the value reports the error.
-      }
-      for (byte[] element : convertElements(page.value())) {
-        byteCount += element.length;
-        maxElementBytes = Math.max(maxElementBytes, element.length);
-      }
-      start = end;
-    }
-    return byteCount;
   }
 
   private long getReplyLimit() {
@@ -267,7 +253,8 @@ final class RedisReader {
   }
 
   /**
-   * Returns the memory use of a collection; 0 for a string, or if the server does not report it.
+   * Returns the memory use of a collection; 0 for a string or an absent key, and -1 if the server
+   * refuses the command.
    */
   private CompletableFuture<Long> requestMemoryUsage(Entry entry) {
     if (entry.type == RedisType.STRING) {
@@ -277,7 +264,8 @@ final class RedisReader {
     command[2] = entry.key;
     return client
         .sendCommand(node, command)
-        .thenApply(reply -> reply.value() instanceof Long usage ? usage : 0L);
+        .thenApply(
+            reply -> reply.value() instanceof Long usage ? usage : reply.isSuccess() ? 0L : -1L);
   }
 
   private List<Entry> readValues(List<Entry> entries) throws IOException {

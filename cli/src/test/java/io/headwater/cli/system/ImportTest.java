@@ -251,6 +251,30 @@ class ImportTest {
   }
 
   @Test
+  void listOfSmallAndThenLargeCompressedElementsEvictsNoKey() throws IOException {
+    String address =
+        startValkey(
+            "--maxmemory 12mb --maxmemory-policy allkeys-lru --list-compress-depth 1".split(" "));
+    deployment.start(1, 1);
+    SiteClient valkey = deployment.registerResource(new SiteClient(List.of(address)));
+    String script =
+        "for i = 1, 200 do redis.call('rpush', 'list', ('x'):rep(i > 100 and i < 200 and 8e5 or 1)) end";
+    runCommand(valkey, "EVAL", script, "0");
+    runCommand(valkey, "RPUSH", "short", "x");
+
+    for (String rule : List.of("+@all", "-dump", "-memory")) {
+      runCommand(valkey, "ACL", "SETUSER", "default", rule);
+
+      var report = runImport(address, "--overwrite").parseOutput();
+
+      assertThat(report.required("warnings")).as(rule).isEmpty();
+      assertThat(report.required("skipped_keys").toString()).contains("low memory");
+      assertThat(report.required("imported_count").asInt())
+          .isEqualTo(rule.equals("-memory") ? 0 : 1);
+    }
+  }
+
+  @Test
   void restartOrEvictionAtTheOriginFailsTheImport() throws IOException {
     deployment.start(1, 1);
 
