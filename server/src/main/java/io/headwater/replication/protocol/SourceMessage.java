@@ -98,7 +98,8 @@ public sealed interface SourceMessage extends Message {
                       input.readInt(),
                       input.readVarint(),
                       input.readVarint(),
-                      input.readVarint())),
+                      input.readVarint(),
+                      input.readList(CoveredSite::readFrom))),
           reader.getRemaining() > 0 && reader.readBoolean());
     }
 
@@ -115,7 +116,8 @@ public sealed interface SourceMessage extends Message {
                   .writeInt(value.confirmingSinksHash)
                   .writeVarint(value.pendingCount)
                   .writeVarint(value.agreementAgeMillis)
-                  .writeVarint(value.flushEpoch));
+                  .writeVarint(value.flushEpoch)
+                  .writeList(value.coveredSites, CoveredSite::writeTo));
       if (throttled) {
         writer.writeBoolean(true);
       }
@@ -133,6 +135,8 @@ public sealed interface SourceMessage extends Message {
    * @param pendingCount no sink lacks more than this many of the last changes, whatever their epoch
    * @param agreementAgeMillis how long ago all sites were complete and followed this source
    * @param flushEpoch see {@code TakeoverState.flushEpoch}
+   * @param coveredSites the sites that {@code pendingCount} and {@code agreementAgeMillis}
+   *     describe; empty if they are those of the session's previous mark
    */
   record Mark(
       long probeMillis,
@@ -140,7 +144,8 @@ public sealed interface SourceMessage extends Message {
       int confirmingSinksHash,
       long pendingCount,
       long agreementAgeMillis,
-      long flushEpoch) {}
+      long flushEpoch,
+      List<CoveredSite> coveredSites) {}
 
   /** Gives the source's rows of adoption evidence that changed through {@code lastSequence}. */
   record Evidence(EvidenceBounds bounds, long lastSequence, List<EvidenceRow> rows)

@@ -7,6 +7,7 @@ import io.headwater.record.Epochs;
 import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
+import io.headwater.replication.protocol.CoveredSite;
 import io.headwater.replication.protocol.EvidenceBounds;
 import io.headwater.replication.protocol.History;
 import io.headwater.runtime.Clock;
@@ -137,6 +138,7 @@ public final class ReplicationState {
       state.source.activeMillis = reader.readVarint();
       state.source.barrier = reader.readEnum(BarrierCause.values());
       state.source.readMembershipFields(reader, formatVersion);
+      state.sink.coveredSites = reader.readList(CoveredSite::readFrom);
     } else if (state.takeover.isOwnEpoch(state.epoch)) {
       state.source.barrier = state.restorePending ? BarrierCause.RESTORE : BarrierCause.NONE;
       state.takeover.missedRemovalEpoch = state.epoch;
@@ -187,6 +189,7 @@ public final class ReplicationState {
         .writeVarint(source.activeMillis);
     writer.writeEnum(source.barrier);
     source.writeMembershipFields(writer);
+    writer.writeList(sink.coveredSites, CoveredSite::writeTo);
     return writer.toByteArray();
   }
 

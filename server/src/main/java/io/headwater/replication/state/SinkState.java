@@ -1,6 +1,8 @@
 package io.headwater.replication.state;
 
 import io.headwater.record.RecordHash;
+import io.headwater.replication.protocol.CoveredSite;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -11,6 +13,12 @@ public final class SinkState {
 
   /** The source has reported that all its sinks have the changes through this sequence number. */
   public long confirmedSequence;
+
+  /**
+   * The sites that {@link #confirmedSequence} and {@link ReplicationState#agreementMillis}
+   * describe.
+   */
+  public List<CoveredSite> coveredSites = List.of();
 
   /**
    * While the partition has a gap, it may hold this many changes from histories that it has left,
@@ -25,4 +33,15 @@ public final class SinkState {
 
   /** What the staged changes add to the hash of each slot group that has any. */
   public final NavigableMap<Integer, RecordHash> stagedHashDifferences = new TreeMap<>();
+
+  /** Returns whether {@link #coveredSites} includes every remote site of {@code directive}. */
+  public boolean coversAllSites(SiteDirective directive) {
+    return directive.remoteSites().stream()
+        .allMatch(
+            site -> coveredSites.stream().anyMatch(covered -> covered.name().equals(site.name())));
+  }
+
+  public boolean isProgressKnown(String siteName) {
+    return coveredSites.contains(new CoveredSite(siteName, /* progressKnown= */ true));
+  }
 }

@@ -3,6 +3,9 @@ package io.headwater.replication.state;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.Version;
+import io.headwater.replication.protocol.CoveredSite;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -124,6 +127,15 @@ public final class SourceState {
       }
     }
     return false;
+  }
+
+  /** Returns the sinks and {@code localSite}. */
+  public List<CoveredSite> listCoveredSites(String localSite) {
+    List<CoveredSite> sites = new ArrayList<>();
+    sites.add(new CoveredSite(localSite, /* progressKnown= */ true));
+    sinks.forEach(
+        (name, sink) -> sites.add(new CoveredSite(name, sink.completeThroughMillis != 0)));
+    return sites;
   }
 
   /** Returns the sequence number, at most {@code limit}, through which all sinks are complete. */

@@ -135,6 +135,10 @@ public final class StreamReceiver {
     // The source measured the age after the probe was sent.
     state.agreementMillis = Math.max(0, time.wallMillis() - mark.agreementAgeMillis());
     state.sink.confirmedSequence = position.sequence() - mark.pendingCount();
+    if (!mark.coveredSites().isEmpty() && !mark.coveredSites().equals(state.sink.coveredSites)) {
+      state.sink.coveredSites = mark.coveredSites();
+      batches.requireEntry();
+    }
     // All sites have followed the source since this session began.
     state.takeover.continuous |= mark.agreementAgeMillis() <= mark.probeMillis();
     if (!state.coverage.hasGap()) {

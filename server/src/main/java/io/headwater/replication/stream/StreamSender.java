@@ -7,6 +7,7 @@ import io.headwater.partition.Change;
 import io.headwater.partition.ChangeQueue;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
+import io.headwater.replication.protocol.CoveredSite;
 import io.headwater.replication.protocol.KeyReferences;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
@@ -86,6 +87,7 @@ public final class StreamSender {
   private long lastBatchNanos;
   private boolean blocked;
   private boolean sending;
+  private List<CoveredSite> sentSites = List.of();
 
   /** The agreement of the last mark, on this site's clock and on that of the sink's probes. */
   private long sentAgreementMillis;
@@ -327,7 +329,15 @@ public final class StreamSender {
         sentPosition.sequence()
             - context.state().source.getConfirmedSequence(sentPosition.sequence()),
         computeAgreementAge(reached.probeMillis),
-        context.state().takeover.flushEpoch);
+        context.state().takeover.flushEpoch,
+        takeChangedSites());
+  }
+
+  /** See {@link SourceMessage.Mark#coveredSites}. */
+  private List<CoveredSite> takeChangedSites() {
+    List<CoveredSite> previousSites = sentSites;
+    sentSites = context.state().source.listCoveredSites(context.getConfig().siteName());
+    return sentSites.equals(previousSites) ? List.of() : sentSites;
   }
 
   /**

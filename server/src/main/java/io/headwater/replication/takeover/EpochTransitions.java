@@ -38,6 +38,12 @@ public final class EpochTransitions {
     state.sink.completeThroughMillis =
         LossWindows.subtractClockStep(state.sink.completeThroughMillis, clockStepMillis);
     state.agreementMillis = LossWindows.subtractClockStep(state.agreementMillis, clockStepMillis);
+    if (context.leader().getState().role() == Role.SOURCE) {
+      state.sink.coveredSites = state.source.listCoveredSites(context.getConfig().siteName());
+    }
+    if (!state.sink.coversAllSites(context.getDirective())) {
+      state.agreementMillis = 0;
+    }
     boolean promoted = sourceSite.equals(context.getConfig().siteName());
     boolean passesUnknownEpoch = passesUnknownEpoch(context, epoch, promoted);
     // A site that was filled since the last agreement has missed the earlier changes of source.
@@ -120,11 +126,14 @@ public final class EpochTransitions {
       for (SiteDirective.RemoteSite site : context.getDirective().remoteSites()) {
         SinkRecord record = new SinkRecord();
         record.resetId = site.resetId();
-        record.inheritedSequence =
-            Math.min(
-                state.sink.confirmedSequence, state.history.branches().getLast().fork().sequence());
-        record.completeThroughMillis =
-            Math.min(state.sink.completeThroughMillis, state.agreementMillis);
+        if (state.sink.isProgressKnown(site.name())) {
+          record.inheritedSequence =
+              Math.min(
+                  state.sink.confirmedSequence,
+                  state.history.branches().getLast().fork().sequence());
+          record.completeThroughMillis =
+              Math.min(state.sink.completeThroughMillis, state.agreementMillis);
+        }
         state.source.sinks.put(site.name(), record);
       }
     } else if (state.takeover.previousSource.isEmpty() && Epochs.getNumber(epoch) > 1) {

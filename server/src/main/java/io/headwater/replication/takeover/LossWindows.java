@@ -97,8 +97,13 @@ public final class LossWindows {
         context.isSourceSite()
             ? nowMillis
             : Math.min(state.sink.completeThroughMillis, durable.sink.completeThroughMillis);
-    long startMillis =
-        Math.min(completeThroughMillis, Math.min(state.agreementMillis, durable.agreementMillis));
+    boolean coversAllSites =
+        context.isSourceSite()
+            || (state.sink.coversAllSites(context.getDirective())
+                && durable.sink.coversAllSites(context.getDirective()));
+    long agreementMillis =
+        coversAllSites ? Math.min(state.agreementMillis, durable.agreementMillis) : 0;
+    long startMillis = Math.min(completeThroughMillis, agreementMillis);
     return new Promotion(
         state.sourceSite,
         subtractClockStep(completeThroughMillis, clockStepMillis),

@@ -85,18 +85,12 @@ final class LagNeverUnderstated {
                   sink,
                   missing.size(),
                   missing.iterator().next());
-      reportViolation(reporter, sink, description);
+      reportViolation(description);
     }
   }
 
-  private void reportViolation(Site reporter, Site sink, String description) {
-    boolean sourceChanged =
-        deployment.history.partitions.stream().anyMatch(partition -> partition.epochs.size() > 1);
-    if (sourceChanged && sink.membershipChanged && !reporter.equals(sink)) {
-      deployment.log.reportOpenBug(160, description);
-    } else {
-      deployment.log.reportViolation(LagNeverUnderstated.class, description);
-    }
+  private void reportViolation(String description) {
+    deployment.log.reportViolation(LagNeverUnderstated.class, description);
   }
 
   /** Returns whether the source may not know yet that {@code sink} has lost its disks. */
@@ -162,8 +156,6 @@ final class LagNeverUnderstated {
           SourceWrite write = epoch.findAcknowledgedWrite(key, timeNanos - toleranceNanos);
           if (write != null && !key.hasReceived(sink, write)) {
             reportViolation(
-                reporter,
-                sink,
                 "%s reports %s in epoch=%s for %s, which lacks %s, acknowledged at %.3f s"
                     .formatted(
                         reporter, progress, epochId, sink, write, write.acknowledgedNanos / 1e9));

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.config.Address;
-import io.headwater.testing.ExpectedFailure;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -168,13 +167,26 @@ final class SinkMembershipTest {
     sites.isolateAllSites();
     sites.promoteSite(sites.siteB, 0);
 
-    ExpectedFailure.assertStillFails(
-        160,
-        "for site-c, which lacks",
-        () -> {
-          sites.getStatus(sites.siteB);
-          sites.deployment.log.throwIfOpenBugShown();
-        });
+    SiteStatus.Sink report = sites.getSinkStatus(sites.siteB, sites.siteC);
+
+    assertThat(report.pendingWrites()).isEqualTo(1);
+    assertThat(report.progress().completeThrough()).isEqualTo(Instant.EPOCH);
+    assertThat(sites.getSinkStatus(sites.siteB, sites.siteA).pendingWrites()).isZero();
+  }
+
+  @Test
+  void newSourceInheritsTheUnknownProgressOfAWipedSink() {
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(2);
+    sites.runCommand(sites.siteA, operations -> operations.setSinkPaused(sites.siteC.name, true));
+    sites.wipeSite(sites.siteC);
+    sites.runForSeconds(10);
+    sites.isolateAllSites();
+    sites.promoteSite(sites.siteB, 0);
+
+    SiteStatus.Progress progress = sites.getSinkProgress(sites.siteB, sites.siteC);
+
+    assertThat(progress.completeThrough()).isEqualTo(Instant.EPOCH);
   }
 
   private void addSink(Site source, Site sink) {
