@@ -29,13 +29,6 @@ final class AdoptionBarrier {
   private final SiteLink link;
   private boolean answering;
 
-  /**
-   * The silence since the offer last passed {@link #offeredHash}. It is counted in ticks, so a
-   * pause of this node adds nothing. A new session does not reset it, so a flapping link ends the
-   * wait.
-   */
-  private Duration silence = Duration.ZERO;
-
   private long offeredHash;
 
   AdoptionBarrier(LeaderContext context, String sinkName, SinkRecord record, SiteLink link) {
@@ -49,8 +42,8 @@ final class AdoptionBarrier {
     answering = sinkAnswers;
     if (!answering && isPending()) {
       Duration tick = PartitionReplicator.TICK_INTERVAL;
-      silence =
-          silence.plus(
+      record.adoptionSilence =
+          record.adoptionSilence.plus(
               link.isConnected() && link.isBacklogged() ? tick.dividedBy(BACKLOG_FACTOR) : tick);
     }
   }
@@ -59,7 +52,7 @@ final class AdoptionBarrier {
     long lastHash = offer.nextHash() - 1;
     if (Long.compareUnsigned(lastHash, offeredHash) > 0) {
       offeredHash = lastHash;
-      silence = Duration.ZERO;
+      record.adoptionSilence = Duration.ZERO;
     }
   }
 
@@ -72,7 +65,7 @@ final class AdoptionBarrier {
     // The operator has replaced the previous source, so its silence is expected.
     return !refused
         && (answering || !sinkName.equals(state.takeover.previousSource))
-        && silence.compareTo(SILENCE_TIMEOUT) < 0
+        && record.adoptionSilence.compareTo(SILENCE_TIMEOUT) < 0
         && link.getDowntime().compareTo(SILENCE_TIMEOUT) < 0;
   }
 

@@ -4,6 +4,7 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.Epochs;
 import io.headwater.record.Version;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -40,6 +41,12 @@ public final class SinkRecord {
 
   /** Whether the sink may have shown changes that this source has not adopted yet. */
   public boolean awaitingAdoption;
+
+  /**
+   * How long writes have waited for the silent sink since its offer last advanced. It is counted in
+   * ticks, so a pause of a node adds nothing. Neither a new session nor a new leader resets it.
+   */
+  public Duration adoptionSilence = Duration.ZERO;
 
   /** Whether the sink holds writes of this source that this source has lost. */
   public boolean aheadOfSource;
@@ -93,6 +100,7 @@ public final class SinkRecord {
       record.inheritedSequence = reader.readVarint();
       record.newMember = reader.readBoolean();
       record.flushEpoch = reader.readVarint();
+      record.adoptionSilence = Duration.ofMillis(reader.readVarint());
     }
     return record;
   }
@@ -110,6 +118,7 @@ public final class SinkRecord {
     writer.writeList(runs, (run, output) -> run.end.writeTo(output.writeLong(run.id)));
     writer.writeVarint(lostWriteCount).writeVarint(conflictCount).writeBoolean(tombstonesReleased);
     writer.writeVarint(inheritedSequence).writeBoolean(newMember).writeVarint(flushEpoch);
+    writer.writeVarint(adoptionSilence.toMillis());
   }
 
   /** Returns the sequence number above which the sink may lack changes. */

@@ -14,6 +14,7 @@ import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.SinkRecord;
 import io.headwater.replication.state.SiteDirective;
 import io.headwater.replication.stream.StagingArea;
+import java.time.Duration;
 import java.util.Set;
 
 /** The changes of a partition's durable state when it accepts a higher epoch. */
@@ -163,6 +164,7 @@ public final class EpochTransitions {
       // A source that raises its epoch may pass that of another site, which its sinks have
       // followed.
       record.awaitingAdoption = true;
+      record.adoptionSilence = Duration.ZERO;
       record.backlogDropped = true;
       record.closeRuns(partition.position());
       if (state.takeover.lacksAdoptedChange(record)) {

@@ -51,6 +51,16 @@ final class AdoptionBarrierTest {
   }
 
   @Test
+  void leaderChangeDoesNotRestartTheTimeout() {
+    startPromotion(3);
+    sites.runForSeconds(5);
+    sites.findLeader(sites.siteB).killProcess();
+    sites.runForSeconds(5);
+
+    assertThat(sites.getStatus(sites.siteB).acceptingWrites()).isTrue();
+  }
+
+  @Test
   void expiresNoKeyAfterAReconnection() {
     startPromotion(1);
     sites.isolateSite(sites.siteC);
