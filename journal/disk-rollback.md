@@ -27,7 +27,7 @@ recovering too, which covers empty disks and new sites.
 
 A recovering replica stores entries and serves reads, but counts toward no election, commit or
 ReadIndex majority. It reports a random recovery identifier. On seeing a new one, the leader resets
-that replica's match index and **appends an empty entry**. Once the entry is committed without the
+that replica's match index and **appends an entry**. Once the entry is committed without the
 replica and synced on it, the replica is current, and records the leader as its vote in this term.
 
 Confirming the leader with only a heartbeat round, the obvious design, is wrong with five voters:
@@ -147,7 +147,7 @@ so the former group continues by itself once all its disks are back. Two incarna
 - An unclean reboot costs availability: with one of three nodes down, rebooting a second stops the group until
   all three are up or an operator overrides. So does the first start.
 - Restoring a virtual machine's memory together with its disk restores the mark, and is not detected.
-- A run under another `/dev/shm`, as on another host, leaves the first mark valid ([bug 6](bug-006-former-path.md)).
+- A run under another `/dev/shm`, as on another host, leaves the first mark valid, so the group records each recovery ([bug 6](bug-006-former-path.md)).
 - If a majority is emptied or rolled back, and enough of it reboots with older copies before a peer notices, the best remaining log wins without an override.
   [site-creation.md](site-creation.md) covers that case and emptied majorities.
 - A replica that joins an existing group must start with an empty initial membership. Otherwise empty

@@ -86,8 +86,7 @@ final class Candidate implements Role {
     }
     responses.clear();
     int localNodeId = replica.context.localNodeId;
-    var request =
-        new VoteRequest(preVote, electionId, replica.getPositionAt(replica.log.getLastIndex()));
+    var request = new VoteRequest(preVote, electionId, replica.getLastPosition());
     for (int nodeId : replica.getMembership().voters()) {
       if (nodeId != localNodeId) {
         replica.sendMessage(nodeId, request);
@@ -112,8 +111,8 @@ final class Candidate implements Role {
       }
       return;
     }
-    boolean unanimous = hasWonUnanimously();
-    if (!unanimous && !hasWonMajority()) {
+    boolean wonMajority = hasWonMajority();
+    if (!wonMajority && !hasWonUnanimously()) {
       return;
     }
     if (preVote) {
@@ -121,8 +120,9 @@ final class Candidate implements Role {
       return;
     }
     Map<Integer, Long> confirmedRecoveryIds = new TreeMap<>();
-    if (unanimous) {
+    if (!wonMajority) {
       responses.forEach((nodeId, vote) -> confirmedRecoveryIds.put(nodeId, vote.recoveryId()));
+      confirmedRecoveryIds.values().removeIf(recoveryId -> recoveryId == 0);
     }
     Leader.startLeading(replica, confirmedRecoveryIds, targetMembership);
   }

@@ -99,7 +99,8 @@ final class Follower implements Role {
 
   /** Raft's own entries pass a pause, because committing them may be what ends it. */
   private static boolean hasPayload(Append append) {
-    return append.entries().stream().anyMatch(entry -> entry.payload().length > 0);
+    return append.entries().stream()
+        .anyMatch(entry -> !entry.configuration() && entry.payload().length > 0);
   }
 
   private boolean isPaused() {

@@ -86,7 +86,7 @@ final class FollowerProgress {
       // any candidate that still holds a vote which the follower has forgotten.
       matchIndex = 0;
       leadershipConfirmed = false;
-      barrierIndex = leader.appendEmptyEntry();
+      barrierIndex = leader.appendRecoveryEntry(List.of(nodeId));
     }
     recoveryId = response.recoveryId();
     LogPosition position = response.position();

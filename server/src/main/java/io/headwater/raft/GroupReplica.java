@@ -1,6 +1,5 @@
 package io.headwater.raft;
 
-import io.headwater.binary.ByteReader;
 import io.headwater.raft.Message.Append;
 import io.headwater.raft.Message.AppendResponse;
 import io.headwater.raft.Message.Commit;
@@ -21,7 +20,9 @@ import io.headwater.runtime.Scheduler;
 import io.headwater.wal.GroupLog;
 import io.headwater.wal.Integrity;
 import io.headwater.wal.LogEntry;
+import io.headwater.wal.StopToken;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,10 +50,14 @@ final class GroupReplica {
   private final Definition definition;
   private final Consumer<RaftGroup.Status> statusListener;
   private Role role = new Role.Leaderless();
-  private Membership membership;
+  private GroupConfiguration configuration;
   private long membershipIndex;
   private long commitIndex;
   private long recoveryId;
+
+  /** The last term in which this process followed a leader, which knew all earlier recoveries. */
+  private long followedTerm;
+
   private boolean recoveryUnsynced;
   private boolean incarnationConflictReported;
   private boolean changed;
@@ -65,7 +70,7 @@ final class GroupReplica {
     this.definition = definition;
     this.statusListener = statusListener;
     this.log = context.log.openGroup(groupId);
-    this.membership = definition.initialMembership();
+    this.configuration = getConfigurationAt(0);
     this.machine = new MachineDriver(this, definition);
     this.reads = new ReadIndexTracker(this);
     this.voter = new Voter(this);
@@ -104,10 +109,13 @@ final class GroupReplica {
     reads.failAllReads();
   }
 
-  void handleMessage(int senderNodeId, int incarnation, long term, Message message) {
-    if (!checkIncarnation(senderNodeId, incarnation)
-        || stopTokens.handleMessage(senderNodeId, message)
-        || stopped) {
+  void handleMessage(
+      int senderNodeId, int incarnation, long term, LogPosition recoveryPosition, Message message) {
+    if (!checkIncarnation(senderNodeId, incarnation)) {
+      return;
+    }
+    checkRecoveryPosition(senderNodeId, recoveryPosition);
+    if (stopTokens.handleMessage(senderNodeId, term, message) || stopped) {
       return;
     }
     // A pre-vote must not depose a leader, so its term is not adopted.
@@ -155,6 +163,30 @@ final class GroupReplica {
     return false;
   }
 
+  /**
+   * Starts a recovery if the sender knows of one that this log has missed. An override accepts the
+   * loss of everything before its generation.
+   */
+  private void checkRecoveryPosition(int senderNodeId, LogPosition position) {
+    if (position.term() > followedTerm
+        && !stopped
+        && log.getIntegrity() == Integrity.CURRENT
+        && Terms.getGeneration(position.term()) >= Terms.getGeneration(getTerm())
+        && LogPosition.compareLogs(getLastPosition(), position) < 0) {
+      LOGGER.warn(
+          "{} counts toward no quorum until it has caught up: its log ends at {}, but node {} has recorded its recovery at {}",
+          this,
+          getLastPosition(),
+          senderNodeId,
+          position);
+      saveIntegrity(Integrity.UNPROVEN);
+      if (!isRecovering()) {
+        recoveryId = context.createId();
+      }
+      setRole(new Role.Leaderless());
+    }
+  }
+
   private void handleMessageOfCurrentTerm(int senderNodeId, Message message) {
     markChanged();
     switch (message) {
@@ -178,6 +210,7 @@ final class GroupReplica {
           "%s and node %d both lead in term %d".formatted(this, leaderNodeId, getTerm()));
     }
     voter.noteLeaderContact();
+    followedTerm = getTerm();
     if (role instanceof Follower follower) {
       return follower;
     }
@@ -317,21 +350,42 @@ final class GroupReplica {
   }
 
   private void reloadMembership() {
-    LogEntry configuration = log.getConfigurationAt(log.getLastIndex());
-    membershipIndex = configuration == null ? 0 : configuration.index();
-    membership = getMembershipAt(log.getLastIndex());
+    LogEntry entry = log.getConfigurationAt(log.getLastIndex());
+    membershipIndex = entry == null ? 0 : entry.index();
+    configuration = getConfigurationAt(log.getLastIndex());
   }
 
-  Membership getMembershipAt(long index) {
-    LogEntry configuration = log.getConfigurationAt(index);
-    return configuration == null
-        ? definition.initialMembership()
-        : Memberships.readFrom(new ByteReader(configuration.payload()));
+  private GroupConfiguration getConfigurationAt(long index) {
+    LogEntry entry = log.getConfigurationAt(index);
+    return entry == null
+        ? new GroupConfiguration(definition.initialMembership(), Map.of())
+        : GroupConfiguration.decodePayload(entry.payload());
+  }
+
+  /** Returns the last configuration in the log, committed or not. */
+  GroupConfiguration getConfiguration() {
+    return configuration;
   }
 
   /** Returns the last membership in the log, committed or not. */
   Membership getMembership() {
-    return membership;
+    return configuration.membership();
+  }
+
+  /**
+   * Returns the last membership that is known to be committed. A leader commits each change before
+   * it appends the next.
+   */
+  Membership getCommittedMembership() {
+    LogEntry entry = log.getConfigurationAt(log.getLastIndex());
+    while (entry != null && entry.index() > commitIndex) {
+      Membership previous = getConfigurationAt(entry.index() - 1).membership();
+      if (!previous.equals(getMembership())) {
+        return previous;
+      }
+      entry = log.getConfigurationAt(entry.index() - 1);
+    }
+    return getMembership();
   }
 
   long getMembershipIndex() {
@@ -339,7 +393,7 @@ final class GroupReplica {
   }
 
   boolean isVoter() {
-    return membership.voters().contains(context.localNodeId);
+    return getMembership().voters().contains(context.localNodeId);
   }
 
   /** Returns whether this replica could serve as leader, not merely hand leadership over. */
@@ -363,6 +417,10 @@ final class GroupReplica {
     return new LogPosition(log.getTermAt(index), index);
   }
 
+  LogPosition getLastPosition() {
+    return getPositionAt(log.getLastIndex());
+  }
+
   boolean containsPosition(LogPosition position) {
     return log.getTermAt(position.index()) == position.term();
   }
@@ -381,10 +439,14 @@ final class GroupReplica {
   }
 
   void finishRecovery(int votedFor) {
+    finishRecovery(votedFor, null);
+  }
+
+  void finishRecovery(int votedFor, @Nullable StopToken retainedToken) {
     recoveryId = 0;
     recoveryUnsynced = true;
     log.saveState(getTerm(), votedFor, Integrity.CURRENT);
-    log.saveStopToken(null);
+    log.saveStopToken(retainedToken);
     log.runWhenDurable(
         () -> {
           recoveryUnsynced = false;
@@ -407,7 +469,7 @@ final class GroupReplica {
       return false;
     }
     voter.acceptLoss();
-    if (isRecovering() && !recreated) {
+    if ((isRecovering() || log.getStopToken() != null) && !recreated) {
       finishRecovery(log.getVotedFor());
       return true;
     }
@@ -456,7 +518,7 @@ final class GroupReplica {
             log.getIncarnation(),
             getTerm(),
             leaderNodeId,
-            membership,
+            getMembership(),
             membershipIndex <= commitIndex,
             currentNodeIds,
             recovering,

@@ -1,6 +1,5 @@
 package io.headwater.raft;
 
-import io.headwater.binary.ByteWriter;
 import io.headwater.raft.Message.AppendResponse;
 import io.headwater.raft.Message.SnapshotAck;
 import io.headwater.raft.Message.TimeoutNow;
@@ -9,6 +8,7 @@ import io.headwater.wal.LogEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -72,7 +72,7 @@ final class Leader implements Role {
   /**
    * Makes {@code replica} the leader.
    *
-   * @param confirmedRecoveryIds the voters of a unanimous election, or else empty
+   * @param confirmedRecoveryIds the recovering voters, if the election needed their votes
    */
   static void startLeading(
       GroupReplica replica,
@@ -89,7 +89,12 @@ final class Leader implements Role {
           confirmedRecoveryIds.getOrDefault(follower.nodeId, 0L), leader.firstIndexOfTerm);
     }
     replica.setRole(leader);
-    leader.appendEmptyEntry();
+    // No copy of a log precedes the first entry of a group.
+    if (confirmedRecoveryIds.isEmpty() || leader.firstIndexOfTerm == 1) {
+      leader.appendEntry(false, NO_PAYLOAD);
+    } else {
+      leader.appendRecoveryEntry(confirmedRecoveryIds.keySet());
+    }
     // In this order, a crash cannot erase the evidence of a loss without leaving its marker.
     if (replica.isRecovering()) {
       replica.finishRecovery(replica.context.localNodeId);
@@ -113,9 +118,11 @@ final class Leader implements Role {
     }
   }
 
-  long appendEmptyEntry() {
-    appendEntry(false, NO_PAYLOAD);
-    return log.getLastIndex();
+  /** Appends the entry that begins the recovery of {@code nodeIds}, and returns its index. */
+  long appendRecoveryEntry(Collection<Integer> nodeIds) {
+    var position = new LogPosition(term, log.getLastIndex() + 1);
+    appendEntry(true, replica.getConfiguration().withRecoveries(nodeIds, position).encodePayload());
+    return position.index();
   }
 
   private void appendEntry(boolean configuration, byte[] payload) {
@@ -311,9 +318,7 @@ final class Leader implements Role {
     Membership next = Memberships.planStep(current, target, localNodeId, this::isCurrent);
     if (!next.equals(current)) {
       LOGGER.info("{} changes to {}", replica, next);
-      var payload = new ByteWriter();
-      Memberships.writeTo(next, payload);
-      appendEntry(true, payload.toByteArray());
+      appendEntry(true, replica.getConfiguration().withMembership(next).encodePayload());
       updateFollowers();
     } else if (current.equals(target)) {
       targetMembership = null;

@@ -123,5 +123,6 @@ sealed interface Message {
   /** Uses up {@code token} for the start of a replica that {@code recoveryId} identifies. */
   record TokenRequest(long recoveryId, StopToken token) implements Message {}
 
-  record TokenResponse(long recoveryId, boolean valid) implements Message {}
+  record TokenResponse(long recoveryId, boolean valid, LogPosition lastPosition)
+      implements Message {}
 }

@@ -24,8 +24,9 @@ import io.headwater.wal.StopToken;
 
 /**
  * The wire format. A batch is a format version byte followed by messages. A message is its group,
- * the sender's incarnation and term, a type byte, and the components of its {@link Message} record
- * in order. Integers are varints.
+ * the sender's incarnation and term, the receiver's {@linkplain GroupConfiguration recovery
+ * position}, a type byte, and the components of its {@link Message} record in order. Integers are
+ * varints.
  */
 final class MessageCodec {
   static final int FORMAT_VERSION = 3;
@@ -48,14 +49,21 @@ final class MessageCodec {
 
   /** Receives the messages of a batch. */
   interface Handler {
-    void handleMessage(int groupId, int incarnation, long term, Message message);
+    void handleMessage(
+        int groupId, int incarnation, long term, LogPosition recoveryPosition, Message message);
   }
 
   private MessageCodec() {}
 
   static void writeMessage(
-      ByteWriter writer, int groupId, int incarnation, long term, Message message) {
+      ByteWriter writer,
+      int groupId,
+      int incarnation,
+      long term,
+      LogPosition recoveryPosition,
+      Message message) {
     writer.writeVarint(groupId).writeVarint(incarnation).writeVarint(term);
+    writePosition(writer, recoveryPosition);
     switch (message) {
       case VoteRequest request -> {
         writer.writeByte(VOTE_REQUEST).writeBoolean(request.preVote());
@@ -85,11 +93,10 @@ final class MessageCodec {
           request
               .token()
               .writeTo(writer.writeByte(TOKEN_REQUEST).writeVarint(request.recoveryId()));
-      case TokenResponse response ->
-          writer
-              .writeByte(TOKEN_RESPONSE)
-              .writeVarint(response.recoveryId())
-              .writeBoolean(response.valid());
+      case TokenResponse response -> {
+        writer.writeByte(TOKEN_RESPONSE).writeVarint(response.recoveryId());
+        writePosition(writer.writeBoolean(response.valid()), response.lastPosition());
+      }
       case Commit commit -> writer.writeByte(COMMIT).writeVarint(commit.commitIndex());
       case TimeoutNow timeout ->
           writer
@@ -129,6 +136,7 @@ final class MessageCodec {
           reader.readVarintAsInt(),
           reader.readVarintAsInt(),
           reader.readVarint(),
+          readPosition(reader),
           readMessage(reader));
     }
   }
@@ -167,7 +175,8 @@ final class MessageCodec {
       case TOKEN_DEPOSIT -> new TokenDeposit(reader.readVarint());
       case TOKEN_RECEIPT -> new TokenReceipt(reader.readVarint(), reader.readBoolean());
       case TOKEN_REQUEST -> new TokenRequest(reader.readVarint(), StopToken.readFrom(reader));
-      case TOKEN_RESPONSE -> new TokenResponse(reader.readVarint(), reader.readBoolean());
+      case TOKEN_RESPONSE ->
+          new TokenResponse(reader.readVarint(), reader.readBoolean(), readPosition(reader));
       case COMMIT -> new Commit(reader.readVarint());
       case TIMEOUT_NOW -> new TimeoutNow(reader.readNullable(Memberships::readFrom));
       case READ_PROBE -> new ReadProbe(reader.readVarint());

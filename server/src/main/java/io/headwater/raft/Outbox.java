@@ -27,7 +27,12 @@ final class Outbox {
       pendingNodeIds.add(nodeId);
     }
     MessageCodec.writeMessage(
-        batch, sender.groupId, sender.log.getIncarnation(), sender.getTerm(), message);
+        batch,
+        sender.groupId,
+        sender.log.getIncarnation(),
+        sender.getTerm(),
+        sender.getConfiguration().getRecoveryPosition(nodeId),
+        message);
     if (batch.getLength() >= MAX_BATCH_BYTES) {
       network.send(nodeId, channel, batch.toByteArray());
       batches.remove(nodeId);

@@ -229,10 +229,10 @@ public final class RaftHost implements Consensus {
   private void receiveBatch(int senderNodeId, byte[] batch) {
     MessageCodec.readBatch(
         batch,
-        (groupId, incarnation, term, message) -> {
+        (groupId, incarnation, term, recoveryPosition, message) -> {
           GroupReplica replica = replicas.get(groupId);
           if (replica != null) {
-            replica.handleMessage(senderNodeId, incarnation, term, message);
+            replica.handleMessage(senderNodeId, incarnation, term, recoveryPosition, message);
           }
         });
   }

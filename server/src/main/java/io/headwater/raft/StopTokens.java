@@ -4,6 +4,7 @@ import io.headwater.raft.Message.TokenDeposit;
 import io.headwater.raft.Message.TokenReceipt;
 import io.headwater.raft.Message.TokenRequest;
 import io.headwater.raft.Message.TokenResponse;
+import io.headwater.wal.GroupLog;
 import io.headwater.wal.Integrity;
 import io.headwater.wal.StopToken;
 import java.util.HashMap;
@@ -22,6 +23,10 @@ import java.util.TreeMap;
  * token: either all holders answer its request, or a leader recovers it, for which some holder must
  * have heard from a voter that is not a holder. So a copy of that log cannot pass once the replica
  * has counted toward a majority again (journal/disk-rollback.md).
+ *
+ * <p>A log with a valid high-water mark passes with an invalid token too, because its holder may
+ * have restarted. But a copy may have used the token on another host, so the replica keeps the
+ * token, and helps to elect no shorter log, until it has reached the end of that holder's log.
  */
 final class StopTokens {
   private static final class HeldToken {
@@ -42,7 +47,7 @@ final class StopTokens {
   private final GroupReplica replica;
   private final Map<Integer, HeldToken> heldTokens = new HashMap<>();
   private final Map<Integer, Boolean> receipts = new TreeMap<>();
-  private final Map<Integer, Boolean> responses = new HashMap<>();
+  private final Map<Integer, TokenResponse> responses = new HashMap<>();
   private long depositedValue;
   private long tickCount;
 
@@ -52,7 +57,7 @@ final class StopTokens {
 
   /** Offers a token to the other voters. Call it once the replica has stopped. */
   void depositToken() {
-    if (!replica.isRecovering() && replica.isVoter()) {
+    if (!replica.isRecovering() && replica.log.getStopToken() == null && replica.isVoter()) {
       depositedValue = replica.context.createId();
       for (int nodeId : replica.getMembership().voters()) {
         if (nodeId != replica.context.localNodeId) {
@@ -84,15 +89,33 @@ final class StopTokens {
   void handleTick() {
     tickCount++;
     StopToken token = replica.log.getStopToken();
-    if (token != null) {
-      token.holderNodeIds().stream()
-          .filter(nodeId -> !responses.containsKey(nodeId))
-          .forEach(nodeId -> sendMessage(nodeId, new TokenRequest(replica.getRecoveryId(), token)));
+    if (token == null) {
+      return;
+    }
+    for (int nodeId : token.holderNodeIds()) {
+      TokenResponse response = responses.get(nodeId);
+      if (response == null || isAheadOf(response, replica.getLastPosition())) {
+        sendMessage(nodeId, new TokenRequest(replica.getRecoveryId(), token));
+      }
+    }
+    if (!replica.isRecovering() && !isHolderAheadOf(replica.getLastPosition())) {
+      replica.log.saveStopToken(null);
     }
   }
 
+  /** Returns whether a copy of this replica may have committed entries after {@code position}. */
+  boolean isHolderAheadOf(LogPosition position) {
+    return !replica.isRecovering()
+        && replica.log.getStopToken() != null
+        && responses.values().stream().anyMatch(response -> isAheadOf(response, position));
+  }
+
+  private static boolean isAheadOf(TokenResponse response, LogPosition position) {
+    return !response.valid() && LogPosition.compareLogs(response.lastPosition(), position) > 0;
+  }
+
   /** Must see every message of the group; returns whether it was about a token. */
-  boolean handleMessage(int senderNodeId, Message message) {
+  boolean handleMessage(int senderNodeId, long term, Message message) {
     switch (message) {
       case TokenDeposit(long value) -> {
         heldTokens.put(senderNodeId, new HeldToken(value, tickCount));
@@ -106,8 +129,11 @@ final class StopTokens {
       case TokenRequest request ->
           sendMessage(
               senderNodeId,
-              new TokenResponse(request.recoveryId(), useToken(senderNodeId, request)));
-      case TokenResponse response -> handleResponse(senderNodeId, response);
+              new TokenResponse(
+                  request.recoveryId(),
+                  useToken(senderNodeId, request),
+                  replica.getLastPosition()));
+      case TokenResponse response -> handleResponse(senderNodeId, term, response);
       default -> {
         if (!heldTokens.isEmpty() && replica.getMembership().voters().contains(senderNodeId)) {
           heldTokens.values().forEach(held -> held.activeVoterIds.add(senderNodeId));
@@ -144,17 +170,25 @@ final class StopTokens {
                     nodeId == ownerNodeId || request.token().holderNodeIds().contains(nodeId));
   }
 
-  private void handleResponse(int holderNodeId, TokenResponse response) {
+  private void handleResponse(int holderNodeId, long term, TokenResponse response) {
     StopToken token = replica.log.getStopToken();
     if (token == null || replica.isStopped() || response.recoveryId() != replica.getRecoveryId()) {
       return;
     }
-    responses.put(holderNodeId, response.valid());
+    // A repeated response matters only if the holder has since lost entries.
+    responses.merge(
+        holderNodeId,
+        response,
+        (earlier, later) -> isAheadOf(earlier, later.lastPosition()) ? later : earlier);
+    if (term > replica.getTerm()) {
+      replica.enterTerm(term, GroupLog.NO_VOTE);
+    }
+    boolean allValid = responses.values().stream().allMatch(TokenResponse::valid);
     Integrity integrity = replica.log.getIntegrity();
-    if (responses.keySet().containsAll(token.holderNodeIds())
-        && (integrity == Integrity.CURRENT
-            || (integrity == Integrity.UNPROVEN && !responses.containsValue(false)))) {
-      replica.finishRecovery(replica.log.getVotedFor());
+    if (replica.isRecovering()
+        && responses.keySet().containsAll(token.holderNodeIds())
+        && (integrity == Integrity.CURRENT || (integrity == Integrity.UNPROVEN && allValid))) {
+      replica.finishRecovery(replica.log.getVotedFor(), allValid ? null : token);
     }
   }
 

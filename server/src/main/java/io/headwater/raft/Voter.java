@@ -3,14 +3,11 @@ package io.headwater.raft;
 import io.headwater.raft.Message.VoteRequest;
 import io.headwater.raft.Message.VoteResponse;
 import io.headwater.wal.GroupLog;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers vote requests, and decides when its replica campaigns. */
 final class Voter {
-  private static final Comparator<LogPosition> LOG_ORDER =
-      Comparator.comparingLong(LogPosition::term).thenComparingLong(LogPosition::index);
   private static final int MAX_TIMEOUT_MULTIPLIER = 8;
 
   private final GroupReplica replica;
@@ -128,15 +125,13 @@ final class Voter {
    * win. That includes a voter whose removal is not known to be committed.
    */
   private boolean mayCampaign() {
+    if (replica.stopTokens.isHolderAheadOf(replica.getLastPosition())) {
+      return false;
+    }
     if (replica.isVoter()) {
       return replica.machine.isValid() || replica.getMembership().voters().size() > 1;
     }
-    long membershipIndex = replica.getMembershipIndex();
-    return membershipIndex > replica.getCommitIndex()
-        && replica
-            .getMembershipAt(membershipIndex - 1)
-            .voters()
-            .contains(replica.context.localNodeId);
+    return replica.getCommittedMembership().voters().contains(replica.context.localNodeId);
   }
 
   private boolean isPreferredLeader() {
@@ -147,9 +142,11 @@ final class Voter {
 
   void handleVoteRequest(int candidateNodeId, long term, VoteRequest request) {
     GroupLog log = replica.log;
-    int logOrder =
-        LOG_ORDER.compare(request.lastPosition(), replica.getPositionAt(log.getLastIndex()));
-    boolean granted = term >= replica.getTerm() && logOrder >= 0;
+    int logOrder = LogPosition.compareLogs(request.lastPosition(), replica.getLastPosition());
+    boolean granted =
+        term >= replica.getTerm()
+            && logOrder >= 0
+            && !replica.stopTokens.isHolderAheadOf(request.lastPosition());
     if (request.preVote()) {
       granted &= !hasLiveLeader();
       // A new group would erase a state machine that has lost only its log.

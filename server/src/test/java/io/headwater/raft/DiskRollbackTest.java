@@ -11,10 +11,7 @@ import io.headwater.binary.ByteWriter;
 import io.headwater.raft.Message.VoteRequest;
 import io.headwater.raft.SimulatedNode.DataDirectory;
 import io.headwater.simulation.SimulatedDisk;
-import io.headwater.simulation.SimulatedHighWaterMark;
-import io.headwater.testing.ExpectedFailure;
 import io.headwater.wal.GroupLog;
-import io.headwater.wal.HighWaterMark;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,29 +51,6 @@ class DiskRollbackTest {
     site.getNode(0).process.resume();
     site.commitEntries(0, 1);
     site.waitUntilConverged();
-  }
-
-  @Test
-  void outdatedDirectoryOnAFormerHostFormsNoMajority() {
-    site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 1);
-    SimulatedNode node = site.getNode(1);
-    site.simulator.runFor(LONG_WAIT);
-    node.kill();
-    DataDirectory formerData = node.copyData();
-    HighWaterMark formerMark = node.mark;
-    node.mark = new SimulatedHighWaterMark();
-    node.start();
-    site.simulator.runFor(LONG_WAIT);
-    site.getNode(2).kill();
-    site.commitEntries(0, 20);
-    List.of(site.getNode(0), node).forEach(SimulatedNode::kill);
-
-    node.data = formerData;
-    node.mark = formerMark;
-    List.of(node, site.getNode(2)).forEach(SimulatedNode::start);
-
-    ExpectedFailure.assertStillFails(
-        6, "committed entry changed", () -> site.simulator.runFor(LONG_WAIT));
   }
 
   @Test
@@ -298,7 +272,7 @@ class DiskRollbackTest {
 
   private static byte[] encodeBatch(long term, Message message) {
     var writer = new ByteWriter().writeByte(MessageCodec.FORMAT_VERSION);
-    MessageCodec.writeMessage(writer, 0, GroupLog.NO_INCARNATION, term, message);
+    MessageCodec.writeMessage(writer, 0, GroupLog.NO_INCARNATION, term, LogPosition.START, message);
     return writer.toByteArray();
   }
 

@@ -22,8 +22,11 @@ class MessageCodecFuzzTest {
           types.addAll(batchTypes);
           return Set.copyOf(batchTypes);
         },
-        new byte[] {MessageCodec.FORMAT_VERSION, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 1, 1, 1, 0, 1, 7},
-        new byte[] {MessageCodec.FORMAT_VERSION, 0, 0, 0, 4, 0, 0, 0, 0, 0, 0, 0, 0});
+        new byte[] {
+          MessageCodec.FORMAT_VERSION, 0, 0, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 1, 1, 1, 0, 1, 7
+        },
+        new byte[] {MessageCodec.FORMAT_VERSION, 0, 0, 0, 0, 0, 4, 0, 0, 0, 0, 0, 0, 0, 0},
+        new byte[] {MessageCodec.FORMAT_VERSION, 0, 0, 0, 0, 0, 10, 0, 0, 0});
 
     assertThat(types).containsExactlyInAnyOrder(Message.class.getPermittedSubclasses());
   }
@@ -32,9 +35,9 @@ class MessageCodecFuzzTest {
     var writer = new ByteWriter().writeByte(MessageCodec.FORMAT_VERSION);
     MessageCodec.readBatch(
         batch,
-        (groupId, incarnation, term, message) -> {
+        (groupId, incarnation, term, recoveryPosition, message) -> {
           types.add(message.getClass());
-          MessageCodec.writeMessage(writer, groupId, incarnation, term, message);
+          MessageCodec.writeMessage(writer, groupId, incarnation, term, recoveryPosition, message);
         });
     return writer.toByteArray();
   }

@@ -16,6 +16,11 @@ class RaftSimulationTest {
   }
 
   @Test
+  void keepsOneHistoryWhenNodesReturnToFormerHosts() {
+    runSeeds(LongStream.range(0, 300).map(index -> RandomFaultRun.FIRST_HOST_CHANGE_SEED + index));
+  }
+
+  @Test
   void passesSeedsThatOnceFailed() {
     // A follower whose state machine was ahead of its log refused the entries that it waited for.
     runSeeds(LongStream.of(151, 365, 1247, 2156, 2703));

@@ -4,7 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.headwater.raft.SimulatedNode.DataDirectory;
 import io.headwater.simulation.SimulatedDisk;
+import io.headwater.simulation.SimulatedHighWaterMark;
 import io.headwater.simulation.Simulator;
+import io.headwater.wal.HighWaterMark;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,10 +23,15 @@ import java.util.random.RandomGenerator;
  * again; all other faults are unlimited.
  */
 final class RandomFaultRun {
+  /** From this seed on, a fixed minority moves between hosts instead of losing power or data. */
+  static final long FIRST_HOST_CHANGE_SEED = 1_000_000;
+
   private static final Duration FAULT_PHASE = Duration.ofSeconds(20);
 
   /** Thrown inside a sync to stop the process between a write and its sync. */
   private static final class InjectedCrash extends RuntimeException {}
+
+  private record FormerHost(DataDirectory data, HighWaterMark mark) {}
 
   private final SimulatedSite site;
   private final Simulator simulator;
@@ -35,6 +42,7 @@ final class RandomFaultRun {
   private final int meanRequestGapMillis;
   private final List<Runnable> faults = new ArrayList<>();
   private final Map<Integer, DataDirectory> backups = new HashMap<>();
+  private final Map<Integer, FormerHost> formerHosts = new HashMap<>();
   private final TreeSet<Integer> nodesWithLostData = new TreeSet<>();
   private boolean faultPhase = true;
   private boolean loadRunning = true;
@@ -73,6 +81,19 @@ final class RandomFaultRun {
             this::destroyData,
             this::destroyData,
             this::damageStateMachine);
+    if (seed >= FIRST_HOST_CHANGE_SEED) {
+      allFaults =
+          List.of(
+              () -> killNode(pickNode()),
+              () -> killNode(pickLeader()),
+              () -> pauseNode(pickLeader()),
+              this::blockOneDirection,
+              this::partitionSite,
+              this::delayMessages,
+              this::loseMessages);
+      faults.add(this::changeHost);
+      faults.add(this::changeHost);
+    }
     allFaults.stream().filter(_ -> setup.nextInt(3) > 0).forEach(faults::add);
     faults.add(() -> stopCleanly(pickNode()));
     faults.add(changesMembership ? this::changeMembership : this::transferLeadership);
@@ -280,6 +301,20 @@ final class RandomFaultRun {
   private void backUpNode() {
     SimulatedNode node = pickNode();
     backups.put(node.nodeId, node.copyData());
+  }
+
+  /** Moves a node to a new host, or back to the directory that it left on its former host. */
+  private void changeHost() {
+    SimulatedNode node = site.getNode(random.nextInt(voterCount / 2));
+    killNode(node);
+    FormerHost formerHost = formerHosts.remove(node.nodeId);
+    if (formerHost == null) {
+      formerHosts.put(node.nodeId, new FormerHost(node.copyData(), node.mark));
+      node.mark = new SimulatedHighWaterMark();
+    } else {
+      node.data = formerHost.data();
+      node.mark = formerHost.mark();
+    }
   }
 
   /** Wipes, rolls back, corrupts or truncates the data of a node. */

@@ -59,7 +59,7 @@ final class SimulatedSite {
 
   static boolean containsMessage(byte[] batch, Predicate<Message> predicate) {
     List<Message> messages = new ArrayList<>();
-    MessageCodec.readBatch(batch, (_, _, _, message) -> messages.add(message));
+    MessageCodec.readBatch(batch, (_, _, _, _, message) -> messages.add(message));
     return messages.stream().anyMatch(predicate);
   }
 
