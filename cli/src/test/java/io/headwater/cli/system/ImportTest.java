@@ -258,7 +258,7 @@ class ImportTest {
     deployment.start(1, 1);
     SiteClient valkey = deployment.registerResource(new SiteClient(List.of(address)));
     String script =
-        "for i = 1, 200 do redis.call('rpush', 'list', ('x'):rep(i > 100 and i < 200 and 8e5 or 1)) end";
+        "for i = 1, 100 do redis.call('rpush', 'list', ('x'):rep(i > 70 and i < 100 and 8e5 or 1)) end";
     runCommand(valkey, "EVAL", script, "0");
     runCommand(valkey, "RPUSH", "short", "x");
 
@@ -267,7 +267,11 @@ class ImportTest {
 
       var report = runImport(address, "--overwrite").parseOutput();
 
-      assertThat(report.required("warnings")).as(rule).isEmpty();
+      // Above maxmemory, the next command of any client would evict keys.
+      String info = valkey.sendToNode(valkey.getNodes().getFirst(), "INFO").join().getText();
+      assertThat(Long.parseLong(info.replaceFirst("(?s).*used_memory_peak:(\\d+).*", "$1")))
+          .as(rule)
+          .isLessThan(12 << 20);
       assertThat(report.required("skipped_keys").toString()).contains("low memory");
       assertThat(report.required("imported_count").asInt())
           .isEqualTo(rule.equals("-memory") ? 0 : 1);
