@@ -16,13 +16,20 @@
 - **Fix.** As in a writing transaction, a tombstone is a change only if it is newer than the token.
 - **Test.** `KeyspaceIsolationTest.tombstoneIsUnchangedForALaterPositionAsToken`
 
+## `WATCH` of an absent key aborted after 1,024 purges of other keys
+
+- **Cause.** `RemovedKeys` remembers that many removals, and assumed a change beyond them.
+- **Fix.** A connection registers its watched keys at the local replica until its transaction ends. The replica remembers the last removal of each.
+- **Test.** `KeyspaceIsolationTest.registeredWatchIsExactAfterManyPurgesOfOtherKeys`, `WatchFailureTest.keepsAWatchRegisteredUntilItsTransactionOrConnectionEnds`
+- **Cost.** A watched key counts 128 more bytes toward its transaction's limit.
+
 ## Not changed
 
 | Case | Reason |
 |---|---|
 | A cut-off sink serves expired keys. | The source may have extended the expiry time. Hiding the key would then revive it later, which promise 3 forbids. |
-| `WATCH` of an absent key aborts after 1,024 purges in its partition. | The abort is safe, and the client repeats the transaction. An exact answer needs unbounded history, or a registration of each watch at every replica. |
-| Several nodes return the same key from `KEYS` and `SCAN` for 11 minutes. | Otherwise a scan across a leader change omits keys ([client topology](client-topology.md)). |
+| `WATCH` of an absent key at a sink aborts a forwarded transaction after 1,024 purges. | The abort is safe, and the client repeats the transaction. An exact answer needs unbounded history, or a registration at the source: a round trip for each `WATCH`, which a cut-off sink could not serve. |
+| Several nodes return the same key from `KEYS` and `SCAN` for 11 minutes. | Otherwise a scan across a leader change omits keys ([client topology](client-topology.md)). Valkey's [contract of `SCAN`](https://valkey.io/commands/scan) permits repeats, so only `KEYS` over all nodes differs. |
 | An auto-pipeline of ioredis fails between `MOVED` and its refresh. | The race is inside the library. [Client libraries](../docs/clients.md#library-faults) states it. |
 
 The first three are expected failures in `CutOffSinkExpiryTest`, `KeyspaceIsolationTest` and `ScanScopeTest`.

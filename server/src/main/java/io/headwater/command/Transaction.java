@@ -22,6 +22,7 @@ public final class Transaction implements Task {
   private final List<Key> keys = new ArrayList<>();
   private boolean write;
   private boolean containsScript;
+  private boolean containsMessage;
 
   /** A step whose reply was computed when {@code EXEC} arrived. */
   record ConstantStep(ReplyWriter result) implements Task {
@@ -64,6 +65,12 @@ public final class Transaction implements Task {
   /** Adds a step that only replies with {@code result}. */
   public void addConstantStep(ReplyWriter result) {
     addStep(new ConstantStep(result));
+    containsMessage |= result.getPublicationBytes() > 0;
+  }
+
+  /** Returns whether a step may write or publish. */
+  public boolean mayHaveEffect() {
+    return write || containsScript || containsMessage;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.headwater.keyspace;
 
+import io.headwater.record.Key;
 import java.util.List;
 
 /** Runs operations on the partitions of this node. Methods are thread-safe and do not block. */
@@ -21,6 +22,12 @@ public interface KeyValueService {
    * majority has synced its changes. They may also only read.
    */
   void submitWrites(int partition, List<? extends Operation> operations);
+
+  /**
+   * Keeps {@link Keyspace#hasChangedSince} of the local replica exact for {@code keys} and the
+   * tokens that are read from now on. Run the result once to end that.
+   */
+  Runnable registerWatch(int partition, List<Key> keys);
 
   /** Returns the number of keys in the local replica, which may be stale; 0 without one. */
   long getKeyCount(int partition);

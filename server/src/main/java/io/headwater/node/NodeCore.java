@@ -25,6 +25,7 @@ import io.headwater.partition.LeaderPermits;
 import io.headwater.partition.ReplicaContext;
 import io.headwater.raft.Membership;
 import io.headwater.raft.RaftHost;
+import io.headwater.record.Key;
 import io.headwater.replication.ReplicatedPartition;
 import io.headwater.replication.state.ReadAdmission;
 import io.headwater.replication.state.RepairCache;
@@ -199,6 +200,12 @@ public final class NodeCore implements KeyValueService {
     if (hosted != null) {
       hosted.getReplica().submitWrites(operations);
     }
+  }
+
+  @Override
+  public Runnable registerWatch(int partition, List<Key> keys) {
+    ReplicatedPartition hosted = findPartition(partition);
+    return hosted == null ? () -> {} : hosted.getReplica().registerWatch(keys);
   }
 
   @Override

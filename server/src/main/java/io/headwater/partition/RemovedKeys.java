@@ -3,19 +3,39 @@ package io.headwater.partition;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * The last versions of the keys whose tombstones a replica purged most recently. They tell {@code
  * WATCH} whether a key without a tombstone was written and deleted meanwhile. Thread-safe.
  */
 final class RemovedKeys {
-  /** A watch of an absent key survives this many deletes of other keys of its partition. */
+  /**
+   * An unregistered watch of an absent key survives this many deletes of other keys of its
+   * partition.
+   */
   private static final int CAPACITY = 1024;
 
   private record Removal(long keyHash, Version version) {}
 
+  /** The registered watches of one key hash. */
+  private static final class Watch {
+    int referenceCount;
+
+    /**
+     * Like {@link RemovedKeys#evictedThrough}, but later removals of other keys do not raise it.
+     */
+    Version evictedThrough;
+
+    Watch(Version evictedThrough) {
+      this.evictedThrough = evictedThrough;
+    }
+  }
+
+  private final Long2ObjectOpenHashMap<Watch> watchesByKeyHash = new Long2ObjectOpenHashMap<>();
   private final Deque<Removal> removals = new ArrayDeque<>();
 
   /** At or above the version of every removed key that {@link #removals} lacks. */
@@ -25,12 +45,35 @@ final class RemovedKeys {
   synchronized void resetRemovals(Version purgedThrough) {
     removals.clear();
     evictedThrough = purgedThrough;
+    watchesByKeyHash.values().forEach(watch -> watch.evictedThrough = purgedThrough);
+  }
+
+  /** Remembers the last removal of each of {@code keys}, until the result runs. */
+  synchronized Runnable registerWatch(List<Key> keys) {
+    for (Key key : keys) {
+      watchesByKeyHash.computeIfAbsent(key.getHash(), _ -> new Watch(evictedThrough))
+          .referenceCount++;
+    }
+    return () -> unregisterWatch(keys);
+  }
+
+  private synchronized void unregisterWatch(List<Key> keys) {
+    for (Key key : keys) {
+      if (--watchesByKeyHash.get(key.getHash()).referenceCount == 0) {
+        watchesByKeyHash.remove(key.getHash());
+      }
+    }
   }
 
   /** Call this before the store loses {@code metadata}. */
   synchronized void recordRemoval(Key key, KeyMetadata metadata) {
     if (removals.size() == CAPACITY) {
-      evictedThrough = Version.max(evictedThrough, removals.remove().version);
+      Removal evicted = removals.remove();
+      evictedThrough = Version.max(evictedThrough, evicted.version);
+      Watch watch = watchesByKeyHash.get(evicted.keyHash);
+      if (watch != null) {
+        watch.evictedThrough = Version.max(watch.evictedThrough, evicted.version);
+      }
     }
     removals.add(new Removal(key.getHash(), metadata.version()));
   }
@@ -45,6 +88,7 @@ final class RemovedKeys {
         return true;
       }
     }
-    return evictedThrough.isAfter(version);
+    Watch watch = watchesByKeyHash.get(key.getHash());
+    return (watch == null ? evictedThrough : watch.evictedThrough).isAfter(version);
   }
 }

@@ -6,6 +6,7 @@ import io.headwater.raft.LogPosition;
 import io.headwater.raft.Membership;
 import io.headwater.raft.RaftGroup;
 import io.headwater.raft.StateMachine;
+import io.headwater.record.Key;
 import io.headwater.runtime.LargeAllocations;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.DamagedDataException;
@@ -249,6 +250,11 @@ public final class Replica {
 
   boolean isValid() {
     return valid;
+  }
+
+  /** See {@link io.headwater.keyspace.KeyValueService#registerWatch}. Thread-safe. */
+  public Runnable registerWatch(List<Key> keys) {
+    return removedKeys.registerWatch(keys);
   }
 
   RemovedKeys getRemovedKeys() {

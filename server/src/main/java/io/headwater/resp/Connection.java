@@ -149,6 +149,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     stallCheck.cancel(false);
     server.sessions.remove(session);
     session.subscriptions.removeAllNames();
+    session.transaction.registrations.cancelAllGroups();
     if (session.blockedCommand != null) {
       session.blockedCommand.removeWaiter();
     }

@@ -42,6 +42,8 @@ final class TransactionState {
   /** The heap that a queued command or watched key needs beside its arguments. */
   private static final int ENTRY_OVERHEAD_BYTES = 128;
 
+  final WatchRegistrations registrations = new WatchRegistrations();
+
   private final Session session;
   private final Map<Key, WatchedKey> watchedKeys = new LinkedHashMap<>();
   private final UnguardedKeys unguardedKeys = new UnguardedKeys();
@@ -174,6 +176,7 @@ final class TransactionState {
     session.connection.memory.chargeBytes(-chargedBytes);
     chargedBytes = 0;
     watchedKeys.clear();
+    registrations.cancelCurrentGroup();
     unguardedKeys.removeAllKeys();
     queued = null;
     watchedAtLeader = false;
@@ -336,27 +339,40 @@ final class TransactionState {
       session.connection.finishRequest(request);
       return;
     }
-    boolean watching = !watchedKeys.isEmpty();
-    boolean redirectable = !watchedAtLeader;
+    boolean watching = watchFailed || !watchedKeys.isEmpty();
     boolean unguarded = watchFailed || unguardedKeys.sharesSlot(transaction.getKeys());
     request.argumentBytes += chargedBytes;
     chargedBytes = 0;
+    if (watching && !unguarded) {
+      submitWatchingTransaction(request, transaction);
+      return;
+    }
     resetState();
-    if (unguarded) {
+    if (watching) {
       request.reply.writeNullArray();
       session.connection.finishRequest(request);
-    } else if (!watching) {
-      session.submitTask(request, transaction);
+    } else if (unguarded && transaction.mayHaveEffect()) {
+      // The next user of a pooled connection expects no null, and could take it for a success.
+      request.reply.setError(ABORT_PREFIX + " an earlier WATCH of this connection failed");
+      session.connection.finishRequest(request);
     } else {
-      submitWatchingTransaction(request, transaction, redirectable);
+      session.submitTask(request, transaction);
     }
   }
 
-  private void submitWatchingTransaction(
-      Request request, Transaction transaction, boolean redirectable) {
-    int slot = Invocation.computeCommonSlot(transaction.getKeys(), Invocation.NO_SLOT);
+  private void submitWatchingTransaction(Request request, Transaction transaction) {
+    boolean redirectable = !watchedAtLeader;
+    int slot;
+    Runnable watchCanceller;
+    try {
+      slot = Invocation.computeCommonSlot(transaction.getKeys(), Invocation.NO_SLOT);
+      watchCanceller = registrations.detachCurrentGroup();
+    } finally {
+      resetState();
+    }
     Runnable completionHandler =
         () -> {
+          watchCanceller.run();
           if (request.reply.hasErrorCode("MOVED") && !redirectable) {
             // See isWatchedAtLeader.
             request.dropReply();
@@ -385,11 +401,14 @@ final class TransactionState {
     int slot;
     try {
       slot = Invocation.computeCommonSlot(keys, Invocation.NO_SLOT);
-      chargeEntry(request.argumentBytes + (long) keys.size() * ENTRY_OVERHEAD_BYTES);
+      // The replica has a second entry for each key.
+      chargeEntry(request.argumentBytes + 2L * keys.size() * ENTRY_OVERHEAD_BYTES);
     } catch (CommandException error) {
       unguardedKeys.addKeys(newKeys);
       throw error;
     }
+    int partition = Routing.getPartition(session.server.topology.get(), slot);
+    registrations.addRegistration(session.server.service.registerWatch(partition, newKeys));
     WatchTask task = new WatchTask(keys, new ArrayList<>());
     boolean sentToLeader = !session.readOnly || isLocalLeader(slot);
     Runnable failureHandler =

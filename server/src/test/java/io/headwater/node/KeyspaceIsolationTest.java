@@ -119,6 +119,25 @@ class KeyspaceIsolationTest {
     assertThat(hasChangedSince(token, true)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void registeredWatchIsExactAfterManyPurgesOfOtherKeys(boolean changed) {
+    deployment.hosts.values().forEach(host -> host.core.registerWatch(0, List.of(KEY)));
+    deployment.hosts.values().forEach(host -> host.core.registerWatch(0, List.of(KEY)).run());
+    Version token = runOperation(false, keyspace -> keyspace.getChangeToken(KEY));
+    if (changed) {
+      createTombstone(NAME);
+    }
+    for (int index = 0; index < 1100; index++) {
+      createTombstone("other-" + index);
+    }
+    waitUntilPurged();
+
+    assertThat(hasChangedSince(token, false)).isEqualTo(changed);
+    assertThat(hasChangedSince(token, true)).isEqualTo(changed);
+  }
+
+  /** The source has no registration for the watch of a transaction that a sink forwards. */
   @Test
   void absentKeyIsUnchangedAfterManyPurgesOfOtherKeys() {
     Version token = runOperation(false, keyspace -> keyspace.getChangeToken(KEY));

@@ -32,6 +32,7 @@ final class MemoryService implements KeyValueService {
 
   final ConcurrentLinkedQueue<Submission> heldSubmissions = new ConcurrentLinkedQueue<>();
   final AtomicInteger submitCallCount = new AtomicInteger();
+  final AtomicInteger watchCount = new AtomicInteger();
   final AtomicLong timeMillis = new AtomicLong(System.currentTimeMillis());
   volatile boolean holding;
   volatile Version position = new Version(1, 1);
@@ -114,6 +115,12 @@ final class MemoryService implements KeyValueService {
   @Override
   public void submitWrites(int partition, List<? extends Operation> operations) {
     submitOperations(partition, true, false, operations);
+  }
+
+  @Override
+  public Runnable registerWatch(int partition, List<Key> keys) {
+    watchCount.addAndGet(keys.size());
+    return () -> watchCount.addAndGet(-keys.size());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.headwater.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.headwater.config.ClientLimits;
 import io.headwater.keyspace.Failure;
@@ -46,8 +47,40 @@ class WatchFailureTest {
     failWatch();
     client.callCommand("GET a");
 
-    assertThat(runTransaction("SET a 1")).isEqualTo(ABORTED);
+    assertThat(runTransaction("SET a 1")).startsWith("-EXECABORT");
     assertThat(runTransaction("SET a 1")).isEqualTo(COMMITTED);
+  }
+
+  @Test
+  void runsAnUnwatchedTransactionWithoutEffectAfterAFailedWatch() throws IOException {
+    client.callCommand("SET a 1");
+    failWatch();
+    assertThat(runTransaction("EXISTS a")).isEqualTo("*[:1]");
+
+    failWatch();
+    assertThat(client.callCommands("MULTI", "GET a", "PUBLISH news 1", "EXEC").getLast())
+        .startsWith("-EXECABORT");
+  }
+
+  @Test
+  void keepsAWatchRegisteredUntilItsTransactionOrConnectionEnds() throws IOException {
+    client.callCommands("WATCH a", "UNWATCH", "WATCH a", "MULTI", "SET b 1", "EXEC");
+    client.callCommands("WATCH a", "MULTI", "SET a 1", "EXEC");
+    assertThat(server.service.watchCount).hasValue(0);
+
+    client.callCommands("WATCH a", "WATCH a {a}b", "MULTI", "SET a 1");
+    server.service.holding = true;
+    client.sendCommands("EXEC");
+    MemoryService.Submission transaction = server.service.takeSubmission();
+    server.service.holding = false;
+    assertThat(server.service.watchCount).hasValue(2);
+    server.service.completeSubmission(transaction);
+    client.readReply();
+
+    client.callCommand("WATCH a");
+    assertThat(server.service.watchCount).hasValue(1);
+    client.close();
+    await().until(() -> server.service.watchCount.get() == 0);
   }
 
   @Test
@@ -76,7 +109,7 @@ class WatchFailureTest {
     String key = "x".repeat(Records.MAX_PAYLOAD_BYTES + 1);
     assertThat(client.callWithArguments("WATCH", "a", key)).startsWith("-ERR");
 
-    assertThat(runTransaction("SET a 1")).isEqualTo(ABORTED);
+    assertThat(runTransaction("SET a 1")).startsWith("-EXECABORT");
   }
 
   @Test
