@@ -14,12 +14,21 @@
 - **Cause.** Only writes waited, and only at a new leader.
 - **Fix.** The leader commits the end of its wait, and each restarted replica delays reads until it has applied that (`RestartReadGate`).
   A leader that has not run for 5 s opens new sessions and waits again. Answering `LOADING` or redirecting to the leader was rejected: each restart would fail reads.
-- **Test.** `SourceRestartTest.sourceOnOlderDisksAnswersNoRead` and `resumedFormerSourceAcknowledgesNoWrite`; all four cases failed before.
+- **Test.** `SourceRestartTest.sourceOnOlderDisksAnswersNoRead` and `resumedFormerSourceRunsNoOperation`; all four cases failed before.
 - **Cost.** By design, not measured: a restarted follower's first reads wait up to 1 s for the leader's checkpoint, or 3 s if its clock is ahead.
+
+## Reads after a pause
+
+- **Symptom.** A former source that resumed from a pause answered outdated reads until its first contact with a sink.
+- **Cause.** The read gate opened once per process.
+- **Fix.** A source commits a checkpoint every second, so the gate closes again at a replica that has applied nothing for 5 s on its monotonic clock.
+  A waiting leader says so in its checkpoints, and the gate does not time out while it does.
+- **Test.** The four `READ` cases of `resumedFormerSourceRunsNoOperation`, which failed before.
+- **Cost.** One clock reading per batch of reads. By design, not measured: 5 s into a storage stall of a source with sinks, reads wait once for 3 s.
 
 ## What remains
 
-`UndetectedFaultTest` has an expected failure for each of the first four rows.
+`UndetectedFaultTest` has an expected failure for each row.
 
 | Case | Verdict |
 |---|---|
@@ -27,4 +36,4 @@
 | A cut-off source on older disks serves them | Impossible: it equals a source that lost power during a cut. |
 | A paused leader replies after `loss_window.end` | Impossible: the pause can follow any last check. |
 | A lost delete beyond the tombstone bound is not listed | Impossible in bounded space, since deletes must succeed in a cut. |
-| After a pause, reads do not wait, and a paused or refused sink is not asked again | Open. Pauses below 5 s cause no wait either. |
+| A former source acknowledges writes after a pause below 5 s | Any threshold leaves shorter pauses, and `promote --force` needs no time. Without one, each write waits for the sinks. |

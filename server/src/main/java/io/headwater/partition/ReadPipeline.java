@@ -84,13 +84,14 @@ final class ReadPipeline {
     replica
         .getReadBarrier()
         .awaitCurrentState(
-            () ->
-                restartGate.submitRead(
-                    () ->
-                        runOnReadPool(
-                            operations,
-                            operation ->
-                                runOperation(operation, Overlay.EMPTY, Operation::onSuccess))),
+            () -> {
+              if (!restartGate.isClosed()
+                  || !restartGate.tryDelayRead(() -> submitOperations(operations))) {
+                runOnReadPool(
+                    operations,
+                    operation -> runOperation(operation, Overlay.EMPTY, Operation::onSuccess));
+              }
+            },
             () -> WritePipeline.failOperations(operations, Failure.UNAVAILABLE));
   }
 

@@ -23,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +62,7 @@ public final class Replica {
    * Creates a replica, which does nothing before {@link #startGroup}.
    *
    * @param retainedMaxBytes the bound of the {@link RetainedSnapshot} and the queue together
-   * @param precedesRestart whether a replication state was committed before an outage of the source
+   * @param barrierStatus evaluates a replication state for the {@link RestartReadGate}
    * @param listenerFactory called whenever the replica becomes the leader
    */
   public Replica(
@@ -74,7 +73,7 @@ public final class Replica {
       LongSupplier retainedMaxBytes,
       ReplicationStateFormat stateFormat,
       ServingGuard guard,
-      Predicate<byte[]> precedesRestart,
+      Function<byte[], RestartReadGate.BarrierStatus> barrierStatus,
       Function<Leader, LeaderListener> listenerFactory) {
     this.partition = partition;
     this.store = store;
@@ -87,7 +86,7 @@ public final class Replica {
     this.retainedSnapshot = new RetainedSnapshot(store, retainedMaxBytes);
     this.readBarrier = new ReadBarrier(this::getRaftGroup, context.clock());
     this.prefetcher = new Prefetcher(store, scheduler, context.readExecutor());
-    this.restartGate = new RestartReadGate(precedesRestart, scheduler);
+    this.restartGate = new RestartReadGate(barrierStatus, scheduler, context.clock());
     this.reads = new ReadPipeline(this, restartGate);
     this.header = StoreHeader.loadHeader(store);
     removedKeys.resetRemovals(header.state().purgedThrough());

@@ -81,7 +81,8 @@ final class InboundHandshake {
                     InflatedDeltas.DEFLATER_FINGERPRINT,
                     scope.getHeapShareBytes(),
                     /* continuous= */ false,
-                    0);
+                    0,
+                    /* epochKnownToSource= */ false);
           } else {
             offers = new OfferReader(context, received.history());
             hello =
@@ -98,7 +99,8 @@ final class InboundHandshake {
                     state.takeover.continuous,
                     state.evidence.receivedEpoch == state.epoch
                         ? state.evidence.receivedSequence
-                        : 0);
+                        : 0,
+                    state.isLastEpochKnownTo(state.sourceSite, state.epoch));
           }
           channel.sendMessage(hello);
         });

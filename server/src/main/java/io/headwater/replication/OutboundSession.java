@@ -104,9 +104,8 @@ final class OutboundSession {
     return hello == null && context.hasElapsed(timeout, openNanos);
   }
 
-  /** Returns whether the sink's position has been compared with this source's. */
-  boolean isHelloAnswered() {
-    return helloAnswered;
+  boolean isAdopting() {
+    return adoption != null && stream == null;
   }
 
   boolean isAnswering() {
@@ -259,7 +258,8 @@ final class OutboundSession {
       return;
     }
     helloAnswered = true;
-    boolean unknownPosition = !sink.checkPosition(received.runId(), received.position());
+    boolean unknownPosition =
+        !sink.checkPosition(received.runId(), received.position(), received.epochKnownToSource());
     boolean aheadOfSource = sink.getRecord().aheadOfSource;
     if (unknownPosition && !aheadOfSource) {
       sink.refuseSession(
@@ -272,6 +272,7 @@ final class OutboundSession {
               + received.position()
               + " that this source has lost; promote it");
     } else if (received.hasOffer()) {
+      sink.beginAdoption();
       adoption =
           new Adoption(
               context,

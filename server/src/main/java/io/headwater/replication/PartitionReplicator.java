@@ -442,6 +442,9 @@ final class PartitionReplicator implements LeaderListener {
         || claim.epoch() <= state.epoch) {
       return;
     }
+    if (role instanceof SourceRole source) {
+      source.recordHigherEpoch();
+    }
     if (claim.sourceSite().equals(context.getConfig().siteName())) {
       gate.submitClaimForLocalSite(claim);
     } else if (gate.admitClaim(claim)) {
@@ -451,9 +454,15 @@ final class PartitionReplicator implements LeaderListener {
 
   private void answerProbe(String remoteSite, Packet packet, Probe probe) {
     boolean foreign = !state.history.isEmpty() && state.history.getRootEpoch() != probe.rootEpoch();
-    EpochClaim claim = context.findClaim();
-    if (!foreign && probe.epoch() < state.epoch && claim != null && !state.restorePending) {
-      sendReply(remoteSite, packet, new SinkMessage.Announce(probe.rootEpoch(), claim));
+    boolean outdated =
+        probe.epoch() < state.epoch
+            || (!state.history.isEmpty() && probe.epoch() < context.getDirective().epoch());
+    if (!foreign && outdated && !gate.isEpochFromBackup()) {
+      // Without a claim, the next probe gets the reply: a position would end the sender's wait.
+      EpochClaim claim = context.findClaim();
+      if (claim != null) {
+        sendReply(remoteSite, packet, new SinkMessage.Announce(probe.rootEpoch(), claim));
+      }
       return;
     }
     // A deposed leader would report less than its successor has confirmed.
@@ -466,11 +475,12 @@ final class PartitionReplicator implements LeaderListener {
                   remoteSite,
                   packet,
                   foreign
-                      ? new SinkMessage.ProbeReply(Version.ZERO, Version.ZERO, 0)
+                      ? new SinkMessage.ProbeReply(Version.ZERO, Version.ZERO, 0, false)
                       : new SinkMessage.ProbeReply(
                           state.coverage.getCompletePosition(position),
                           position,
-                          state.sink.runId));
+                          state.sink.runId,
+                          state.isLastEpochKnownTo(remoteSite, probe.epoch())));
             });
   }
 

@@ -58,7 +58,7 @@ public final class ReplicatedPartition implements ReplicationControl {
             new IncarnationGuard(
                 partition, replicationContext.served(), replicaContext.clock().getWallTimeMillis()),
             state ->
-                RestartBarrier.precedesOutage(
+                RestartBarrier.getStatus(
                     ReplicationState.decodeState(state), startMillis, replicaContext.clock()),
             leader -> {
               PartitionReplicator created =

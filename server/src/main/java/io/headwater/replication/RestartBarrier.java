@@ -1,5 +1,6 @@
 package io.headwater.replication;
 
+import io.headwater.partition.RestartReadGate;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.runtime.Clock;
@@ -18,9 +19,6 @@ final class RestartBarrier {
   private static final Duration CONNECT_TIMEOUT = Duration.ofMillis(1500);
 
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(3);
-
-  /** Exceeds the checkpoint interval and an election together. */
-  private static final Duration MIN_OUTAGE = Duration.ofSeconds(5);
 
   private final LeaderContext context;
 
@@ -43,27 +41,48 @@ final class RestartBarrier {
     }
   }
 
+  /** Returns what the applied {@code state} tells a replica about its leader's barrier. */
+  static RestartReadGate.BarrierStatus getStatus(
+      ReplicationState state, long replicaStartMillis, Clock clock) {
+    if (state.source.activeMillis == 0) {
+      return RestartReadGate.BarrierStatus.WAITING;
+    }
+    boolean withoutSinks =
+        state.source.sinks.isEmpty() && state.source.activeMillis >= replicaStartMillis;
+    return withoutSinks || !precedesOutage(state, replicaStartMillis, clock)
+        ? RestartReadGate.BarrierStatus.RELEASED
+        : RestartReadGate.BarrierStatus.UNKNOWN;
+  }
+
   /** Returns whether no leader in {@code state} is known to have run since a restart or outage. */
-  static boolean precedesOutage(ReplicationState state, long replicaStartMillis, Clock clock) {
+  private static boolean precedesOutage(
+      ReplicationState state, long replicaStartMillis, Clock clock) {
     long activeMillis = state.source.activeMillis;
     return activeMillis < replicaStartMillis
-        || Math.abs(clock.getWallTimeMillis() - activeMillis) >= MIN_OUTAGE.toMillis();
+        || Math.abs(clock.getWallTimeMillis() - activeMillis)
+            >= RestartReadGate.MIN_OUTAGE.toMillis();
   }
 
   boolean isHoldingWrites() {
     return (releasePending || wasPaused()) && !context.getDirective().remoteSites().isEmpty();
   }
 
+  /** Extends a current wait while the site decides on a higher epoch that a sink has reported. */
+  void restartTimeout() {
+    elapsed = Duration.ZERO;
+  }
+
   void runTick(Collection<SinkTracker> sinks) {
     if (wasPaused()) {
       // An answer from before the pause does not rule out a promotion during it.
-      sinks.forEach(SinkTracker::closeSession);
+      sinks.forEach(SinkTracker::discardAnswer);
       elapsed = Duration.ZERO;
       releasePending = true;
     }
     lastTickNanos = context.getNanoTime();
     elapsed = elapsed.plus(PartitionReplicator.TICK_INTERVAL);
     if (releasePending && sinks.stream().anyMatch(this::isAwaited)) {
+      context.state().source.activeMillis = 0;
       return;
     }
     context.state().source.activeMillis = context.getClock().getWallTimeMillis();
@@ -75,7 +94,7 @@ final class RestartBarrier {
   }
 
   private boolean wasPaused() {
-    return context.hasElapsed(MIN_OUTAGE, lastTickNanos);
+    return context.hasElapsed(RestartReadGate.MIN_OUTAGE, lastTickNanos);
   }
 
   private boolean isAwaited(SinkTracker sink) {

@@ -79,7 +79,9 @@ final class SinkTracker implements SessionOwner {
   private long nextOpenNanos;
   private long lastConnectedNanos;
   private long nextProbeNanos;
-  private boolean probeAnswered;
+
+  /** See {@link #hasAnswered}. */
+  private boolean answered;
 
   /** Identifies the probes since the last session, or is 0. An older reply may be outdated. */
   private long probeId;
@@ -91,6 +93,9 @@ final class SinkTracker implements SessionOwner {
 
   /** Whether {@link #refusal} is that of an empty site. */
   private boolean abstained;
+
+  /** Whether {@link #refusal} ended an adoption, so that only a finished one revokes it. */
+  private boolean adoptionRefused;
 
   SinkTracker(LeaderContext context, String name, SourceRole source) {
     this.context = context;
@@ -195,7 +200,7 @@ final class SinkTracker implements SessionOwner {
   /** A paused sink has no session that would reveal a higher epoch or lost data at either site. */
   private void sendProbe() {
     nextProbeNanos =
-        context.getNanoTime() + (probeAnswered ? PROBE_INTERVAL : FIRST_PROBE_TIMEOUT).toNanos();
+        context.getNanoTime() + (answered ? PROBE_INTERVAL : FIRST_PROBE_TIMEOUT).toNanos();
     ReplicationState state = context.state();
     if (probeId == 0) {
       probeId = context.createRandomId();
@@ -205,15 +210,24 @@ final class SinkTracker implements SessionOwner {
         .sendMessage(new Probe(state.history.getRootEpoch(), state.epoch));
   }
 
+  private void receiveProbeReply(SinkMessage.ProbeReply reply) {
+    checkForLostData(reply.completePosition());
+    // A sink that is about to be reset counts as empty, as in its next Hello.
+    var _ =
+        getPendingResetId() == 0
+            ? checkPosition(reply.runId(), reply.position(), reply.epochKnownToSource())
+            : checkPosition(0, Version.ZERO, /* epochKnownToSource= */ false);
+    EpochClaim claim = context.findClaim();
+    if (record.aheadOfSource && claim != null) {
+      // The promotion of the sink must choose an epoch above this one.
+      context.announceClaim(name, claim);
+    }
+  }
+
   void receiveMessage(Packet packet, SinkMessage message) {
     if (message instanceof SinkMessage.ProbeReply reply) {
       if (probeId != 0 && packet.sessionId() == probeId) {
-        probeAnswered = true;
-        checkForLostData(reply.completePosition());
-        // A sink that is about to be reset counts as empty, as in its next Hello.
-        var _ =
-            checkPosition(
-                reply.runId(), getPendingResetId() == 0 ? reply.position() : Version.ZERO);
+        receiveProbeReply(reply);
       }
       return;
     }
@@ -262,6 +276,8 @@ final class SinkTracker implements SessionOwner {
     }
     refusal = cause;
     abstained = false;
+    answered = true;
+    adoptionRefused = session != null && session.isAdopting();
     closeSession();
     nextOpenNanos += REFUSAL_DELAY.toNanos();
   }
@@ -278,9 +294,16 @@ final class SinkTracker implements SessionOwner {
   /**
    * Returns whether this source has all its own writes through the sink's {@code position} in the
    * run {@code runId}, and records whether it has lost some.
+   *
+   * @param epochKnownToSource see {@link SinkMessage.Hello}
    */
-  boolean checkPosition(long runId, Version position) {
+  boolean checkPosition(long runId, Version position, boolean epochKnownToSource) {
+    answered = true;
     ReplicationState state = context.state();
+    if (epochKnownToSource && !state.history.containsEpoch(position.epoch())) {
+      setAheadOfSource(true);
+      return false;
+    }
     // A sink in no stream has its position from a backup, and has shown nothing that could be lost.
     boolean restored = runId == 0 && !position.isAfter(context.getAppliedState().position());
     boolean unknownPosition =
@@ -391,9 +414,27 @@ final class SinkTracker implements SessionOwner {
     return !isPaused() && !(abstained && isRefused()) && barrier.isAwaitingSink(isRefused());
   }
 
-  /** Returns whether the sink has answered this leader with anything but a higher epoch. */
+  /**
+   * Returns whether the sink has sent its position or a refusal to this role, in reply to a request
+   * that followed the last {@link #discardAnswer}.
+   */
   boolean hasAnswered() {
-    return probeAnswered || isRefused() || (session != null && session.isHelloAnswered());
+    return answered;
+  }
+
+  /** Asks the sink again, and ignores its replies to earlier requests. */
+  void discardAnswer() {
+    answered = false;
+    probeId = 0;
+    nextProbeNanos = context.getNanoTime();
+    closeSession();
+  }
+
+  /** Revokes the refusal of an earlier handshake, which would hide that an adoption is pending. */
+  void beginAdoption() {
+    if (!adoptionRefused) {
+      refusal = null;
+    }
   }
 
   boolean isRefused() {

@@ -128,6 +128,10 @@ final class SourceRole implements SiteRole {
     }
   }
 
+  void recordHigherEpoch() {
+    restartBarrier.restartTimeout();
+  }
+
   void commitSinkProgress() {
     commitCheckpoint(findQueueCursor(findOldestNeededPosition()));
   }

@@ -76,7 +76,10 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
       case PROBE -> Probe.readFrom(reader);
       case PROBE_REPLY ->
           new SinkMessage.ProbeReply(
-              Version.readFrom(reader), Version.readFrom(reader), reader.readLong());
+              Version.readFrom(reader),
+              Version.readFrom(reader),
+              reader.readLong(),
+              reader.readBoolean());
       case ANNOUNCE -> SinkMessage.Announce.readFrom(reader);
       case REFUSE ->
           new SinkMessage.Refuse(reader.readString(), reader.readLong(), reader.readBoolean());

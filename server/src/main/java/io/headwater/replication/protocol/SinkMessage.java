@@ -46,16 +46,18 @@ public sealed interface SinkMessage extends Message {
   }
 
   /**
-   * Answers a {@code Probe}. {@code position} and {@code runId} are as in a {@link Hello}.
+   * Answers a {@code Probe}. The other fields are as in a {@link Hello}.
    *
    * @param completePosition the position through which the sink has the source's data
    */
-  record ProbeReply(Version completePosition, Version position, long runId) implements SinkMessage {
+  record ProbeReply(
+      Version completePosition, Version position, long runId, boolean epochKnownToSource)
+      implements SinkMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       completePosition.writeTo(writer.writeEnum(Type.PROBE_REPLY));
       position.writeTo(writer);
-      writer.writeLong(runId);
+      writer.writeLong(runId).writeBoolean(epochKnownToSource);
     }
   }
 
@@ -79,6 +81,8 @@ public sealed interface SinkMessage extends Message {
    * @param continuous if false, the sink may have had epochs that {@code history} omits
    * @param evidenceSequence the sink has this epoch's {@link SourceMessage.Evidence} through this
    *     number
+   * @param epochKnownToSource whether the source has lost data if its history lacks the epoch of
+   *     {@code position}
    */
   record Hello(
       long nonce,
@@ -91,7 +95,8 @@ public sealed interface SinkMessage extends Message {
       int deflaterFingerprint,
       long heapShareBytes,
       boolean continuous,
-      long evidenceSequence)
+      long evidenceSequence,
+      boolean epochKnownToSource)
       implements SinkMessage {
     static Hello readFrom(ByteReader reader) {
       return new Hello(
@@ -105,7 +110,8 @@ public sealed interface SinkMessage extends Message {
           reader.readInt(),
           reader.readVarint(),
           reader.readBoolean(),
-          reader.readVarint());
+          reader.readVarint(),
+          reader.readBoolean());
     }
 
     /**
@@ -126,7 +132,7 @@ public sealed interface SinkMessage extends Message {
       coverage.writeTo(writer);
       tombstoneHorizon.writeTo(writer.writeLong(runId).writeBoolean(hasOffer));
       writer.writeInt(deflaterFingerprint).writeVarint(heapShareBytes).writeBoolean(continuous);
-      writer.writeVarint(evidenceSequence);
+      writer.writeVarint(evidenceSequence).writeBoolean(epochKnownToSource);
     }
   }
 

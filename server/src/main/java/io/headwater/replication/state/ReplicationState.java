@@ -84,6 +84,7 @@ public final class ReplicationState {
       state.entriesLost = reader.readBoolean();
     }
     state.epoch = reader.readLong();
+    state.sink.firstSourceEpoch = state.epoch;
     state.sourceSite = reader.readString();
     state.history = History.readFrom(reader);
     state.coverage = Coverage.readFrom(reader);
@@ -135,6 +136,7 @@ public final class ReplicationState {
       state.sink.confirmedSequence = reader.readVarint();
       state.takeover.earliestRivalMillis = reader.readVarint();
       state.sink.divergentChangeCount = reader.readVarint();
+      state.sink.firstSourceEpoch = reader.readLong();
       state.source.activeMillis = reader.readVarint();
       state.source.barrier = reader.readEnum(BarrierCause.values());
       state.source.readMembershipFields(reader, formatVersion);
@@ -186,6 +188,7 @@ public final class ReplicationState {
     writer
         .writeVarint(takeover.earliestRivalMillis)
         .writeVarint(sink.divergentChangeCount)
+        .writeLong(sink.firstSourceEpoch)
         .writeVarint(source.activeMillis);
     writer.writeEnum(source.barrier);
     source.writeMembershipFields(writer);
@@ -286,6 +289,23 @@ public final class ReplicationState {
       source.sinks.values().forEach(record -> record.completeThroughMillis = 0);
     }
     return clockStepped;
+  }
+
+  /**
+   * Returns whether the history of {@code site} in {@code siteEpoch} must contain the last epoch of
+   * this sink's, unless that site's disks have gone back in time. A promotion or a restore may omit
+   * epochs, but chooses a new identifier; a raised epoch may omit only those of rival sources.
+   */
+  public boolean isLastEpochKnownTo(String site, long siteEpoch) {
+    boolean identifierKnown =
+        history.branches().stream()
+            .anyMatch(branch -> Epochs.hasSameIdentifier(branch.epoch(), siteEpoch));
+    boolean streamedBySite = sink.firstSourceEpoch <= history.getLastEpoch();
+    boolean takenOverBySite = !Epochs.hasSameIdentifier(sink.firstSourceEpoch, siteEpoch);
+    return sink.runId != 0
+        && sourceSite.equals(site)
+        && identifierKnown
+        && (streamedBySite || takenOverBySite);
   }
 
   /** See {@link SinkState#divergentChangeCount}. */

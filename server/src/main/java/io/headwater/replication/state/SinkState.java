@@ -31,6 +31,9 @@ public final class SinkState {
 
   public long resetId;
 
+  /** The first of the consecutive accepted epochs that name the current source. */
+  public long firstSourceEpoch;
+
   /** What the staged changes add to the hash of each slot group that has any. */
   public final NavigableMap<Integer, RecordHash> stagedHashDifferences = new TreeMap<>();
 

@@ -31,7 +31,7 @@ public final class SourceState {
 
   public BarrierCause barrier = BarrierCause.NONE;
 
-  /** When a leader last ran without waiting for the sinks after an outage; 0 if unknown. */
+  /** When a leader last ran without waiting for the sinks after an outage; 0 during that wait. */
   public long activeMillis;
 
   /** What its change index covers. */

@@ -69,6 +69,9 @@ public final class EpochTransitions {
     long sinceMillis = Math.min(state.agreementMillis, state.sink.completeThroughMillis);
     unfencedSources.forEach(
         site -> state.takeover.unfencedSinceMillis.putIfAbsent(site, sinceMillis));
+    if (!sourceSite.equals(state.sourceSite)) {
+      state.sink.firstSourceEpoch = epoch;
+    }
     state.epoch = epoch;
     state.sourceSite = sourceSite;
   }
@@ -107,10 +110,12 @@ public final class EpochTransitions {
     long startSequence = partition.position().sequence() + state.getDivergentChangeCount();
     state.coverage.closeGap(LeafRange.ALL);
     state.seeded = true;
-    state.source.activeMillis = nowMillis;
     // An epoch that keeps its identifier is a raised one, and no sink has followed another since.
     boolean raisesEpoch =
         partition.role() == Role.SOURCE && Epochs.hasSameIdentifier(epoch, state.epoch);
+    if (!raisesEpoch) {
+      state.source.activeMillis = nowMillis;
+    }
     if (state.source.barrier == BarrierCause.NONE && !created && !raisesEpoch) {
       state.source.barrier = BarrierCause.PROMOTION;
     }

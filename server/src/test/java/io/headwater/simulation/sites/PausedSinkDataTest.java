@@ -2,6 +2,7 @@ package io.headwater.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,18 +63,46 @@ final class PausedSinkDataTest {
     sites.deployment.healLink(sites.siteB, sites.siteC);
     sites.runForSeconds(8);
 
-    Operator operator = sites.deployment.operator;
-    var error =
-        operator.awaitResult(
-            operator.submitCommand(
-                sites.siteB,
-                site ->
-                    site.resetSink(sites.siteC.name, true, false)
-                        .handle((_, failure) -> String.valueOf(failure))));
-
-    assertThat(error.orElseThrow()).contains("is still adopting");
+    assertThat(getUnforcedResetError()).contains("is still adopting");
     setPaused(sites.siteB, sites.siteC, false);
     assertThat(sites.readKey(sites.siteB, key)).isEqualTo(write);
+  }
+
+  @Test
+  void earlierRefusalPermitsNoUnforcedResetDuringAnAdoption() {
+    sites.isolateSite(sites.siteB);
+    int write = sites.writeKey(sites.siteA, key);
+    sites.runForSeconds(1);
+    sites.isolateAllSites();
+    sites.promoteSite(sites.siteB, 0);
+    sites.writeKey(sites.siteB, sites.getKey(1));
+    sites.deployment.history.recording = false;
+    SiteNode sink = sites.siteC.nodes.getFirst();
+    sink.losePower();
+    SiteNode.DataDirectory sinkData = sink.copyData();
+    sink.wipeData();
+    sink.startProcess();
+    sites.deployment.healLink(sites.siteB, sites.siteC);
+    sites.runForSeconds(10);
+    assertThat(sites.getSinkProgress(sites.siteB, sites.siteC).cause()).contains("it is empty");
+
+    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SinkMessage.Offer;
+    sink.losePower();
+    sink.restoreData(sinkData);
+    sink.startProcess();
+    sites.runForSeconds(10);
+
+    assertThat(getUnforcedResetError()).contains("is still adopting");
+    sites.deployment.packets.filter = (_, _, _, _) -> false;
+    sites.waitUntil(() -> sites.readKey(sites.siteB, key) == write);
+  }
+
+  private String getUnforcedResetError() {
+    return sites.runCommand(
+        sites.siteB,
+        site ->
+            site.resetSink(sites.siteC.name, true, false)
+                .handle((_, failure) -> String.valueOf(failure)));
   }
 
   private void setPaused(Site source, Site sink, boolean paused) {

@@ -3,12 +3,14 @@ package io.headwater.simulation.sites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.partition.Role;
+import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A source that was down asks its sinks before it answers a client, for a bounded time. */
@@ -46,18 +48,83 @@ final class SourceRestartTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void resumedFormerSourceAcknowledgesNoWrite(int nodeCount) {
+  @CsvSource({
+    "1, false, UPDATE", "3, false, UPDATE", "1, true, UPDATE", "3, true, UPDATE",
+    "1, false, READ", "3, false, READ", "1, true, READ", "3, true, READ"
+  })
+  void resumedFormerSourceRunsNoOperation(int nodeCount, boolean sinksPaused, Kind kind) {
     var sites = ScriptedSites.startSites(nodeCount);
-    sites.siteA.nodes.forEach(node -> node.process.pause());
+    setSinksPaused(sites, sinksPaused);
     sites.isolateSite(sites.siteA);
+    // With an unreplicated write, the former source answers no read until it has rejoined.
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.siteA.nodes.forEach(node -> node.process.pause());
     sites.promoteSite(sites.siteB, 0);
     sites.runForSeconds(6);
+    sites.deployment.packets.filter =
+        (_, target, _, message) -> target == sites.siteA && message instanceof SourceMessage.Start;
 
     sites.deployment.network.healAll();
     sites.siteA.nodes.forEach(node -> node.process.resume());
 
-    assertNoOperationSucceeds(sites, Kind.UPDATE);
+    assertNoOperationSucceeds(sites, kind);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, false, false",
+    "1, false, true",
+    "1, true, false",
+    "1, true, true",
+    "3, false, true",
+    "3, true, true"
+  })
+  void sourceOnDisksOfAnEarlierEpochStopsUntilASinkIsPromoted(
+      int nodeCount, boolean sinksPaused, boolean switchover) {
+    var sites = ScriptedSites.startSites(nodeCount);
+    KeyHistory key = sites.getKey(0);
+    sites.writeKey(sites.siteA, key);
+    setSinksPaused(sites, sinksPaused);
+    var olderData = sites.siteA.nodes.stream().map(SiteNode::copyData).toList();
+    setSinksPaused(sites, false);
+    sites.deployment.history.recording = false;
+    if (switchover) {
+      switchToSinkAndBack(sites);
+    } else {
+      sites.runCommand(sites.siteA, site -> site.resetSink(sites.siteC.name, true, true));
+      sites.runForSeconds(5);
+    }
+    int writeId = sites.writeKey(sites.siteA, key);
+    sites.runForSeconds(1);
+
+    restartOnDisks(sites, olderData);
+
+    assertNoOperationSucceeds(sites, Kind.READ, Kind.UPDATE);
+    assertThat(sites.getStatus(sites.siteA).outages().toString()).contains("has lost");
+    sites.promoteSite(sites.siteB, 0);
+    sites.runForSeconds(10);
+    for (Site site : sites.deployment.sites) {
+      assertThat(sites.readKey(site, key)).isEqualTo(writeId);
+    }
+    sites.writeKey(sites.siteB, key);
+  }
+
+  @Test
+  void sinkWithOnlyTheWritesOfAnIntermediateSourceStopsARolledBackSource() {
+    var sites = ScriptedSites.startSites(1);
+    var olderData = sites.siteA.nodes.stream().map(SiteNode::copyData).toList();
+    sites.deployment.history.recording = false;
+    sites.deployment.packets.filter =
+        (sender, target, _, message) ->
+            sender.equals(sites.siteA.name)
+                && target == sites.siteC
+                && message instanceof SourceMessage.Start;
+    switchToSinkAndBack(sites);
+    sites.isolateSite(sites.siteB);
+
+    restartOnDisks(sites, olderData);
+
+    assertNoOperationSucceeds(sites, Kind.READ, Kind.UPDATE);
   }
 
   @ParameterizedTest
@@ -104,13 +171,37 @@ final class SourceRestartTest {
     assertThat(measureWrite(sites)).isLessThan(Duration.ofMillis(1500));
   }
 
+  private static void switchToSinkAndBack(ScriptedSites sites) {
+    Operator operator = sites.deployment.operator;
+    assertThat(operator.awaitResult(operator.switchSource(sites.siteA, sites.siteB))).isPresent();
+    sites.runForSeconds(5);
+    sites.writeKey(sites.siteB, sites.getKey(0));
+    assertThat(operator.awaitResult(operator.switchSource(sites.siteB, sites.siteA))).isPresent();
+    sites.runForSeconds(5);
+  }
+
+  private static void setSinksPaused(ScriptedSites sites, boolean paused) {
+    for (Site sink : List.of(sites.siteB, sites.siteC)) {
+      sites.runCommand(sites.siteA, site -> site.setSinkPaused(sink.name, paused));
+    }
+    sites.runForSeconds(3);
+  }
+
+  private static void restartOnDisks(ScriptedSites sites, List<SiteNode.DataDirectory> disks) {
+    sites.siteA.nodes.forEach(SiteNode::losePower);
+    sites.siteA.nodes.forEach(node -> node.restoreData(disks.get(node.nodeId)));
+    sites.deployment.startNodes();
+  }
+
   /** Submits an operation to each node of the first site every 50 ms for 10 s. */
-  private static void assertNoOperationSucceeds(ScriptedSites sites, Kind kind) {
+  private static void assertNoOperationSucceeds(ScriptedSites sites, Kind... kinds) {
     List<ClientOperation> operations = new ArrayList<>();
     for (int step = 0; step < 200; step++) {
       for (SiteNode node : sites.siteA.nodes) {
-        operations.add(
-            sites.deployment.clients.submitOperation(node, kind, List.of(sites.getKey(0))));
+        for (Kind kind : kinds) {
+          operations.add(
+              sites.deployment.clients.submitOperation(node, kind, List.of(sites.getKey(0))));
+        }
       }
       sites.runForSeconds(0.05);
     }

@@ -39,6 +39,21 @@ final class UndetectedFaultTest {
   }
 
   @Test
+  void formerSourceAcknowledgesNoWriteAfterAShortPause() {
+    var sites = ScriptedSites.startSites(1);
+    SiteNode source = sites.findLeader(sites.siteA);
+    source.process.pause();
+    sites.isolateSite(sites.siteA);
+    sites.forcePromotion(sites.siteB, 0);
+    sites.deployment.network.healAll();
+    source.process.resume();
+
+    ClientOperation write = sites.tryOperation(source, Kind.UPDATE, sites.getKey(0));
+
+    assertStillFails(8, "lost write", () -> assertThat(write.succeeded).as("lost write").isFalse());
+  }
+
+  @Test
   void lostDeleteBeyondTheTombstoneBoundIsListed() {
     var sites = ScriptedSites.startSitesWithoutTombstones();
     int writeId = sites.writeKey(sites.siteA, sites.getKey(0));
