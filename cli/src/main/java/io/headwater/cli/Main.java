@@ -76,7 +76,16 @@ public final class Main {
             .filter(type -> arguments.length > 0 && getName(type).equals(arguments[0]))
             .filter(type -> type != HelpCommand.class)
             .toList();
-    System.exit(createCommandLine(selected.isEmpty() ? SUBCOMMANDS : selected).execute(arguments));
+    CommandLine commandLine = createCommandLine(selected.isEmpty() ? SUBCOMMANDS : selected);
+    int exitCode = commandLine.execute(arguments);
+    // A PrintStream swallows write errors, and the output may be the only copy of lost writes.
+    if (exitCode == ExitCode.OK && System.out.checkError()) {
+      printError(
+          commandLine,
+          "cannot write to standard output; the command ran, but its output is incomplete");
+      exitCode = ExitCode.SOFTWARE;
+    }
+    System.exit(exitCode);
   }
 
   /** Returns the command tree with its error handlers. */

@@ -1,5 +1,6 @@
 package io.headwater.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -26,6 +27,27 @@ class MainTest {
     assertThat(exitCode).isEqualTo(1);
     assertThat(new ObjectMapper().readTree(output.toString()).get("error").asText())
         .contains(emptyDirectory.toString());
+  }
+
+  @Test
+  void failsIfItsOutputCannotBeWritten() throws Exception {
+    Process process =
+        new ProcessBuilder(
+                "sh",
+                "-c",
+                "exec \"$@\" 1</dev/null",
+                "sh",
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "--version")
+            .start();
+
+    assertThat(process.getErrorStream())
+        .asString(UTF_8)
+        .contains("cannot write to standard output");
+    assertThat(process.waitFor()).isEqualTo(1);
   }
 
   @Test
