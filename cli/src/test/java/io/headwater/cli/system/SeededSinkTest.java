@@ -59,7 +59,9 @@ class SeededSinkTest {
     CommandResult promotion = deployment.runAdmin(SINK, "promote", "--yes");
 
     assertThat(promotion.exitCode()).isNotZero();
-    assertThat(promotion.errors()).contains("seeded from a backup", "restore --as source");
+    assertThat(promotion.errors())
+        .contains("seeded from a backup", "restore --as source", "another, empty site")
+        .doesNotContain("empty this site");
   }
 
   /** Empties the sink and restores the backup there, and leaves it paused with its link up. */

@@ -76,7 +76,7 @@ final class PromotionCoordinator {
     if (seededCount > 0) {
       throw new OperationException(
           REFUSED,
-          "%d of %d partitions of %s were seeded from a backup and have not completed a fullsync since. Promote another sink, or empty this site and run `restore --as source`"
+          "%d of %d partitions of %s were seeded from a backup and have not completed a fullsync since. Promote another sink, or run `restore --as source` at another, empty site, which adopts the newer records of this one. Keep the data of this site: it may be their only copy"
               .formatted(seededCount, statuses.size(), context.getSiteName()));
     }
     SiteMetadata known = state.document();
