@@ -5,12 +5,12 @@ package io.headwater.raft;
  * may have used any term of a former generation, so the next one outranks all their entries and
  * never reuses one of their positions.
  */
-final class Terms {
+public final class Terms {
   private static final int GENERATION_SHIFT = 24;
 
   private Terms() {}
 
-  static long getGeneration(long term) {
+  public static long getGeneration(long term) {
     return term >>> GENERATION_SHIFT;
   }
 

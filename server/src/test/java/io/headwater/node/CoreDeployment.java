@@ -48,12 +48,20 @@ final class CoreDeployment {
 
   /** A node's disks and its current process. */
   static final class Host {
-    final SimulatedDisk disk = new SimulatedDisk();
+    SimulatedDisk disk = new SimulatedDisk();
     final SimulatedHighWaterMark mark = new SimulatedHighWaterMark();
     SimulatedProcess process;
     MemoryEngineProvider engine;
     NodeCore core;
     EngineNodeStore store;
+
+    /** Returns another host with a copy of this one's disks. */
+    Host createCopy() {
+      var copy = new Host();
+      copy.disk = disk.copy();
+      copy.engine = new MemoryEngineProvider(engine.getDurableImage(), 0, Runnable::run);
+      return copy;
+    }
   }
 
   final Simulator simulator;

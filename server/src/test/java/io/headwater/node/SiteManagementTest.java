@@ -241,6 +241,30 @@ class SiteManagementTest {
     assertThat(deployment.hasKey("a-1", "key")).isTrue();
   }
 
+  @Test
+  void nodeThatMissedAnOverrideDropsTheDiscardedMetadata() {
+    var deployment = CoreDeployment.startThreeSites(10);
+    deployment.crashNode("a-1");
+    CoreDeployment.Host olderCopy = deployment.hosts.get("a-2").createCopy();
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+    for (boolean paused : List.of(true, false, true)) {
+      deployment.awaitResult(deployment.getOperations("a-3").setSinkPaused("b", paused));
+    }
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+    List.of("a-2", "a-3").forEach(deployment::crashNode);
+    deployment.hosts.put("a-2", olderCopy);
+    List.of("a-1", "a-2").forEach(deployment::startNode);
+    deployment.simulator.runFor(Duration.ofSeconds(10));
+    deployment.awaitResult(deployment.getOperations("a-2").overrideRecovery("a-2"));
+    deployment.simulator.runFor(Duration.ofSeconds(10));
+
+    deployment.startNode("a-3");
+
+    deployment.waitUntilReady();
+    deployment.simulator.runFor(Duration.ofSeconds(30));
+    deployment.waitUntilStreaming("a-3");
+  }
+
   private static List<String> listLeaders(CoreDeployment deployment, String observer) {
     return deployment.getCore(observer).getTopology().partitions().stream()
         .map(Topology.Partition::leader)

@@ -6,6 +6,7 @@ import io.headwater.cluster.model.Json;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.raft.LogPosition;
 import io.headwater.raft.StateMachine;
+import io.headwater.raft.Terms;
 import io.headwater.storage.PartitionStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps one {@link SiteMetadata} document in the header of a store. An entry replaces the document
  * if its revision is one above the current one, so every change is a compare-and-set. An empty
  * group accepts any revision, so a site that has lost all its voters continues from the copy of
- * another node.
+ * another node. An override raises the revision above those that it discards, because nodes and
+ * partitions order documents by their revisions.
  *
  * <p>Format 2. Entry: version byte, 8-byte proposal identifier, optional JSON document (none for a
  * read). Header and the only snapshot chunk: version byte, varint term and index, optional JSON
@@ -35,6 +37,9 @@ final class MetadataStateMachine implements StateMachine {
   }
 
   private static final int FORMAT_VERSION = 2;
+
+  /** A generation lasts at least a second, and a reset identifier has 39 bits for the revision. */
+  private static final long REVISIONS_PER_GENERATION = 64;
 
   private final PartitionStore store;
   private final Listener listener;
@@ -69,6 +74,11 @@ final class MetadataStateMachine implements StateMachine {
 
     for (Entry entry : entries) {
       position = entry.position();
+      long minRevision = Terms.getGeneration(position.term()) * REVISIONS_PER_GENERATION;
+      if (document != null && document.revision() < minRevision) {
+        document = document.withRevision(minRevision);
+        listener.onDocumentChanged(document);
+      }
       if (entry.payload().length > 0) {
         var reader = new ByteReader(entry.payload());
         reader.readFormatVersion("metadata entry", FORMAT_VERSION);
