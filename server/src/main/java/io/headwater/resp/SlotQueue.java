@@ -142,6 +142,8 @@ final class SlotQueue {
   }
 
   private Routing.Route chooseRoute(Topology topology, RoutedTask routed) {
+    routed.followerAllowed |=
+        !routed.task.isWrite() && connection.session.transaction.hasWatchMoved(topology);
     return Routing.chooseRoute(
         connection.server.limits, topology, slot, routed.task, routed.followerAllowed);
   }
@@ -322,8 +324,10 @@ final class SlotQueue {
     retryTasks.add(routed);
   }
 
-  private static void failTask(RoutedTask routed, String error) {
-    routed.request.reply.setError(error);
+  private void failTask(RoutedTask routed, String error) {
+    boolean reachesClient = !routed.request.abandoned && routed.request.arguments != null;
+    routed.request.reply.setError(
+        reachesClient ? connection.session.transaction.replaceRoutingError(error) : error);
     routed.completionHandler.run();
   }
 }

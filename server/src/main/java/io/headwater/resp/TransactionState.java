@@ -54,6 +54,8 @@ final class TransactionState {
   /** Whether a {@code WATCH} ran while this node led its slot. */
   private boolean watchedAtLeader;
 
+  private boolean movedWatchReported;
+
   private long chargedBytes;
   private boolean aborted;
 
@@ -180,6 +182,7 @@ final class TransactionState {
     unguardedKeys.removeAllKeys();
     queued = null;
     watchedAtLeader = false;
+    movedWatchReported = false;
     aborted = false;
     watchFailed = false;
   }
@@ -264,9 +267,35 @@ final class TransactionState {
    * WATCH}.
    */
   private boolean isWatchedAtLeader(int slot) {
+    return watchedAtLeader && !watchedKeys.isEmpty() && getWatchedSlot() == slot;
+  }
+
+  private int getWatchedSlot() {
+    return Slots.computeSlot(watchedKeys.keySet().iterator().next().getBytes());
+  }
+
+  /**
+   * Returns whether this node has stopped leading the slot of the watched keys. A library that
+   * learns this sends the transaction to the new leader, without its {@code WATCH}.
+   */
+  boolean hasWatchMoved(Topology topology) {
     return watchedAtLeader
         && !watchedKeys.isEmpty()
-        && Slots.computeSlot(watchedKeys.keySet().iterator().next().getBytes()) == slot;
+        && Routing.chooseNode(topology, getWatchedSlot(), false) != Routing.Route.LOCAL;
+  }
+
+  /**
+   * Replaces an {@code error} that would reveal {@link #hasWatchMoved} only to the library. It does
+   * so once, so that a connection with a forgotten watch remains usable.
+   */
+  String replaceRoutingError(String error) {
+    if (movedWatchReported
+        || !(error.startsWith("MOVED") || error.startsWith("CLUSTERDOWN"))
+        || !hasWatchMoved(session.server.topology.get())) {
+      return error;
+    }
+    movedWatchReported = true;
+    return "ERR the command did not run: the leader changed after WATCH; repeat the transaction from its WATCH";
   }
 
   private boolean isLocalLeader(int slot) {

@@ -160,6 +160,28 @@ class WatchFailureTest {
   }
 
   @Test
+  void servesReadsAsAFollowerUntilTheTransactionOfAMovedWatchEnds() throws IOException {
+    client.callCommands("SET a 1", "WATCH a");
+    server.setLeaders(false, _ -> 1);
+
+    assertThat(client.callCommands("GET a", "GET b", "WATCH {a}other"))
+        .containsExactly("$1", "$-1", "+OK");
+    assertThat(runTransaction("SET a 2")).isEqualTo(ABORTED);
+    assertThat(client.callCommand("GET a").text()).startsWith("MOVED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SET a 1, 1, MOVED", "GET a, -1, CLUSTERDOWN"})
+  void reportsAMovedWatchOnceInPlaceOfAnErrorThatRefreshesTheTopology(
+      String command, int leaderId, String expectedCode) throws IOException {
+    client.callCommand("WATCH a");
+    server.setLeaders(false, _ -> leaderId);
+
+    assertThat(client.callCommand(command).text()).startsWith("ERR").contains("WATCH");
+    assertThat(client.callCommand(command).text()).startsWith(expectedCode);
+  }
+
+  @Test
   void redirectsAWriteWhoseKeyWasWatchedAtAFollower() throws IOException {
     server.setLeaders(false, _ -> 1);
 
