@@ -7,3 +7,12 @@
 - **Test.** `FullsyncProgressTest.endsDespiteRecurringOverflows`
 - **Cost.** None measured. A gap still closes only if the changes of one overflow can be repaired before the next. A new session requests the versions of an unfinished group's keys again, but sends no record twice.
 - **Expected failure.** `FullsyncProgressTest.endsAlthoughOverflowsRecurBeforeTheirChangesAreRepaired`. No protocol closes a gap while keys change faster than they can be repaired.
+
+## Passes that cost more than their overflow
+
+- **Symptom.** With 200 of a slot's 24,000 keys changed in each overflow, every 2 s, the fullsync had not ended after 80 overflows.
+- **Cause.** The change index named each key once, so a further pass read all of it, or scanned every changed leaf. A first fullsync kept no index.
+  A range also took the method of its first slot group, so an empty group made a large one scan.
+- **Fix.** Each skip starts a generation of the index, and a pass reads only those since its last one. An overflow keeps the index in a first fullsync too. Each group chooses its method.
+- **Test.** `FullsyncProgressTest.repeatsOnlyTheChangesOfEachOverflow`
+- **Cost.** A key is indexed once per generation, so the index reaches its bound sooner. Generations are not stored; a new leader reads the whole index once.

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Removes a partition's oldest tombstones, through the log. */
 public final class TombstonePurger {
@@ -29,18 +30,32 @@ public final class TombstonePurger {
   private static final class Batch implements BiPredicate<Key, KeyMetadata> {
     private final List<Key> keys = new ArrayList<>();
     private final Version through;
+    private final @Nullable Version resumeVersion;
     private final long excessBytes;
     private long keyBytes;
     private long freedBytes;
 
-    Batch(Version through, long excessBytes) {
+    Batch(Version through, @Nullable Version resumeVersion, long excessBytes) {
       this.through = through;
+      this.resumeVersion = resumeVersion;
       this.excessBytes = excessBytes;
+    }
+
+    void collectKeys(PartitionStore store) {
+      store.scanTombstones(Version.ZERO, this);
+      if (resumeVersion != null && !isFull()) {
+        store.scanTombstones(Version.max(resumeVersion, through.getNext()), this);
+      }
+    }
+
+    boolean isPurgeable(Version version) {
+      return !version.isAfter(through)
+          || (resumeVersion != null && !resumeVersion.isAfter(version));
     }
 
     @Override
     public boolean test(Key key, KeyMetadata metadata) {
-      if (metadata.version().isAfter(through)) {
+      if (!isPurgeable(metadata.version())) {
         return false;
       }
       keys.add(key);
@@ -76,6 +91,14 @@ public final class TombstonePurger {
    * tombstones exceed their byte bound, it also removes those through {@code limit}.
    */
   public void purgeTombstones(Version confirmed, Version limit) {
+    purgeTombstones(confirmed, limit, null);
+  }
+
+  /**
+   * Like the other overload. While tombstones exceed their byte bound, it also removes those from
+   * {@code resumeVersion} on, unless that is null.
+   */
+  public void purgeTombstones(Version confirmed, Version limit, @Nullable Version resumeVersion) {
     PartitionStore store = leader.getReplica().getStore();
     long tombstoneBytes = store.getTombstoneBytes();
     long excessBytes = tombstoneBytes - maxBytes.getAsLong();
@@ -86,8 +109,8 @@ public final class TombstonePurger {
     Version through = overBound ? limit : Version.min(confirmed, limit);
     // The permit bounds the heap of the large entries of a node.
     boolean overflowing = excessBytes > maxBytes.getAsLong() / 4 && permit.tryAcquire(leader);
-    var batch = new Batch(through, overflowing ? excessBytes : 0);
-    store.scanTombstones(Version.ZERO, batch);
+    var batch = new Batch(through, overBound ? resumeVersion : null, overflowing ? excessBytes : 0);
+    batch.collectKeys(store);
     List<Key> keys = batch.keys;
     if (!batch.isFull()) {
       nextPurgeNanos = getNanoTime() + IDLE_INTERVAL_NANOS;
@@ -102,7 +125,7 @@ public final class TombstonePurger {
     leader.prefetchKeys(new KeyReads(List.of(), keys));
     for (Key key : keys) {
       KeyMetadata current = leader.getKeyMetadata(key);
-      if (current != null && current.isTombstone() && !current.version().isAfter(through)) {
+      if (current != null && current.isTombstone() && batch.isPurgeable(current.version())) {
         beforePurge.accept(key, current);
         leader.changeKey(key, null, null);
         leader.setState(leader.getState().withPurgedThrough(current.version()));

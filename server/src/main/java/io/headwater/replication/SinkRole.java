@@ -94,16 +94,18 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
 
   /**
    * A tombstone above the complete position shows that a reader may have seen its delete, so only
-   * the bound removes it. At a former source it stays, because it may be a lost write.
+   * the bound removes it. A former source keeps those through its last own epoch, because they may
+   * be lost writes.
    */
   private void purgeTombstones() {
     PartitionState partition = context.leader().getState();
     Version complete = context.state().coverage.getCompletePosition(partition.position());
     Version confirmed = Version.min(confirmedByAllSinks, complete);
-    if (context.state().takeover.ownEpochs.isEmpty()) {
+    List<Long> ownEpochs = context.state().takeover.ownEpochs;
+    if (ownEpochs.isEmpty()) {
       purger.purgeTombstones(confirmed, partition.position());
-    } else if (partition.publishingLeaves() == null) {
-      purger.purgeTombstones(confirmed, complete);
+    } else {
+      purger.purgeTombstones(confirmed, complete, new Version(ownEpochs.getLast() + 1, 0));
     }
   }
 

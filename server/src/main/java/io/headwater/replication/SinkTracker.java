@@ -482,6 +482,24 @@ final class SinkTracker implements SessionOwner {
         : Version.ZERO;
   }
 
+  /**
+   * Returns the lowest position, from {@code indexStart} on, at which the sink has or may get a
+   * gap.
+   */
+  Version findNeededIndexStart(Version indexStart) {
+    if (!indexStart.isAfter(record.completePosition)) {
+      return record.completePosition;
+    }
+    StreamSender stream = getStream();
+    if (stream == null) {
+      return Version.max(indexStart, getOldestQueuedPosition());
+    }
+    // The first pass must scan, but the index serves the passes after overflows.
+    return indexStart.isAfter(stream.getGaps().getLastSkipStart())
+        ? Version.max(indexStart, record.streamPosition)
+        : indexStart;
+  }
+
   /** Counts an overflow if the queue has newly lost changes that this sink needs. */
   void countOverflow() {
     if (!record.backlogDropped

@@ -301,11 +301,7 @@ final class SourceRole implements SiteRole {
    */
   private Version findNeededIndexStart(Version indexStart) {
     return sinks.values().stream()
-        .map(
-            sink ->
-                indexStart.isAfter(sink.getRecord().completePosition)
-                    ? Version.max(indexStart, sink.getOldestQueuedPosition())
-                    : sink.getRecord().completePosition)
+        .map(sink -> sink.findNeededIndexStart(indexStart))
         .reduce(context.getAppliedState().position(), Version::min);
   }
 

@@ -4,7 +4,6 @@ import static io.headwater.node.SitePair.SMALL_RECORD;
 import static io.headwater.node.SitePair.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,9 +34,12 @@ class TombstoneBoundTest {
   void formerSourcePurgesDuringItsRejoin() {
     var sites = new SitePair(1, SETTINGS, process -> process.setBackgroundBytesPerSecond(1 << 20));
     CoreDeployment deployment = sites.deployment;
+    List<String> deletedKeys = createKeys("deleted", 200, 16);
+    sites.writeKeys(deletedKeys, SMALL_RECORD);
     sites.runCut(
         () -> {
           deployment.writeKey("a-1", "lost");
+          sites.writeKeys(deletedKeys, null);
           deployment.awaitResult(deployment.getOperations("b-1").promoteSite(false, 0));
           sites.writeKeys("b-1", createKeys("repaired", 30_000, 16), SMALL_RECORD);
         });
@@ -52,10 +54,9 @@ class TombstoneBoundTest {
     }
 
     sites.assertConvergence("b-1");
-    ExpectedFailure.assertStillFails(
-        109,
-        "to be less than",
-        () -> assertThat(Collections.max(tombstoneBytes)).isLessThan(3 * MAX_BYTES));
+    assertThat(Collections.max(tombstoneBytes)).isLessThan(3 * MAX_BYTES);
+    assertThat(deployment.getStatus("b-1").sinks().getFirst().unresolvedWrites().lostWriteCount())
+        .isEqualTo(1 + deletedKeys.size());
   }
 
   @Test

@@ -27,6 +27,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,7 @@ final class ChangedKeyListing {
   private final Version complete;
   private final Version repairedThrough;
   private final Version skippedThrough;
+  private final Version generationStart;
 
   /** The leaves to scan, or null if the index is read. */
   private final @Nullable BitSet changedLeaves;
@@ -70,6 +72,7 @@ final class ChangedKeyListing {
       ActiveRange range,
       Version repairedThrough,
       Version skippedThrough,
+      Version generationStart,
       @Nullable BitSet changedLeaves,
       long estimatedKeyCount) {
     this.context = context;
@@ -77,6 +80,7 @@ final class ChangedKeyListing {
     this.complete = range.getCompletePosition();
     this.repairedThrough = repairedThrough;
     this.skippedThrough = skippedThrough;
+    this.generationStart = generationStart;
     this.changedLeaves = changedLeaves;
     this.estimatedKeyCount = estimatedKeyCount;
   }
@@ -95,10 +99,17 @@ final class ChangedKeyListing {
             .source
             .changeIndex;
     Version repairedThrough = gaps.getRepairedThrough(firstSlotGroup);
-    boolean readsIndex =
-        !index.start().isAfter(repairedThrough)
-            && !(repairedThrough.isAfter(complete)
-                && isScanCheaper(context.getStore(), firstSlotGroup, repairedThrough, index));
+    IndexExtent evaluatedIndex = context.state().source.changeIndex;
+    IndexExtent.Generation generation =
+        (evaluatedIndex.start().equals(index.start()) ? evaluatedIndex : index)
+            .findGeneration(repairedThrough);
+    long indexedKeyCount = Math.max(0, index.keyCount() - generation.earlierKeyCount());
+    IntPredicate prefersIndex =
+        group ->
+            !index.start().isAfter(repairedThrough)
+                && !(repairedThrough.isAfter(complete)
+                    && isScanCheaper(context.getStore(), group, repairedThrough, indexedKeyCount));
+    boolean readsIndex = prefersIndex.test(firstSlotGroup);
     if (readsIndex && skippedThrough.isAfter(index.end().position())) {
       return null;
     }
@@ -110,12 +121,13 @@ final class ChangedKeyListing {
             && keyCount < RANGE_KEYS
             && gaps.isWaiting(group)
             && gaps.getRepairedThrough(group).equals(repairedThrough)
-            && gaps.getCoverage().getCompletePosition(endLeaf, skippedThrough).equals(complete);
+            && gaps.getCoverage().getCompletePosition(endLeaf, skippedThrough).equals(complete)
+            && prefersIndex.test(group) == readsIndex;
         group++) {
       LeafRange leaves = LeafRange.getSlotGroupLeaves(group);
       keyCount +=
           changedLeaves == null
-              ? index.keyCount() / Key.SLOT_GROUP_COUNT
+              ? indexedKeyCount / Key.SLOT_GROUP_COUNT
               : selectChangedLeaves(context.getStore(), leaves, repairedThrough, changedLeaves);
       endLeaf = leaves.end();
     }
@@ -123,18 +135,24 @@ final class ChangedKeyListing {
         gaps.activateRange(
             new LeafRange(firstLeaf, endLeaf), complete, new RangePhase.Repairing(null));
     return new ChangedKeyListing(
-        context, range, repairedThrough, skippedThrough, changedLeaves, keyCount);
+        context,
+        range,
+        repairedThrough,
+        skippedThrough,
+        generation.start(),
+        changedLeaves,
+        keyCount);
   }
 
   /** The index still names the keys that an earlier pass has repaired. */
   private static boolean isScanCheaper(
-      PartitionStore store, int slotGroup, Version repairedThrough, IndexExtent index) {
+      PartitionStore store, int slotGroup, Version repairedThrough, long indexedKeyCount) {
     LeafRange leaves = LeafRange.getSlotGroupLeaves(slotGroup);
     double keyShare =
         (double) store.summarizeLeaves(leaves).keyCount()
             / (double) Math.max(1, store.getKeyCount());
     return (double) selectChangedLeaves(store, leaves, repairedThrough, new BitSet())
-        <= keyShare * (double) index.keyCount();
+        <= keyShare * (double) indexedKeyCount;
   }
 
   /** Adds the {@code leaves} that changed after {@code complete}, and returns their key count. */
@@ -195,7 +213,10 @@ final class ChangedKeyListing {
             }
           }
         };
-    ChangeIndex.scanKeys(view, range.getLeaves(), page);
+    LeafRange leaves = range.getLeaves();
+    for (int group = leaves.getFirstSlotGroup(); group < leaves.getEndSlotGroup(); group++) {
+      ChangeIndex.scanKeys(view, group, generationStart, page);
+    }
     List<Candidate> candidates = new ArrayList<>();
     Iterator<@Nullable KeyMetadata> allMetadata =
         view.getAllMetadata(List.copyOf(page.keys)).iterator();

@@ -143,6 +143,13 @@ public final class LostWriteExporter {
         .isAfter(context.state().coverage.getCompletePosition(key.getLeaf(), position));
   }
 
+  /** Returns whether a change of {@code key} may export its evaluated state. */
+  public static boolean holdsLostWrite(LeaderContext context, Key key) {
+    ReplicationState state = context.state();
+    KeyMetadata metadata = context.leader().getKeyMetadata(key);
+    return metadata != null && state.takeover.isLostWrite(metadata, state.history);
+  }
+
   /** Call this in the entry that closes a sink's last gap. */
   public static void finishExport(LeaderContext context) {
     if (context.state().incidents.export != null) {

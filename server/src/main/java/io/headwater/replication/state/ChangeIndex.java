@@ -6,7 +6,6 @@ import io.headwater.partition.Change;
 import io.headwater.partition.ChangeQueue;
 import io.headwater.partition.QueueCursor;
 import io.headwater.record.Key;
-import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionView;
@@ -22,7 +21,8 @@ import java.util.function.Function;
  * The keys that have changed since the position of a lagging sink, so that fullsync finds them
  * without a scan. The leader builds it from the queue, before that drops its rows, and writes it
  * through the log, so it survives an overflow, a restart and a leader change. A key is added at its
- * first change only. While all sinks are current, the index is empty and costs nothing.
+ * first change in each generation. A skip of a stream starts one, so the pass after an overflow
+ * reads only recent changes. While all sinks are current, the index is empty and costs nothing.
  *
  * <p>A row of {@link Table#CHANGE_INDEX} has the slot group (1 byte) and a position as its key. Its
  * value lists keys that first changed after that position, each with its distance from it.
@@ -44,6 +44,7 @@ public final class ChangeIndex {
 
   private final LeaderContext context;
   private final Function<Version, Version> neededStart;
+  private Version lastRequiredEnd = Version.ZERO;
 
   /** {@code neededStart} returns the lowest position, from its argument on, that a sink needs. */
   public ChangeIndex(LeaderContext context, Function<Version, Version> neededStart) {
@@ -62,16 +63,19 @@ public final class ChangeIndex {
   }
 
   /**
-   * Visits the indexed keys of {@code slotGroups} with the version of their first change, and of
-   * each re-creation. Thread-safe.
+   * Visits the keys of {@code slotGroup} in the generations from {@code generationStart} on, with
+   * the version of their first change in each, and of each re-creation. Thread-safe.
    */
   public static void scanKeys(
-      PartitionView view, LeafRange slotGroups, BiConsumer<Key, Version> visitor) {
+      PartitionView view,
+      int slotGroup,
+      Version generationStart,
+      BiConsumer<Key, Version> visitor) {
     view.scanTable(
         Table.CHANGE_INDEX,
-        new byte[] {(byte) slotGroups.getFirstSlotGroup()},
+        encodeRowKey(slotGroup, generationStart),
         (rowKey, value) -> {
-          if (rowKey[0] >= slotGroups.getEndSlotGroup()) {
+          if (rowKey[0] != slotGroup) {
             return false;
           }
           Version position = Version.decodeSortable(Arrays.copyOfRange(rowKey, 1, rowKey.length));
@@ -94,6 +98,11 @@ public final class ChangeIndex {
         indexRows();
       }
       context.commitState(() -> {});
+    }
+    if (requiredEnd.isAfter(lastRequiredEnd) && !requiredEnd.isAfter(getEnd().position())) {
+      lastRequiredEnd = requiredEnd;
+      SourceState source = context.state().source;
+      source.changeIndex = source.changeIndex.startGeneration();
     }
   }
 
@@ -139,9 +148,10 @@ public final class ChangeIndex {
     }
     Map<Integer, ByteWriter> values = new TreeMap<>();
     long keyCount = extent.keyCount();
+    Version generationStart = extent.findGeneration(position).start();
     for (ChangeQueue.Row row : rows) {
       for (Change change : row.changes()) {
-        if (change.baseVersion() == null || !change.baseVersion().isAfter(extent.start())) {
+        if (change.baseVersion() == null || !change.baseVersion().isAfter(generationStart)) {
           values
               .computeIfAbsent(change.key().getSlotGroup(), _ -> new ByteWriter())
               .writeSizedBytes(change.key().getBytes())
@@ -166,12 +176,15 @@ public final class ChangeIndex {
             context
                 .leader()
                 .changeRow(
-                    Table.CHANGE_INDEX,
-                    new ByteWriter()
-                        .writeByte(slotGroup)
-                        .writeBytes(position.encodeSortable())
-                        .toByteArray(),
-                    value.toByteArray()));
-    context.state().source.changeIndex = new IndexExtent(extent.start(), end, keyCount, byteCount);
+                    Table.CHANGE_INDEX, encodeRowKey(slotGroup, position), value.toByteArray()));
+    context.state().source.changeIndex =
+        new IndexExtent(extent.start(), end, keyCount, byteCount, extent.generations());
+  }
+
+  private static byte[] encodeRowKey(int slotGroup, Version position) {
+    return new ByteWriter()
+        .writeByte(slotGroup)
+        .writeBytes(position.encodeSortable())
+        .toByteArray();
   }
 }

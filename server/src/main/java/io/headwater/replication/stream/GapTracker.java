@@ -70,6 +70,7 @@ public final class GapTracker {
   private BitSet withheldChanges = new BitSet();
 
   private Version skippedThrough;
+  private Version lastSkipStart = Version.ZERO;
 
   public GapTracker(Coverage coverage, Version start, long heapShareBytes) {
     this.maxTrackedChanges =
@@ -88,7 +89,13 @@ public final class GapTracker {
     return skippedThrough;
   }
 
+  /** Returns where the last skip after the session's start began, or {@link Version#ZERO}. */
+  public Version getLastSkipStart() {
+    return lastSkipStart;
+  }
+
   void recordSkip(Version from, Version through) {
+    lastSkipStart = from;
     coverage.openGap(LeafRange.ALL, from);
     skippedThrough = through;
     for (ActiveRange range : activeRanges) {

@@ -32,7 +32,8 @@ public final class StatementApplier {
 
   /**
    * A small statement can export a large lost write, so the source's packet limits do not bound a
-   * former source's log entry. Above this size, statements wait for the next comparison.
+   * former source's log entry. Above this size, such statements wait for the next comparison. Each
+   * lost write is exported once, so continuous writes cannot keep the hashes different.
    */
   public static final long MAX_REJOINING_ENTRY_BYTES = 4 << 20;
 
@@ -230,9 +231,10 @@ public final class StatementApplier {
   }
 
   private void writeResult(Result result, @Nullable Version streamedBaseVersion) {
-    if (!context.state().takeover.ownEpochs.isEmpty()
+    if (!result.staged
         && leader.getEntryBytes() > MAX_REJOINING_ENTRY_BYTES
-        && hasGap(result.key)) {
+        && hasGap(result.key)
+        && LostWriteExporter.holdsLostWrite(context, result.key)) {
       return;
     }
     if (result.staged) {
