@@ -60,6 +60,15 @@ public interface SiteLink {
    */
   void reportSessionProgress(boolean answered);
 
+  /** Returns whether packets are relayed and no session gets replies, so that probes are due. */
+  boolean isRelaySilent();
+
+  /** Queues {@code packet} on the direct connection, even if other packets are relayed. */
+  void sendDirectProbe(Packet packet);
+
+  /** States that the other site has answered a packet of {@link #sendDirectProbe}. */
+  void reportDirectReply();
+
   /** Returns the link bytes per second that this node may currently send, if that is limited. */
   default double getBytesPerSecond() {
     return Double.POSITIVE_INFINITY;

@@ -67,6 +67,7 @@ final class SinkTracker implements SessionOwner {
   private final SourceRole source;
   private final SinkRecord record;
   private final SiteLink link;
+  private final RelayProbe relayProbe;
   private final FullsyncRequests requests;
   private final SessionContinuity continuity;
   private final LostWriteReceiver lostWriteReceiver;
@@ -105,6 +106,7 @@ final class SinkTracker implements SessionOwner {
     this.record = known != null ? known : createRecord(context, name);
     this.lostWriteReceiver = new LostWriteReceiver(context, name, record);
     this.link = context.site().links().apply(name);
+    this.relayProbe = new RelayProbe(context, link);
     this.barrier = new AdoptionBarrier(context, name, record, link);
     this.requests = new FullsyncRequests(context, record, link);
     this.completeThrough =
@@ -185,6 +187,7 @@ final class SinkTracker implements SessionOwner {
     }
     if (session != null) {
       link.reportSessionProgress(/* answered= */ false);
+      relayProbe.runTick();
       session.runTick();
     } else if (isPaused() && link.isConnected() && context.getNanoTime() - nextProbeNanos >= 0) {
       sendProbe();
@@ -226,7 +229,10 @@ final class SinkTracker implements SessionOwner {
 
   void receiveMessage(Packet packet, SinkMessage message) {
     if (message instanceof SinkMessage.ProbeReply reply) {
-      if (probeId != 0 && packet.sessionId() == probeId) {
+      if (relayProbe.acceptReply(packet)) {
+        // The sink answers, so the backoff must not prolong the relay's silence.
+        openTimeout = FIRST_OPEN_TIMEOUT;
+      } else if (probeId != 0 && packet.sessionId() == probeId) {
         receiveProbeReply(reply);
       }
       return;

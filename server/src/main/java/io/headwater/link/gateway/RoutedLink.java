@@ -32,6 +32,15 @@ final class RoutedLink implements SiteLink {
   /** The same while data waits on the path, because a reply can follow a large frame. */
   private static final int BACKLOGGED_REPLY_TIMEOUT_TICKS = 120;
 
+  /** Exceeds the interval between the replies of an idle session. */
+  private static final int SILENCE_TICKS = 2;
+
+  /**
+   * The sink must answer direct probes in this many ticks while relayed sessions get no reply.
+   * After an outage of the sink, they resume sooner.
+   */
+  private static final int MIN_DIRECT_REPLY_TICKS = 12;
+
   /** Covers a handshake, and the first second of a session, whose replies do not count. */
   private static final int DIRECT_PROBE_TICKS = 10;
 
@@ -55,7 +64,10 @@ final class RoutedLink implements SiteLink {
   private volatile long disconnectedTickCount;
   private final AtomicBoolean replyExpected = new AtomicBoolean();
   private final AtomicBoolean replyReceived = new AtomicBoolean();
+  private final AtomicBoolean directReplyReceived = new AtomicBoolean();
+  private volatile boolean relaySilent;
   private int unansweredTickCount;
+  private int directReplyTickCount;
   private boolean probingDirectPath;
   private long remainingSuspensionTicks;
   private long nextSuspensionTicks = FIRST_SUSPENSION_TICKS;
@@ -103,6 +115,21 @@ final class RoutedLink implements SiteLink {
   @Override
   public void reportSessionProgress(boolean answered) {
     (answered ? replyReceived : replyExpected).set(true);
+  }
+
+  @Override
+  public boolean isRelaySilent() {
+    return relaySilent;
+  }
+
+  @Override
+  public void sendDirectProbe(Packet packet) {
+    direct.sendPacket(new RoutedPacket(route, packet, Traffic.STREAM));
+  }
+
+  @Override
+  public void reportDirectReply() {
+    directReplyReceived.set(true);
   }
 
   @Override
@@ -198,10 +225,16 @@ final class RoutedLink implements SiteLink {
     unansweredTickCount =
         expected && !received && !path.link.equals(direct) ? unansweredTickCount + 1 : 0;
     remainingSuspensionTicks = Math.max(0, remainingSuspensionTicks - 1);
+    int timeoutTicks = isBacklogged() ? BACKLOGGED_REPLY_TIMEOUT_TICKS : REPLY_TIMEOUT_TICKS;
+    // Behind a backlog, probes start equally long before the timeout.
+    relaySilent = unansweredTickCount >= SILENCE_TICKS + timeoutTicks - REPLY_TIMEOUT_TICKS;
+    boolean answeredDirectly = directReplyReceived.getAndSet(false);
+    directReplyTickCount =
+        unansweredTickCount == 0 ? 0 : directReplyTickCount + (answeredDirectly ? 1 : 0);
     if (direct.isConnected()
-        && unansweredTickCount
-            >= (isBacklogged() ? BACKLOGGED_REPLY_TIMEOUT_TICKS : REPLY_TIMEOUT_TICKS)) {
-      // The sink may be at fault, so only a prompt reply on the direct path suspends the relay.
+        && unansweredTickCount >= timeoutTicks
+        && directReplyTickCount >= MIN_DIRECT_REPLY_TICKS) {
+      // A sink that cannot commit may answer probes, so only a session's reply suspends the relay.
       remainingSuspensionTicks = DIRECT_PROBE_TICKS;
       probingDirectPath = true;
     } else if (probingDirectPath && remainingSuspensionTicks > 0 && received) {

@@ -3,7 +3,6 @@ package io.headwater.simulation.sites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.replication.protocol.SourceMessage;
-import io.headwater.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,18 +73,9 @@ final class PartialLinkFailureTest {
     sites.checkConvergence();
   }
 
-  @Test
-  void keepsTheRelayAfterAnOutageOfTheSink() {
-    assertRelayedAfterOutage(10);
-  }
-
-  @Test
-  void keepsTheRelayIfTheSinkRecoversDuringTheDirectProbe() {
-    ExpectedFailure.assertStillFails(
-        195, "the relay is in use", () -> assertRelayedAfterOutage(4.2));
-  }
-
-  private static void assertRelayedAfterOutage(double outageSeconds) {
+  @ParameterizedTest
+  @ValueSource(doubles = {2, 3, 3.6, 4.2, 5, 6, 7.5, 10, 14})
+  void keepsTheRelayAfterAnOutageOfTheSink(double outageSeconds) {
     ScriptedSites sites =
         new ScriptedSites(RELAY_SEED, RunParameters.createDefault(1, 1, 12)).startNodes();
     sites.runForSeconds(10);
