@@ -19,7 +19,7 @@ With that replication, 1 of 200 seeds from 299,999,900 failed: 300,000,070 still
 
 Limits are inlined constants, so a class loader replaces their uses; the server has no switch for them.
 Reducing `MAX_REJOINING_ENTRY_BYTES` kept 7 of 200 seeds from converging, because a rejoining site then drops streamed
-changes in every round. That limit must exceed a packet, so it is not reduced. Constant transactions above 4 MiB [did the same](bug-rejoin-drops-changes.md).
+changes in every round. That limit must exceed a packet, so it is not reduced. Constant transactions above 4 MiB [did the same](bug-260-rejoin-drops-changes.md).
 
 Without the exemptions for changed sinks, 4 of 160 seeds failed: two loss windows omitted the writes of a site that had been removed
 and was then promoted, one sink needed a reset, and one lost delete was not exported. The manual says that a removal
