@@ -17,13 +17,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The real-time queue of a source partition: one row per log entry that changed keys, on every
+ * The real-time queue of a source partition: one row per log entry that took a position, on every
  * replica.
  *
  * <p>A row's key is the position before it, as two big-endian longs. Its value is its byte offset
- * as a varint, followed by the entry's encoded changes. Use it on the partition's scheduler.
+ * as a varint, followed by the result of {@link #encodeChanges}. Use it on the partition's
+ * scheduler.
  */
 public final class ChangeQueue {
   private static final int ROW_OVERHEAD_BYTES = 32;
@@ -37,14 +39,23 @@ public final class ChangeQueue {
   private static final long MIN_LARGE_ROW_HEAP_BYTES = 512 << 10;
   private static final int MIN_CHANGE_BYTES = 12;
 
-  /** The changes of one log entry, which a sink applies atomically. */
-  public record Row(QueueCursor start, List<Change> changes, int byteCount) {
+  /**
+   * The changes of one log entry, which a sink applies atomically.
+   *
+   * @param attachments see {@link Leader#queueAttachment}
+   */
+  public record Row(
+      QueueCursor start,
+      long endSequence,
+      List<Change> changes,
+      List<byte[]> attachments,
+      int byteCount) {
     public long estimateHeapBytes() {
-      return byteCount + HEAP_BYTES_PER_CHANGE * changes.size();
+      return byteCount + HEAP_BYTES_PER_CHANGE * (changes.size() + attachments.size());
     }
 
     public Version getEndPosition() {
-      return changes.getLast().version();
+      return new Version(start.position().epoch(), endSequence);
     }
   }
 
@@ -68,6 +79,22 @@ public final class ChangeQueue {
 
   ChangeQueue(PartitionView store) {
     this.store = store;
+  }
+
+  /**
+   * Encodes {@code changes} and then, unless {@code attachments} is null, the sequence number of
+   * {@code endPosition} and that list.
+   */
+  static byte[] encodeChanges(
+      List<Change> changes, @Nullable List<byte[]> attachments, Version endPosition) {
+    byte[] encoded = Change.encodeChanges(changes, endPosition.epoch());
+    return attachments == null
+        ? encoded
+        : new ByteWriter()
+            .writeBytes(encoded)
+            .writeVarint(endPosition.sequence())
+            .writeList(attachments, (attachment, writer) -> writer.writeSizedBytes(attachment))
+            .toByteArray();
   }
 
   static int computeRowBytes(byte[] changes) {
@@ -197,7 +224,15 @@ public final class ChangeQueue {
       ByteReader reader = new ByteReader(value);
       QueueCursor start = new QueueCursor(position, reader.readVarint());
       int byteCount = ROW_OVERHEAD_BYTES + reader.getRemaining();
-      return new Row(start, Change.decodeChanges(reader, position.epoch()), byteCount);
+      List<Change> changes = Change.decodeChanges(reader, position.epoch());
+      return reader.getRemaining() == 0 && !changes.isEmpty()
+          ? new Row(start, changes.getLast().version().sequence(), changes, List.of(), byteCount)
+          : new Row(
+              start,
+              reader.readVarint(),
+              changes,
+              reader.readList(ByteReader::readSizedBytes),
+              byteCount);
     } catch (MalformedDataException exception) {
       throw new DamagedDataException("queue row is malformed: " + exception.getMessage());
     }

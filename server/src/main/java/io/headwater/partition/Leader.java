@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -53,6 +54,7 @@ public final class Leader implements KeyStates {
   private byte @Nullable [] replicationState;
   private UnappliedChanges.PendingEntry pendingEntry = new UnappliedChanges.PendingEntry();
   private boolean queued;
+  private @Nullable List<byte[]> attachments;
   private long entryBytes;
   private long restoredCopyId;
 
@@ -149,6 +151,23 @@ public final class Leader implements KeyStates {
         record == null || delta == null ? null : encodeInflatedDelta(key, record, delta));
     state = state.withPosition(version);
     queued = true;
+  }
+
+  /**
+   * At the source, takes the next position for a write that gives no key a version, so that sinks
+   * confirm it like any other.
+   */
+  public void advancePosition() {
+    state = state.withPosition(state.position().getNext());
+    attachments = Objects.requireNonNullElseGet(attachments, ArrayList::new);
+    queued = true;
+  }
+
+  /** Streams {@code attachment} together with this entry, which must have taken a position. */
+  public void queueAttachment(byte[] attachment) {
+    attachments = Objects.requireNonNullElseGet(attachments, ArrayList::new);
+    attachments.add(attachment);
+    entryBytes += attachment.length;
   }
 
   private byte @Nullable [] encodeInflatedDelta(Key key, byte[] record, byte[] delta) {
@@ -262,7 +281,7 @@ public final class Leader implements KeyStates {
         replacedMetadata.add(Optional.ofNullable(mutation.previous()));
       }
     }
-    byte[] encodedChanges = Change.encodeChanges(changes, state.position().epoch());
+    byte[] encodedChanges = ChangeQueue.encodeChanges(changes, attachments, state.position());
     if (queued) {
       state =
           state.withQueueEnd(
@@ -291,6 +310,7 @@ public final class Leader implements KeyStates {
     rows = new ArrayList<>();
     replicationState = null;
     queued = false;
+    attachments = null;
     entryBytes = 0;
     restoredCopyId = 0;
     loadedStates.clear();

@@ -8,6 +8,7 @@ import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.LostWriteExporter;
 import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.EvidenceBounds;
+import io.headwater.replication.protocol.EvidenceCursor;
 import io.headwater.replication.protocol.History;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
@@ -81,7 +82,8 @@ final class InboundHandshake {
                     InflatedDeltas.DEFLATER_FINGERPRINT,
                     scope.getHeapShareBytes(),
                     /* continuous= */ false,
-                    0,
+                    EvidenceCursor.ZERO,
+                    /* hasEvidenceOffer= */ false,
                     /* epochKnownToSource= */ false);
           } else {
             offers = new OfferReader(context, received.history());
@@ -98,19 +100,32 @@ final class InboundHandshake {
                     scope.getHeapShareBytes(),
                     state.takeover.continuous,
                     state.evidence.receivedEpoch == state.epoch
-                        ? state.evidence.receivedSequence
-                        : 0,
+                        ? state.evidence.receivedCursor
+                        : EvidenceCursor.ZERO,
+                    offers.hasEvidenceOffer(),
                     state.isLastEpochKnownTo(state.sourceSite, state.epoch));
           }
           channel.sendMessage(hello);
         });
   }
 
-  void answerPull(SourceMessage.Pull pull) {
-    OfferReader reader = offers;
-    if (reader == null) {
+  private OfferReader getOfferReader() {
+    if (offers == null) {
       throw new MalformedDataException("Pull arrived before Hello was sent");
     }
+    return offers;
+  }
+
+  void answerEvidencePull(SourceMessage.PullEvidence pull) {
+    OfferReader reader = getOfferReader();
+    offerMemory.readPage(
+        view -> reader.readEvidenceOffer(view, pull.cursor()),
+        OfferReader::estimateHeapBytes,
+        channel::sendReply);
+  }
+
+  void answerPull(SourceMessage.Pull pull) {
+    OfferReader reader = getOfferReader();
     Long firstHash = pull.firstHash();
     if (firstHash == null) {
       offerMemory.releasePage();

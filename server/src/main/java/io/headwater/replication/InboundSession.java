@@ -50,6 +50,7 @@ final class InboundSession {
   private record Received(Packet packet, SourceMessage message) {
     boolean hasChanges() {
       return message instanceof SourceMessage.Evidence
+          || (message instanceof SourceMessage.Stream stream && !stream.attachments().isEmpty())
           || ((message instanceof SourceMessage.Stream || message instanceof SourceMessage.Repair)
               && !packet.statements().isEmpty());
     }
@@ -322,6 +323,7 @@ final class InboundSession {
     List<Statement> statements = received.packet.statements();
     boolean precedesStream =
         message instanceof SourceMessage.Open
+            || message instanceof SourceMessage.PullEvidence
             || message instanceof SourceMessage.Pull
             || message instanceof SourceMessage.Start;
     if (precedesStream == handshake.isStarted()
@@ -332,12 +334,15 @@ final class InboundSession {
     switch (message) {
       case SourceMessage.Open open -> handshake.evaluateOpen(open);
       case SourceMessage.Pull pull -> handshake.answerPull(pull);
+      case SourceMessage.PullEvidence pull -> handshake.answerEvidencePull(pull);
       case SourceMessage.Start start -> {
         handshake.evaluateStart(start);
         divergentTombstones.stagePlaceholders();
       }
-      case SourceMessage.Stream stream ->
-          failed = !streamReceiver.evaluateStream(stream, statements);
+      case SourceMessage.Stream stream -> {
+        failed = !streamReceiver.evaluateStream(stream, statements);
+        AdoptionEvidence.applyAttachments(context, stream.attachments());
+      }
       case SourceMessage.Reserve reserve -> announcedBytes = reserve.recordBytes();
       case SourceMessage.Evidence page -> {
         batches.requireEntry();

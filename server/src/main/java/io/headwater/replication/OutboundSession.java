@@ -16,6 +16,7 @@ import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.stream.CatchUpPolicy;
 import io.headwater.replication.stream.StreamSender;
 import io.headwater.replication.takeover.Adoption;
+import io.headwater.replication.takeover.EvidenceAdoption;
 import io.headwater.replication.takeover.EvidenceSender;
 import io.headwater.replication.takeover.LossWindows;
 import java.time.Duration;
@@ -41,6 +42,7 @@ final class OutboundSession {
   private SinkMessage.@Nullable Hello hello;
   private boolean helloAnswered;
   private boolean streamDeferred;
+  private @Nullable EvidenceAdoption evidenceAdoption;
   private @Nullable Adoption adoption;
   private @Nullable EvidenceSender evidence;
   private @Nullable StreamSender stream;
@@ -87,9 +89,7 @@ final class OutboundSession {
   boolean isDrainConfirmed() {
     return probedDrainRevision != 0
         && probedDrainRevision == context.state().source.drainRevision
-        && confirmedOffset > drainProbeOffset
-        && evidence != null
-        && evidence.isConfirmed(confirmedOffset);
+        && confirmedOffset > drainProbeOffset;
   }
 
   boolean isLinkReplaced() {
@@ -142,7 +142,7 @@ final class OutboundSession {
   void runTick() {
     if (stream != null && fullsync != null) {
       stream.sendStream(false);
-      fullsync.advanceFullsync();
+      advanceFullsync();
       if (probedDrainRevision != context.state().source.drainRevision) {
         probedDrainRevision = context.state().source.drainRevision;
         drainProbeOffset = window.sendMessage(SourceMessage.Stream.HEARTBEAT);
@@ -196,6 +196,8 @@ final class OutboundSession {
       case SinkMessage.Hello received -> receiveHello(received);
       case SinkMessage.Offer offer ->
           requirePhase(adoption, message).receiveOffer(offer, packet.statements());
+      case SinkMessage.EvidenceOffer offer ->
+          requirePhase(evidenceAdoption, message).receiveOffer(offer);
       case SinkMessage.Ack ack -> receiveAck(ack);
       case SinkMessage.CheckReply reply -> requirePhase(fullsync, message).receiveCheckReply(reply);
       case SinkMessage.SketchReply reply ->
@@ -271,7 +273,19 @@ final class OutboundSession {
           "it holds writes through position "
               + received.position()
               + " that this source has lost; promote it");
-    } else if (received.hasOffer()) {
+    } else if (received.hasEvidenceOffer()) {
+      sink.beginAdoption();
+      evidenceAdoption =
+          new EvidenceAdoption(
+              context, sink, window, received, sink.getCheckpoint(), () -> adoptRecords(received));
+      evidenceAdoption.requestRows();
+    } else {
+      adoptRecords(received);
+    }
+  }
+
+  private void adoptRecords(SinkMessage.Hello received) {
+    if (received.hasOffer()) {
       sink.beginAdoption();
       adoption =
           new Adoption(
@@ -318,13 +332,18 @@ final class OutboundSession {
               startOffset =
                   window.sendMessage(
                       new SourceMessage.Start(received.nonce(), runId, start, firstStream));
-              evidence = new EvidenceSender(context, window, sink.getName(), received);
+              evidence = new EvidenceSender(context, window, received.evidenceCursor());
               stream =
-                  new StreamSender(
-                      context, window, sink.getRecord(), start, received, evidence::sendPage);
+                  new StreamSender(context, window, sink.getRecord(), start, received, evidence);
               fullsync = new Fullsync(context, window, stream, sink.getRequests());
               runTick();
             });
+  }
+
+  private void advanceFullsync() {
+    if (fullsync != null && evidence != null && evidence.hasSentSkippedRows()) {
+      fullsync.advanceFullsync();
+    }
   }
 
   private boolean isInQueue(Version position) {
@@ -342,7 +361,7 @@ final class OutboundSession {
       }
       sink.recordAck(ack, window.getConfirmedSendMillis());
       stream.resumeStream();
-      fullsync.advanceFullsync();
+      advanceFullsync();
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.headwater.storage;
 
+import java.util.List;
+
 /** A sorted map of byte strings that each partition has beside its records. */
 public enum Table {
   /** The real-time queue: appended in key order, read once soon after, and deleted by range. */
@@ -31,5 +33,9 @@ public enum Table {
   /**
    * The rows of {@link #PURGED_KEYS} and {@link #REPLAYABLE_WRITES} in the order of their changes.
    */
-  EVIDENCE_INDEX
+  EVIDENCE_INDEX;
+
+  /** The tables that describe acknowledged writes. A restore keeps only these. */
+  public static final List<Table> EVIDENCE_TABLES =
+      List.of(PURGED_KEYS, REPLAYABLE_WRITES, EVIDENCE_INDEX);
 }

@@ -4,9 +4,11 @@ import static io.headwater.replication.state.UnresolvedWrite.Kind.CONFLICT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.config.Address;
+import io.headwater.partition.ChangeQueue;
+import io.headwater.record.Version;
+import io.headwater.replication.state.EvidenceState;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.simulation.SimulatedBottleneck;
-import io.headwater.testing.ExpectedFailure;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.Arrays;
@@ -152,6 +154,7 @@ class AdoptionEvidenceTest {
     "HSET k a 1 b 1, HSET k a 2 b 2, HSET k a 1, HVALS k, *2 1 2",
     "HSET k a 1, HSET k a 2, HINCRBY k a 0, HGET k a, 2",
     "SET k 1, SET k 2, INCRBY k 0, GET k, 2",
+    "SET k 7, DEL k, INCRBY k 0, GET k, 0",
     "SET k 1, SET k 2, INCRBYFLOAT k 0, GET k, 2",
     "SET k ab, SET k cd, SETRANGE k 0 a, GET k, ad",
     "SETBIT k 1 1, SETBIT k 2 1, SETBIT k 1 1, BITCOUNT k, :2",
@@ -180,11 +183,35 @@ class AdoptionEvidenceTest {
   }
 
   @Test
-  void rowOfALostAdoptionStillCoversTheStaleValue() {
+  void sinkKeepsTheEvidenceUntilItHasTheAdoptedRecords() {
     String value = new BigInteger(1 << 19, new Random(1)).toString(16);
     promoteLaggingSite("", "SET k 1", "SET k " + value);
     runCommands("b", "EXPIRE k 9000");
     sites.healLinksExcept("c");
+    for (String node : List.of("a-1", "c-1")) {
+      sites.deployment.network.setBottleneck(
+          "b-1", node, new SimulatedBottleneck(sites.deployment.simulator, 2000));
+    }
+    runCommands("b", "SET backlog " + value);
+    sites.deployment.network.healAll();
+    sites.runForSeconds(10);
+    assertThat(runCommands("b", "STRLEN k")).containsExactly(":" + value.length());
+    assertThat(getEvidenceState("b").bounds.isRecording()).isTrue();
+
+    sites.runForSeconds(120);
+
+    assertThat(getEvidenceState("a").bounds.isRecording()).isFalse();
+  }
+
+  @Test
+  void rowOfALostAdoptionStillCoversTheStaleValue() {
+    String value = new BigInteger(1 << 19, new Random(1)).toString(16);
+    startFourSites("queue_max_bytes = \"16KiB\"");
+    sites.deployment.crashNode("d-1");
+    promoteLaggingSite("SET k 1", "SET k " + value);
+    runCommands("b", "EXPIRE k 9000");
+    sites.healLinksExcept("c");
+    sites.healLinksExcept("a");
     long sequence = getEvidenceSequence("a");
     sites.deployment.network.setBottleneck(
         "b-1", "a-1", new SimulatedBottleneck(sites.deployment.simulator, 2000));
@@ -202,13 +229,23 @@ class AdoptionEvidenceTest {
   }
 
   @Test
-  void switchoverReturnsNoRowToTheFormerSource() {
-    promoteLaggingSite("", "SET k 1", "SET k 2");
+  void switchoverSendsNoRowToACurrentSite() {
+    startFourSites("");
+    runCommands("a", "SET k 1");
+    sites.runForSeconds(5);
+    sites.cutSites("a");
+    promoteSite("b");
+    sites.runForSeconds(20);
     runCommands("b", "EXPIRE k 9000");
+    sites.runForSeconds(5);
 
-    changeSource(SourceChange.SWITCHOVER);
+    promoteSite("c");
+    sites.runForSeconds(20);
 
-    assertThat(getEvidenceSequence("b")).as("row changes").isEqualTo(1);
+    assertThat(List.of("b", "c", "d"))
+        .map(this::getEvidenceSequence)
+        .as("row changes")
+        .containsOnly(1L);
   }
 
   @Test
@@ -221,14 +258,104 @@ class AdoptionEvidenceTest {
     sites.deployment.wipeNode("a-1");
     sites.runForSeconds(30);
 
-    ExpectedFailure.assertStillFails(
-        192, "[\"1\"]", () -> assertThat(runCommands("c", "GET k")).containsExactly("2"));
+    assertThat(runCommands("c", "GET k")).containsExactly("2");
+  }
+
+  @Test
+  void restoredSourceAdoptsTheWritesAfterItsBackup() {
+    promoteLaggingSite("", "SET k 1;SADD set a", "SET k 2;SADD set b c");
+    sites.healLinksExcept("c");
+    TakeoverScript.Backup backup = sites.createBackup("b");
+    runCommands("b", "EXPIREAT k 4000000000;SREM set b");
+    sites.runForSeconds(5);
+
+    sites.restoreSource("b", backup, 2);
+    sites.waitUntilStreaming("b");
+
+    assertThat(runCommands("c", "GET k;EXPIRETIME k;SMEMBERS set"))
+        .containsExactly("2", ":4000000000", "*2 a c");
+  }
+
+  /** Only site a has the writes of site b, and only site c has the newer values. */
+  @Test
+  void promotedSiteAdoptsTheWritesThatOnlyASinkHas() {
+    promoteLaggingSite(
+        "",
+        "SET renewed 1;SET deleted 1;SET equal 1;SADD set a",
+        "SET renewed 2;DEL deleted;SADD set b c");
+    sites.healLinksExcept("c");
+    runCommands(
+        "b",
+        "EXPIREAT renewed 4000000000;EXPIRE deleted 9000;EXPIREAT equal 4000000001;SREM set b");
+    sites.runForSeconds(5);
+    sites.deployment.crashNode("b-1");
+    sites.healLinksExcept("b");
+
+    promoteSite("c");
+    sites.runForSeconds(10);
+
+    for (String site : List.of("a", "c")) {
+      assertThat(
+              runCommands(
+                  site,
+                  "GET renewed;EXPIRETIME renewed;EXISTS deleted;EXPIRETIME equal;SMEMBERS set"))
+          .containsExactly("2", ":4000000000", ":0", ":4000000001", "*2 a c");
+    }
+  }
+
+  @Test
+  void unchangedWriteCostsTheLinkOnlyItsOwnCommand() {
+    var random = new Random(1);
+    String commands =
+        String.join(
+            ";",
+            IntStream.range(0, 30)
+                .mapToObj(
+                    index -> "HSET k field%d %x".formatted(index, new BigInteger(400, random)))
+                .toList());
+    promoteLaggingSite("", commands, "HSET k other 1");
+    sites.healLinksExcept("c");
+    runCommands("b", commands);
+    sites.runForSeconds(5);
+    sites.cutSites("a");
+    Version start = sites.getReplica("b").getAppliedState().position();
+
+    runCommands("b", commands);
+
+    sites.runForSeconds(1);
+    assertThat(sites.getReplica("b").getQueue().readRows(start, Long.MAX_VALUE))
+        .flatMap(ChangeQueue.Row::attachments)
+        .hasSize(30)
+        .allMatch(attachment -> attachment.length < 256);
+  }
+
+  /** The writes continue while the rows of the skipped ones cross a slow link. */
+  @Test
+  void sinkGetsTheRowsOfItsGap() {
+    promoteLaggingSite(
+        "queue_max_bytes = \"16KiB\"", "SET other 1", repeatCommand("SADD key%d a b"));
+    sites.healLinksExcept("c");
+    sites.cutSites("a");
+    runCommands("b", repeatCommand("SREM key%d a"));
+    sites.deployment.network.setBottleneck(
+        "b-1", "a-1", new SimulatedBottleneck(sites.deployment.simulator, 4000));
+    sites.deployment.network.heal(List.of("a-1"), List.of("b-1"));
+    sites.deployment.simulator.runUntil(() -> getEvidenceSequence("a") > 0, CoreDeployment.TIMEOUT);
+    runCommands("b", repeatCommand("SREM key%d b"));
+    sites.runForSeconds(30);
+
+    sites.healLinks(changeSource(SourceChange.FAILOVER));
+
+    assertThat(sites.getReplica("c").getStore().getKeyCount()).isOne();
   }
 
   private long getEvidenceSequence(String site) {
+    return getEvidenceState(site).lastSequence;
+  }
+
+  private EvidenceState getEvidenceState(String site) {
     return ReplicationState.decodeState(sites.getReplica(site).getAppliedReplicationState())
-        .evidence
-        .lastSequence;
+        .evidence;
   }
 
   private static String repeatCommand(String format) {
@@ -258,6 +385,10 @@ class AdoptionEvidenceTest {
     return "b";
   }
 
+  private void startFourSites(String settings) {
+    sites = new TakeoverScript(new CoreDeployment(1, List.of("a", "b", "c", "d"), 1, 1, settings));
+  }
+
   private void promoteSite(String site) {
     sites.deployment.awaitResult(sites.deployment.getOperations(site + "-1").promoteSite(false, 0));
   }
@@ -281,6 +412,10 @@ class AdoptionEvidenceTest {
 
   private void promoteLaggingSite(String settings, String initialCommands, String olderCommands) {
     sites = new TakeoverScript(settings);
+    promoteLaggingSite(initialCommands, olderCommands);
+  }
+
+  private void promoteLaggingSite(String initialCommands, String olderCommands) {
     runCommands("a", initialCommands);
     sites.runForSeconds(5);
     sites.cutSites("b");

@@ -7,8 +7,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.headwater.cluster.model.Json;
 import io.headwater.node.TakeoverScript.Backup;
 import io.headwater.record.Version;
+import io.headwater.replication.backup.BackupDescriptor;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
 import java.time.Duration;
@@ -179,12 +182,12 @@ class AdoptionHorizonTest {
     String value = "x".repeat(50 << 10);
     keys.forEach(key -> sites.writeKeys("a", key + "=" + value));
     sites.writeKeys("a", "undecidable=1");
-    // A restored source cannot tell which keys were purged before its backup.
+    // A backup from before 0.3.0 does not tell which keys were purged.
     sites.promoteIsolatedSite("b");
     sites.writeKeys("b", "deleted");
     sites.runForSeconds(5);
     sites.deployment.crashNode("a-1");
-    sites.restoreSource("b", sites.createBackup("b"), 2);
+    sites.restoreSource("b", removeEvidence(sites.createBackup("b")), 2);
     sites.waitForStatus(
         "b", status -> status.sinks().getLast().progress().cause().contains("key undecidable;"));
 
@@ -232,6 +235,15 @@ class AdoptionHorizonTest {
     sites.deployment.awaitResult(
         sites.deployment.getOperations(site + "-1").promoteSite(false, aboveEpoch));
     sites.waitUntilStreaming(site);
+  }
+
+  private static TakeoverScript.Backup removeEvidence(TakeoverScript.Backup backup) {
+    TakeoverScript.PartitionBackup partition = backup.partitions().getFirst();
+    ObjectNode fields = Json.MAPPER.valueToTree(partition.descriptor());
+    fields.remove("evidence");
+    var descriptor = Json.MAPPER.convertValue(fields, BackupDescriptor.class);
+    return new TakeoverScript.Backup(
+        List.of(new TakeoverScript.PartitionBackup(descriptor, partition.chunks())));
   }
 
   private List<String> listConflicts(String site) {

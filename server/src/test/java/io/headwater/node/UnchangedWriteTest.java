@@ -12,7 +12,6 @@ import io.headwater.keyspace.KeyValueService;
 import io.headwater.record.Key;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.storage.PartitionStore;
-import io.headwater.testing.ExpectedFailure;
 import java.util.Collections;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -212,8 +211,11 @@ class UnchangedWriteTest {
     sites.cutSites("a");
     runCommands("b", "SREM items sword");
 
-    ExpectedFailure.assertStillFails(
-        193, "[\"a\"]", () -> assertThat(listConfirmedSinks("b")).isEmpty());
+    assertThat(listConfirmedSinks("b")).isEmpty();
+
+    sites.healLinksExcept("c");
+
+    assertThat(listConfirmedSinks("b")).containsExactly("a");
   }
 
   private Set<String> listConfirmedSinks(String site) {

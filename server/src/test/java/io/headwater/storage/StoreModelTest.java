@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -162,7 +161,9 @@ class StoreModelTest {
     TestStores.readChunks(export, importer.createResumeToken()).forEach(importer::writeChunk);
     importer.finishImport();
     commitBatch(index);
-    restored.tables.values().forEach(Map::clear);
+    Arrays.stream(Table.values())
+        .filter(table -> !Table.EVIDENCE_TABLES.contains(table))
+        .forEach(table -> restored.tables.get(table).clear());
     restored.header = new ByteWriter().writeLong(++sequence).toByteArray();
     stores[index].installRestoredCopy(copyId, restored.header);
     histories.get(index).clear();

@@ -3,9 +3,11 @@ package io.headwater.replication.backup;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
+import io.headwater.replication.protocol.EvidenceBounds;
 import io.headwater.replication.protocol.History;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshot of one partition that a backup holds, apart from its keys.
@@ -15,6 +17,7 @@ import java.util.stream.Stream;
  * @param rootHash the root of the hash tree, which a restore must reproduce
  * @param completeThroughMillis every write acknowledged before this time is in the snapshot
  * @param agreementMillis when all sites last followed one source; 0 in a backup from before 0.3.0
+ * @param evidence null in a backup from before 0.3.0
  */
 public record BackupDescriptor(
     String sourceSite,
@@ -24,7 +27,19 @@ public record BackupDescriptor(
     RecordHash rootHash,
     long keyCount,
     long completeThroughMillis,
-    long agreementMillis) {
+    long agreementMillis,
+    @Nullable Evidence evidence) {
+  /**
+   * What adoption needs beside the snapshot's tables; see {@code EvidenceState} and {@code
+   * TakeoverState.flushEpoch}.
+   */
+  public record Evidence(
+      EvidenceBounds bounds, long lastSequence, long absentKeyBytes, long flushEpoch) {
+    public Evidence {
+      Objects.requireNonNull(bounds.removedSinks());
+    }
+  }
+
   public BackupDescriptor {
     Stream.of(sourceSite, history, position, tombstoneHorizon, rootHash)
         .forEach(Objects::requireNonNull);

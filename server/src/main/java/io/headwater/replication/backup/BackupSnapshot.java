@@ -31,7 +31,7 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
       throw new RequestRefusedException(
           "it is adopting newer records from its sinks; wait, or back up another site");
     }
-    // A restore drops the tables, so no visible change may be waiting in one.
+    // A restore drops the tables of changes, so no visible change may be waiting in one.
     if (state.coverage.hasGap()
         || !state.hasData()
         || partition.role() == Role.REJOINING
@@ -50,7 +50,12 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
             export.tree().hash(),
             export.tree().keyCount(),
             partition.role() == Role.SOURCE ? startMillis : state.sink.completeThroughMillis,
-            state.agreementMillis),
+            state.agreementMillis,
+            new BackupDescriptor.Evidence(
+                state.getEvidenceBounds(),
+                state.evidence.lastSequence,
+                state.evidence.absentKeyBytes,
+                state.takeover.flushEpoch)),
         export.exporter());
   }
 }

@@ -128,6 +128,13 @@ public final class PartitionRestore {
     state.sourceSite = backup.sourceSite();
     state.inheritedHorizon = backup.tombstoneHorizon();
     state.seeded = true;
+    BackupDescriptor.Evidence evidence = backup.evidence();
+    if (evidence != null) {
+      state.evidence.bounds = evidence.bounds();
+      state.evidence.lastSequence = evidence.lastSequence();
+      state.evidence.absentKeyBytes = evidence.absentKeyBytes();
+      state.takeover.flushEpoch = evidence.flushEpoch();
+    }
     // The gap keeps a sink from serving reads until a fullsync has compared it with its source.
     state.coverage.closeGap(LeafRange.ALL);
     state.coverage.openGap(LeafRange.ALL, backup.position());

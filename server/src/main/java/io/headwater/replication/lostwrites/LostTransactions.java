@@ -97,12 +97,13 @@ final class LostTransactions {
    */
   private void linkChanges(List<Change> changes) {
     int runSlot = -1;
+    long runSequence = 0;
     for (Change change : changes) {
       int slot = change.transactional() ? Slots.computeSlot(change.key().getBytes()) : -1;
       if (change.transactional()) {
         long sequence = change.version().sequence();
         if (slot == runSlot) {
-          linkSequences(sequence - 1, sequence);
+          linkSequences(runSequence, sequence);
         }
         Long previousSequence = lastSequences.put(change.key(), sequence);
         if (previousSequence != null) {
@@ -110,6 +111,7 @@ final class LostTransactions {
         }
       }
       runSlot = slot;
+      runSequence = change.version().sequence();
     }
   }
 

@@ -34,6 +34,8 @@ public final class MissedRemovals {
             .anyMatch(horizon -> horizon.epoch() != context.state().epoch)
         && context.leader().getRecordBytes(key) == 0) {
       evidence.bounds = evidence.bounds.withUnrecordedDelete(context.state().epoch);
+      // The bounds precede the stream, so a sink that confirms this position has them.
+      context.leader().advancePosition();
       context.addStateToEntry();
     }
     if (mayHaveLostWrites(context.state())) {

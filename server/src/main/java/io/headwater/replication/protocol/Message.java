@@ -39,7 +39,9 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
     RESERVE,
     PROBE,
     PROBE_REPLY,
-    EVIDENCE
+    EVIDENCE,
+    PULL_EVIDENCE,
+    EVIDENCE_OFFER
   }
 
   void writeTo(ByteWriter writer);
@@ -73,6 +75,11 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
           new SourceMessage.RestoreReply(reader.readBoolean(), reader.readBitSet());
       case RESERVE -> new SourceMessage.Reserve(reader.readVarintAsInt());
       case EVIDENCE -> SourceMessage.Evidence.readFrom(reader);
+      case PULL_EVIDENCE -> new SourceMessage.PullEvidence(EvidenceCursor.readFrom(reader));
+      case EVIDENCE_OFFER ->
+          new SinkMessage.EvidenceOffer(
+              reader.readNullable(EvidenceCursor::readFrom),
+              reader.readList(EvidenceRow::readFrom));
       case PROBE -> Probe.readFrom(reader);
       case PROBE_REPLY ->
           new SinkMessage.ProbeReply(

@@ -79,8 +79,8 @@ public sealed interface SinkMessage extends Message {
    * @param heapShareBytes what the sink can hold of this session's {@link KeyReferences}, and of
    *     its fullsync requests
    * @param continuous if false, the sink may have had epochs that {@code history} omits
-   * @param evidenceSequence the sink has this epoch's {@link SourceMessage.Evidence} through this
-   *     number
+   * @param evidenceCursor that of this epoch's last {@link SourceMessage.Evidence}
+   * @param hasEvidenceOffer whether it may have replayable writes that the source lacks
    * @param epochKnownToSource whether the source has lost data if its history lacks the epoch of
    *     {@code position}
    */
@@ -95,7 +95,8 @@ public sealed interface SinkMessage extends Message {
       int deflaterFingerprint,
       long heapShareBytes,
       boolean continuous,
-      long evidenceSequence,
+      EvidenceCursor evidenceCursor,
+      boolean hasEvidenceOffer,
       boolean epochKnownToSource)
       implements SinkMessage {
     static Hello readFrom(ByteReader reader) {
@@ -110,7 +111,8 @@ public sealed interface SinkMessage extends Message {
           reader.readInt(),
           reader.readVarint(),
           reader.readBoolean(),
-          reader.readVarint(),
+          EvidenceCursor.readFrom(reader),
+          reader.readBoolean(),
           reader.readBoolean());
     }
 
@@ -132,7 +134,24 @@ public sealed interface SinkMessage extends Message {
       coverage.writeTo(writer);
       tombstoneHorizon.writeTo(writer.writeLong(runId).writeBoolean(hasOffer));
       writer.writeInt(deflaterFingerprint).writeVarint(heapShareBytes).writeBoolean(continuous);
-      writer.writeVarint(evidenceSequence).writeBoolean(epochKnownToSource);
+      evidenceCursor.writeTo(writer);
+      writer.writeBoolean(hasEvidenceOffer).writeBoolean(epochKnownToSource);
+    }
+  }
+
+  /**
+   * Answers a {@code PullEvidence} with replayable writes outside the source's history.
+   *
+   * @param nextCursor null after the last row
+   */
+  record EvidenceOffer(@Nullable EvidenceCursor nextCursor, List<EvidenceRow> rows)
+      implements SinkMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer
+          .writeEnum(Type.EVIDENCE_OFFER)
+          .writeNullable(nextCursor, EvidenceCursor::writeTo)
+          .writeList(rows, EvidenceRow::writeTo);
     }
   }
 

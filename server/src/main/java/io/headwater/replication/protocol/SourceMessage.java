@@ -71,12 +71,20 @@ public sealed interface SourceMessage extends Message {
    * from those to keys that await repair. With no changes it is also the heartbeat.
    *
    * @param checksum covers all statements; if it is empty, each has its own
+   * @param attachments the encoded {@link EvidenceRow}s of the changes. They follow {@code
+   *     throttled}, if there are any.
    * @param throttled whether the changes shorten a backlog, and so wait for the sink's background
-   *     rate limit. It is an optional last byte, which a sink may ignore.
+   *     rate limit. It is omitted if it is false and last.
    */
-  record Stream(long changeCount, OptionalInt checksum, @Nullable Mark mark, boolean throttled)
+  record Stream(
+      long changeCount,
+      OptionalInt checksum,
+      @Nullable Mark mark,
+      boolean throttled,
+      List<byte[]> attachments)
       implements SourceMessage {
-    public static final Stream HEARTBEAT = new Stream(0, OptionalInt.empty(), null, false);
+    public static final Stream HEARTBEAT =
+        new Stream(0, OptionalInt.empty(), null, false, List.of());
 
     /**
      * Returns the {@link #checksum} after one more statement, whose result has {@code
@@ -100,7 +108,8 @@ public sealed interface SourceMessage extends Message {
                       input.readVarint(),
                       input.readVarint(),
                       input.readList(CoveredSite::readFrom))),
-          reader.getRemaining() > 0 && reader.readBoolean());
+          reader.getRemaining() > 0 && reader.readBoolean(),
+          reader.getRemaining() > 0 ? reader.readList(ByteReader::readSizedBytes) : List.of());
     }
 
     @Override
@@ -118,8 +127,11 @@ public sealed interface SourceMessage extends Message {
                   .writeVarint(value.agreementAgeMillis)
                   .writeVarint(value.flushEpoch)
                   .writeList(value.coveredSites, CoveredSite::writeTo));
-      if (throttled) {
-        writer.writeBoolean(true);
+      if (throttled || !attachments.isEmpty()) {
+        writer.writeBoolean(throttled);
+      }
+      if (!attachments.isEmpty()) {
+        writer.writeList(attachments, (attachment, output) -> output.writeSizedBytes(attachment));
       }
     }
   }
@@ -147,38 +159,31 @@ public sealed interface SourceMessage extends Message {
       long flushEpoch,
       List<CoveredSite> coveredSites) {}
 
-  /** Gives the source's rows of adoption evidence that changed through {@code lastSequence}. */
-  record Evidence(EvidenceBounds bounds, long lastSequence, List<EvidenceRow> rows)
+  /** Gives rows of adoption evidence. The sink then has all that changed through {@code cursor}. */
+  record Evidence(EvidenceBounds bounds, EvidenceCursor cursor, List<EvidenceRow> rows)
       implements SourceMessage {
     static Evidence readFrom(ByteReader reader) {
       return new Evidence(
           EvidenceBounds.readFrom(reader),
-          reader.readVarint(),
-          reader.readList(
-              input ->
-                  new EvidenceRow(
-                      input.readBoolean(), input.readSizedBytes(), input.readSizedBytes())));
+          EvidenceCursor.readFrom(reader),
+          reader.readList(EvidenceRow::readFrom));
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
       bounds.writeTo(writer.writeEnum(Type.EVIDENCE));
-      writer
-          .writeVarint(lastSequence)
-          .writeList(
-              rows,
-              (row, output) ->
-                  output
-                      .writeBoolean(row.listsPurges)
-                      .writeSizedBytes(row.key)
-                      .writeSizedBytes(row.value));
+      cursor.writeTo(writer);
+      writer.writeList(rows, EvidenceRow::writeTo);
     }
   }
 
-  /**
-   * A row of {@code PurgedKeys} if {@code listsPurges}, and otherwise of {@code ReplayableWrites}.
-   */
-  record EvidenceRow(boolean listsPurges, byte[] key, byte[] value) {}
+  /** Asks for the {@link SinkMessage.EvidenceOffer} that starts after the sink's {@code cursor}. */
+  record PullEvidence(EvidenceCursor cursor) implements SourceMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      cursor.writeTo(writer.writeEnum(Type.PULL_EVIDENCE));
+    }
+  }
 
   /** Moves the stream to {@code position} without its changes, which opens a gap in every leaf. */
   record Skip(Version position) implements SourceMessage {

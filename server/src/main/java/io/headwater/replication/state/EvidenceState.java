@@ -4,6 +4,7 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.EvidenceBounds;
+import io.headwater.replication.protocol.EvidenceCursor;
 import org.jspecify.annotations.Nullable;
 
 /** The part of {@link ReplicationState} that describes the tables of {@code AdoptionEvidence}. */
@@ -16,13 +17,13 @@ public final class EvidenceState {
   /** The size of the rows that were written for absent keys, which nothing else bounds. */
   public long absentKeyBytes;
 
-  /** At a sink, the source of {@link #receivedEpoch} has sent its rows through this number. */
-  public long receivedSequence;
+  /** At a sink, the source of {@link #receivedEpoch} has sent its rows through this cursor. */
+  public EvidenceCursor receivedCursor = EvidenceCursor.ZERO;
 
   public long receivedEpoch;
 
-  /** The {@link #lastSequence} after the last page from that source. */
-  public long inheritedSequence;
+  /** The {@link #lastSequence} when a stream last started or skipped. It is not stored. */
+  public long pinnedSequence;
 
   /**
    * The {@link EvidenceBounds#purgedKeysStart} of the current session's source. It is not stored.
@@ -33,14 +34,14 @@ public final class EvidenceState {
     bounds = EvidenceBounds.readFrom(reader);
     lastSequence = reader.readVarint();
     absentKeyBytes = reader.readVarint();
-    receivedSequence = reader.readVarint();
+    receivedCursor = EvidenceCursor.readFrom(reader);
     receivedEpoch = reader.readVarint();
-    inheritedSequence = reader.readVarint();
   }
 
   void writeTo(ByteWriter writer) {
     bounds.writeTo(writer);
     writer.writeVarint(lastSequence).writeVarint(absentKeyBytes);
-    writer.writeVarint(receivedSequence).writeVarint(receivedEpoch).writeVarint(inheritedSequence);
+    receivedCursor.writeTo(writer);
+    writer.writeVarint(receivedEpoch);
   }
 }

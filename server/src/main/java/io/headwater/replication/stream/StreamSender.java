@@ -7,6 +7,7 @@ import io.headwater.partition.Change;
 import io.headwater.partition.ChangeQueue;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
+import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.CoveredSite;
 import io.headwater.replication.protocol.KeyReferences;
 import io.headwater.replication.protocol.SinkMessage;
@@ -25,7 +26,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,11 +65,22 @@ public final class StreamSender {
     }
   }
 
+  /** Sends the adoption evidence that the rows of the queue do not carry. */
+  public interface EvidenceSource {
+    /** Sends what must precede the applied changes. */
+    void sendBounds();
+
+    /** Sends some of what must precede repairs of the gap, and returns whether that was all. */
+    boolean sendPage(Coverage coverage);
+
+    void recordSkip();
+  }
+
   private record PendingMark(Version position, long probeMillis) {}
 
   private final LeaderContext context;
   private final SendWindow window;
-  private final BooleanSupplier evidenceSender;
+  private final EvidenceSource evidence;
   private final GapTracker gaps;
   private final SinkRecord record;
   private final QueueBuffer buffer;
@@ -87,6 +98,8 @@ public final class StreamSender {
   private long lastBatchNanos;
   private boolean blocked;
   private boolean sending;
+  private boolean evidencePending;
+  private boolean evidenceScheduled;
   private List<CoveredSite> sentSites = List.of();
 
   /** The agreement of the last mark, on this site's clock and on that of the sink's probes. */
@@ -94,20 +107,15 @@ public final class StreamSender {
 
   private long agreementProbeMillis = Long.MIN_VALUE;
 
-  /**
-   * The coverage of {@code hello} must include the gap that a move to {@code start} leaves.
-   *
-   * @param evidenceSender sends some of what must precede the applied changes, and returns whether
-   *     that was all
-   */
+  /** The coverage of {@code hello} must include the gap that a move to {@code start} leaves. */
   public StreamSender(
       LeaderContext context,
       SendWindow window,
       SinkRecord record,
       Version start,
       SinkMessage.Hello hello,
-      BooleanSupplier evidenceSender) {
-    this.evidenceSender = evidenceSender;
+      EvidenceSource evidence) {
+    this.evidence = evidence;
     this.context = context;
     this.window = window;
     this.gaps = new GapTracker(hello.coverage(), start, context.getConfig().heapShareBytes());
@@ -167,7 +175,7 @@ public final class StreamSender {
 
   /** Continues a stream that stopped for lack of capacity or of rows. */
   public void resumeStream() {
-    if (blocked) {
+    if (blocked || evidencePending) {
       sendStream(true);
     }
   }
@@ -178,14 +186,10 @@ public final class StreamSender {
     if (sending || !(urgent || blocked || batchDue)) {
       return;
     }
-    blocked = !evidenceSender.getAsBoolean();
-    if (blocked) {
-      if (window.hasCapacity(SiteLink.Traffic.STREAM)) {
-        window.getScope().executeTask(this::resumeStream);
-      }
-      return;
-    }
+    evidence.sendBounds();
+    blocked = false;
     sending = true;
+    var _ = sendEvidencePage();
     if (batchDue) {
       lastBatchNanos = context.getNanoTime();
     }
@@ -193,9 +197,26 @@ public final class StreamSender {
     if (!window.getScope().isClosed()
         && !marks.isEmpty()
         && !marks.element().position.isAfter(sentPosition)) {
-      window.sendMessage(new SourceMessage.Stream(0, OptionalInt.empty(), takeMark(), false));
+      window.sendMessage(
+          new SourceMessage.Stream(0, OptionalInt.empty(), takeMark(), false, List.of()));
     }
     sending = false;
+  }
+
+  /** Returns whether all pages are sent, and otherwise continues once there is capacity. */
+  private boolean sendEvidencePage() {
+    evidencePending = !evidence.sendPage(gaps.getCoverage());
+    if (evidencePending && !evidenceScheduled && window.hasCapacity(SiteLink.Traffic.REPAIR)) {
+      evidenceScheduled = true;
+      window
+          .getScope()
+          .executeTask(
+              () -> {
+                evidenceScheduled = false;
+                resumeStream();
+              });
+    }
+    return !evidencePending;
   }
 
   /** Takes one step, and returns whether another may follow. */
@@ -203,7 +224,7 @@ public final class StreamSender {
     Insertion insertion = insertions.peek();
     Version limit = insertion != null ? insertion.position : context.getAppliedState().position();
     if (limit.equals(sentPosition)) {
-      if (insertion == null || insertion.action == null) {
+      if (insertion == null || insertion.action == null || !sendEvidencePage()) {
         return false;
       }
       insertions.remove();
@@ -223,6 +244,7 @@ public final class StreamSender {
 
   private void skipStream(Version position) {
     gaps.recordSkip(sentPosition, position);
+    evidence.recordSkip();
     window.sendMessage(new SourceMessage.Skip(position));
     sentVersions.clear();
     sentPosition = position;
@@ -235,16 +257,21 @@ public final class StreamSender {
     boolean hasGap = gaps.getCoverage().hasGap();
     long firstSequence = sentPosition.sequence();
     List<Statement> statements = new ArrayList<>();
+    List<byte[]> attachments = new ArrayList<>();
     int checksum = 0;
     long recordBytes = 0;
     long rowBytes = 0;
     while (!buffer.isEmpty()
         && limit.isAfter(sentPosition)
-        && statements.size() < MAX_PACKET_CHANGES
+        && Math.max(statements.size(), attachments.size()) < MAX_PACKET_CHANGES
         && recordBytes < MAX_PACKET_RECORD_BYTES) {
       ChangeQueue.Row row = buffer.removeRow();
       rowBytes += row.byteCount();
       sentPosition = row.getEndPosition();
+      for (byte[] attachment : row.attachments()) {
+        attachments.add(attachment);
+        recordBytes += attachment.length;
+      }
       for (Change change : row.changes()) {
         boolean withheld = hasGap && gaps.withholdChange(change);
         if (!withheld) {
@@ -265,7 +292,8 @@ public final class StreamSender {
             sentPosition.sequence() - firstSequence,
             hasGap ? OptionalInt.empty() : OptionalInt.of(checksum),
             takeMark(),
-            buffer.recordSentRows(sentPosition, rowBytes));
+            buffer.recordSentRows(sentPosition, rowBytes),
+            attachments);
     window.announceRecords(recordBytes);
     window.sendPacket(message, statements, SiteLink.Traffic.STREAM);
     buffer.releaseRemovedRows();

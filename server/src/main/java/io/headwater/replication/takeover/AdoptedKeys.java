@@ -25,18 +25,24 @@ public final class AdoptedKeys {
       OfferedChange change,
       Version origin,
       boolean transactional) {
-    ReplicationState state = context.state();
+
     var conflicts = new AdoptionConflicts(context, rule);
     conflicts.addIfOverwritten(change, origin);
     if (ReplayableWrites.writeAdoptedRecord(context, change, origin, transactional)) {
       conflicts.addSupersededChange(change);
     }
 
+    addKey(context, change.key(), origin);
+  }
+
+  /** Notes that the last written change, that of {@code key}, is adopted from {@code origin}. */
+  static void addKey(LeaderContext context, Key key, Version origin) {
+    ReplicationState state = context.state();
     ByteWriter value = new ByteWriter();
     origin.writeTo(value);
     context
         .leader()
-        .changeRow(Table.ADOPTED_KEYS, encodeKey(state.epoch, change.key()), value.toByteArray());
+        .changeRow(Table.ADOPTED_KEYS, encodeKey(state.epoch, key), value.toByteArray());
     state.takeover.adoptedKeyCount++;
     state.takeover.lastForeignPosition = context.leader().getState().position();
   }

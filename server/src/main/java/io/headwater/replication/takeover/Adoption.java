@@ -37,7 +37,7 @@ public final class Adoption {
   /**
    * A small change can list a large record as a conflict. Above this size, changes are deferred.
    */
-  private static final long MAX_ENTRY_BYTES = 4 << 20;
+  static final long MAX_ENTRY_BYTES = 4 << 20;
 
   private final LeaderContext context;
   private final SessionOwner sink;
@@ -222,8 +222,12 @@ public final class Adoption {
             });
   }
 
-  /** A switchover needs the position to stand still. The next source adopts instead. */
   private boolean closeIfDraining() {
+    return closeIfDraining(context, sink);
+  }
+
+  /** A switchover needs the position to stand still. The next source adopts instead. */
+  static boolean closeIfDraining(LeaderContext context, SessionOwner sink) {
     boolean draining = context.getDirective().draining();
     if (draining) {
       sink.closeSession();

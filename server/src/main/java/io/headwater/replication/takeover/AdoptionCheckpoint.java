@@ -1,6 +1,7 @@
 package io.headwater.replication.takeover;
 
 import io.headwater.binary.ByteWriter;
+import io.headwater.replication.protocol.EvidenceCursor;
 import io.headwater.replication.protocol.SinkMessage;
 import java.util.Arrays;
 
@@ -11,6 +12,7 @@ import java.util.Arrays;
 public final class AdoptionCheckpoint {
   private byte[] sinkState = new byte[0];
   private long nextHash;
+  private EvidenceCursor evidenceCursor = EvidenceCursor.ZERO;
 
   /** Returns the key hash below which the offer of {@code hello} is adopted. */
   long findFirstHash(SinkMessage.Hello hello) {
@@ -18,8 +20,24 @@ public final class AdoptionCheckpoint {
   }
 
   void recordProgress(SinkMessage.Hello hello, long newNextHash) {
-    sinkState = encodeSinkState(hello);
+    selectOffer(hello);
     nextHash = newNextHash;
+  }
+
+  /** Returns the cursor through which the sink's replayable writes are adopted. */
+  EvidenceCursor findEvidenceCursor(SinkMessage.Hello hello) {
+    return Arrays.equals(sinkState, encodeSinkState(hello)) ? evidenceCursor : EvidenceCursor.ZERO;
+  }
+
+  void recordEvidenceCursor(SinkMessage.Hello hello, EvidenceCursor cursor) {
+    selectOffer(hello);
+    evidenceCursor = cursor;
+  }
+
+  private void selectOffer(SinkMessage.Hello hello) {
+    nextHash = findFirstHash(hello);
+    evidenceCursor = findEvidenceCursor(hello);
+    sinkState = encodeSinkState(hello);
   }
 
   /** Until the stream starts, equal results imply equal offers. */

@@ -5,6 +5,7 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.UnresolvedWriteTable;
+import io.headwater.replication.protocol.History;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.UnresolvedWrite;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,8 @@ final class AdoptionConflicts {
   /** Lists {@code change} in the group of its slot's transactions. */
   void addToGroup(OfferedChange change, long groupId, boolean superseded) {
     addRow(
+        context,
+        rule.basis().history(),
         new UnresolvedWriteTable.Content(
             change.key(),
             change.getFirstVersion(),
@@ -49,7 +52,8 @@ final class AdoptionConflicts {
   }
 
   void addSupersededChange(OfferedChange change) {
-    addSingleKey(change.key(), change.getFirstVersion(), change.record());
+    addSingleKey(
+        context, rule.basis().history(), change.key(), change.getFirstVersion(), change.record());
   }
 
   /** Lists the source's state of a key if the adopted {@code change} was made without it. */
@@ -60,7 +64,12 @@ final class AdoptionConflicts {
           replaced == null || replaced.metadata().origin().equals(Version.ZERO)
               ? context.leader().getState().position()
               : replaced.metadata().origin();
-      addSingleKey(change.key(), version, replaced == null ? null : replaced.record());
+      addSingleKey(
+          context,
+          rule.basis().history(),
+          change.key(),
+          version,
+          replaced == null ? null : replaced.record());
     }
   }
 
@@ -85,20 +94,27 @@ final class AdoptionConflicts {
   }
 
   /** The row depends only on the change, so a repeated offer lists it once. */
-  private void addSingleKey(Key key, Version version, byte @Nullable [] record) {
+  static void addSingleKey(
+      LeaderContext context,
+      History sinkHistory,
+      Key key,
+      Version version,
+      byte @Nullable [] record) {
     addRow(
+        context,
+        sinkHistory,
         new UnresolvedWriteTable.Content(
             key, version, record, false, version.sequence(), true, null));
   }
 
-  private void addRow(UnresolvedWriteTable.Content content) {
+  private static void addRow(
+      LeaderContext context, History sinkHistory, UnresolvedWriteTable.Content content) {
     UnresolvedWriteTable.addRow(
         context,
         context
             .state()
             .incidents
-            .getOrCreateIncident(
-                UnresolvedWrite.Kind.CONFLICT, rule.basis().history().getLastEpoch()),
+            .getOrCreateIncident(UnresolvedWrite.Kind.CONFLICT, sinkHistory.getLastEpoch()),
         content);
   }
 }

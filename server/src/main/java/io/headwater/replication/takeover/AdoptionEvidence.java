@@ -5,6 +5,8 @@ import io.headwater.binary.ByteWriter;
 import io.headwater.partition.Leader;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.EvidenceBounds;
+import io.headwater.replication.protocol.EvidenceCursor;
+import io.headwater.replication.protocol.EvidenceRow;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.state.EvidenceState;
 import io.headwater.replication.state.LeaderContext;
@@ -23,17 +25,34 @@ import org.jspecify.annotations.Nullable;
  * records and tombstones. The source keeps them while a site may yet make an offer, and its sinks
  * keep a copy, because one of them may be the source by then.
  *
- * <p>The value of each row starts with the varint sequence number of its last change. {@link
- * Table#EVIDENCE_INDEX} maps a zero byte and that number (8) to the row's table (1) and key, so one
- * number describes what a sink has.
+ * <p>A row's key starts with a zero byte, and its value with its {@link IndexEntries}. {@link
+ * Table#EVIDENCE_INDEX} maps a zero byte and an {@link EvidenceCursor} (24) to the row's table (1)
+ * and key, so the rows that another site lacks are found without a scan.
  */
 public final class AdoptionEvidence {
   private static final RowRange ALL_ROWS = RowRange.matchPrefix(new byte[] {0});
-  private static final int MAX_PAGE_ROWS = 256;
-  private static final int MAX_PAGE_BYTES = 32 << 10;
+  private static final int MAX_OMITTED_ROWS = 256;
 
-  /** The rows that changed through {@code lastSequence}, and whether later ones exist. */
-  record Page(List<SourceMessage.EvidenceRow> rows, long lastSequence, boolean truncated) {}
+  /** The rows that changed through {@code end}, and whether later ones exist. */
+  record Page(List<EvidenceRow> rows, EvidenceCursor end, boolean truncated) {}
+
+  /**
+   * A row's entries in the index.
+   *
+   * @param retained its last change before {@link #pinIndex}. Without that entry, a reader would
+   *     have to follow the changing rows to the end of the index, which it might never reach.
+   */
+  private record IndexEntries(EvidenceCursor latest, @Nullable EvidenceCursor retained) {
+    static IndexEntries readFrom(ByteReader reader) {
+      return new IndexEntries(
+          EvidenceCursor.readFrom(reader), reader.readNullable(EvidenceCursor::readFrom));
+    }
+
+    void writeTo(ByteWriter writer) {
+      latest.writeTo(writer);
+      writer.writeNullable(retained, EvidenceCursor::writeTo);
+    }
+  }
 
   private AdoptionEvidence() {}
 
@@ -41,14 +60,24 @@ public final class AdoptionEvidence {
   public static boolean updateRecording(LeaderContext context) {
     ReplicationState state = context.state();
     EvidenceBounds bounds = state.evidence.bounds;
-    if (context.isSourceSite() && state.isAwaitingOffer() != bounds.isRecording()) {
-      setBounds(
-          context,
-          bounds.isRecording()
-              ? EvidenceBounds.NONE
-              : bounds.withPurgedKeysStart(getUnlistedHorizon(context)));
+    if (!context.isSourceSite()) {
+      return bounds.isRecording();
+    }
+    if (state.isAwaitingOffer()) {
+      setBounds(context, bounds.withPurgedKeysStart(getUnlistedHorizon(context)));
+    } else if (bounds.isRecording() && !hasUnrepairedSink(state)) {
+      setBounds(context, EvidenceBounds.NONE);
     }
     return state.evidence.bounds.isRecording();
+  }
+
+  /** Such a sink may hold a value from before an adoption, and may take over with it. */
+  private static boolean hasUnrepairedSink(ReplicationState state) {
+    return state.source.sinks.values().stream()
+        .anyMatch(
+            sink ->
+                sink.completePosition.epoch() != state.epoch
+                    || state.takeover.lacksAdoptedChange(sink));
   }
 
   /** At a sink, stores a page of the source's rows. The caller commits the replication state. */
@@ -58,18 +87,33 @@ public final class AdoptionEvidence {
     setBounds(
         context,
         bounds.isRecording() ? bounds.withPurgedKeysStart(getUnlistedHorizon(context)) : bounds);
-    for (SourceMessage.EvidenceRow row : page.rows()) {
-      if (row.listsPurges()) {
-        PurgedKeys.mergeRow(context, row.key(), row.value());
-      } else {
-        putRow(context, Table.REPLAYABLE_WRITES, row.key(), row.value());
-      }
-    }
+    page.rows().forEach(row -> mergeRow(context, row));
     EvidenceState evidence = context.state().evidence;
     evidence.sourcePurgedKeysStart = bounds.purgedKeysStart();
-    evidence.receivedSequence = page.lastSequence();
+    evidence.receivedCursor = page.cursor();
     evidence.receivedEpoch = context.state().epoch;
-    evidence.inheritedSequence = evidence.lastSequence;
+  }
+
+  /** At a sink, stores the results of {@link #queueRow} once it has reached their position. */
+  public static void applyAttachments(LeaderContext context, List<byte[]> attachments) {
+    attachments.forEach(bytes -> mergeRow(context, EvidenceRow.readFrom(new ByteReader(bytes))));
+  }
+
+  static void queueRow(LeaderContext context, EvidenceRow row) {
+    var writer = new ByteWriter();
+    row.writeTo(writer);
+    context.leader().queueAttachment(writer.toByteArray());
+  }
+
+  private static void mergeRow(LeaderContext context, EvidenceRow row) {
+    if (!context.state().evidence.bounds.isRecording()) {
+      return;
+    }
+    if (row.kind() == EvidenceRow.Kind.PURGES) {
+      PurgedKeys.mergeRow(context, row.key(), row.value());
+    } else {
+      ReplayableWrites.mergeRow(context, row);
+    }
   }
 
   /**
@@ -81,8 +125,7 @@ public final class AdoptionEvidence {
       return;
     }
     if (evidence.bounds.isRecording() && !bounds.isRecording()) {
-      for (Table table :
-          List.of(Table.PURGED_KEYS, Table.REPLAYABLE_WRITES, Table.EVIDENCE_INDEX)) {
+      for (Table table : Table.EVIDENCE_TABLES) {
         ALL_ROWS.deleteRows(context.leader(), table);
       }
       evidence.absentKeyBytes = 0;
@@ -99,75 +142,139 @@ public final class AdoptionEvidence {
   }
 
   /** Returns a reader of the evaluated value that {@link #putRow} has stored, or null. */
-  static @Nullable ByteReader findRow(LeaderContext context, Table table, byte[] rowKey) {
-    byte[] stored = context.leader().findRow(table, rowKey);
-    return stored == null ? null : new ByteReader(removeSequence(stored));
+  static @Nullable ByteReader findRow(LeaderContext context, Table table, byte[] key) {
+    byte[] stored = context.leader().findRow(table, encodeRowKey(key));
+    if (stored == null) {
+      return null;
+    }
+    var reader = new ByteReader(stored);
+    var _ = IndexEntries.readFrom(reader);
+    return reader;
   }
 
-  static void putRow(LeaderContext context, Table table, byte[] rowKey, byte[] value) {
+  static void putRow(LeaderContext context, Table table, byte[] key, byte[] value) {
     Leader leader = context.leader();
-    deleteIndexRow(leader, table, rowKey);
-    long sequence = ++context.state().evidence.lastSequence;
-    leader.changeRow(
-        table, rowKey, new ByteWriter().writeVarint(sequence).writeSizedBytes(value).toByteArray());
+    EvidenceState evidence = context.state().evidence;
+    EvidenceCursor retained = null;
+    IndexEntries previous = findIndexEntries(leader, table, key);
+    if (previous != null) {
+      boolean pinned =
+          table == Table.REPLAYABLE_WRITES && previous.latest.sequence() <= evidence.pinnedSequence;
+      retained = pinned ? previous.latest : previous.retained;
+      deleteIndexEntry(leader, pinned ? previous.retained : previous.latest);
+    }
+    var latest = new EvidenceCursor(leader.getState().position(), ++evidence.lastSequence);
+    var stored = new ByteWriter();
+    new IndexEntries(latest, retained).writeTo(stored);
+    leader.changeRow(table, encodeRowKey(key), stored.writeBytes(value).toByteArray());
     leader.changeRow(
         Table.EVIDENCE_INDEX,
-        encodeIndexKey(sequence),
-        new ByteWriter().writeEnum(table).writeSizedBytes(rowKey).toByteArray());
+        encodeIndexKey(latest),
+        new ByteWriter().writeEnum(table).writeSizedBytes(key).toByteArray());
     context.addStateToEntry();
   }
 
   /** The deletion is not sent to sinks, each of which repeats it when it purges the key. */
-  static void deleteRow(LeaderContext context, Table table, byte[] rowKey) {
-    deleteIndexRow(context.leader(), table, rowKey);
-    context.leader().changeRow(table, rowKey, null);
-  }
-
-  private static void deleteIndexRow(Leader leader, Table table, byte[] rowKey) {
-    byte[] stored = leader.findRow(table, rowKey);
-    if (stored != null) {
-      leader.changeRow(
-          Table.EVIDENCE_INDEX, encodeIndexKey(new ByteReader(stored).readVarint()), null);
+  static void deleteRow(LeaderContext context, Table table, byte[] key) {
+    IndexEntries entries = findIndexEntries(context.leader(), table, key);
+    if (entries != null) {
+      deleteIndexEntry(context.leader(), entries.latest);
+      deleteIndexEntry(context.leader(), entries.retained);
+      context.leader().changeRow(table, encodeRowKey(key), null);
     }
   }
 
-  static Page readPage(PartitionView view, long previousSequence) {
-    List<SourceMessage.EvidenceRow> rows = new ArrayList<>();
-    long[] lastSequence = {previousSequence};
+  /**
+   * Returns the end of the index. In this term, each present row keeps an entry at or below {@link
+   * EvidenceState#pinnedSequence}.
+   */
+  static EvidenceCursor pinIndex(LeaderContext context) {
+    EvidenceState evidence = context.state().evidence;
+    evidence.pinnedSequence = evidence.lastSequence;
+    return new EvidenceCursor(context.leader().getState().position(), evidence.lastSequence);
+  }
+
+  /**
+   * Returns the next rows that changed after {@code start}, until they have {@code maxBytes}. Omits
+   * the rows of writes whose changes are all after {@code maxWriteSequence}.
+   */
+  static Page readPage(
+      PartitionView view, EvidenceCursor start, long maxWriteSequence, int maxBytes) {
+    List<EvidenceRow> rows = new ArrayList<>();
+    List<EvidenceCursor> cursors = new ArrayList<>(List.of(start));
     int[] byteCount = {0};
     boolean[] truncated = {false};
-    view.scanTable(
-        Table.EVIDENCE_INDEX,
-        encodeIndexKey(previousSequence + 1),
-        (indexKey, reference) -> {
-          truncated[0] = rows.size() == MAX_PAGE_ROWS || byteCount[0] >= MAX_PAGE_BYTES;
-          if (truncated[0]) {
-            return false;
-          }
-          var reader = new ByteReader(reference);
-          Table table = reader.readEnum(Table.values());
-          byte[] rowKey = reader.readSizedBytes();
-          lastSequence[0] = new ByteReader(indexKey, 1, Long.BYTES).readLong();
-          byte[] stored = view.findRow(table, rowKey);
-          if (stored == null) {
-            throw new DamagedDataException(
-                "table=%s lacks the row with sequence=%d".formatted(table, lastSequence[0]));
-          }
-          byteCount[0] += rowKey.length + stored.length;
-          return rows.add(
-              new SourceMessage.EvidenceRow(
-                  table == Table.PURGED_KEYS, rowKey, removeSequence(stored)));
-        });
-    return new Page(rows, lastSequence[0], truncated[0]);
+    ALL_ROWS
+        .skipThrough(encodeIndexKey(start))
+        .scanRows(
+            view,
+            Table.EVIDENCE_INDEX,
+            (indexKey, reference) -> {
+              EvidenceCursor cursor = decodeIndexKey(indexKey);
+              EvidenceRow row = readIndexedRow(view, cursor, reference, maxWriteSequence);
+              truncated[0] =
+                  cursors.size() - rows.size() > MAX_OMITTED_ROWS
+                      || (row != null && byteCount[0] >= maxBytes);
+              if (truncated[0]) {
+                return false;
+              }
+              if (row != null) {
+                rows.add(row);
+                byteCount[0] += row.key().length + row.value().length;
+              }
+              return cursors.add(cursor);
+            });
+    return new Page(rows, cursors.getLast(), truncated[0]);
   }
 
-  private static byte[] removeSequence(byte[] stored) {
+  private static @Nullable EvidenceRow readIndexedRow(
+      PartitionView view, EvidenceCursor cursor, byte[] reference, long maxWriteSequence) {
+    var referenceReader = new ByteReader(reference);
+    Table table = referenceReader.readEnum(Table.values());
+    boolean listsPurges = table == Table.PURGED_KEYS;
+    if (!listsPurges && cursor.sequence() > maxWriteSequence) {
+      return null;
+    }
+    byte[] key = referenceReader.readSizedBytes();
+    byte[] stored = view.findRow(table, encodeRowKey(key));
+    if (stored == null) {
+      throw new DamagedDataException("table=%s lacks the row of %s".formatted(table, cursor));
+    }
     var reader = new ByteReader(stored);
-    var _ = reader.readVarint();
-    return reader.readSizedBytes();
+    EvidenceCursor latest = IndexEntries.readFrom(reader).latest;
+    return latest.isAfter(cursor) && latest.sequence() <= maxWriteSequence
+        ? null
+        : new EvidenceRow(
+            listsPurges ? EvidenceRow.Kind.PURGES : EvidenceRow.Kind.ALL_WRITES,
+            key,
+            reader.readBytes(reader.getRemaining()));
   }
 
-  private static byte[] encodeIndexKey(long sequence) {
-    return new ByteWriter().writeByte(0).writeLong(sequence).toByteArray();
+  private static @Nullable IndexEntries findIndexEntries(Leader leader, Table table, byte[] key) {
+    byte[] stored = leader.findRow(table, encodeRowKey(key));
+    return stored == null ? null : IndexEntries.readFrom(new ByteReader(stored));
+  }
+
+  private static void deleteIndexEntry(Leader leader, @Nullable EvidenceCursor cursor) {
+    if (cursor != null) {
+      leader.changeRow(Table.EVIDENCE_INDEX, encodeIndexKey(cursor), null);
+    }
+  }
+
+  private static byte[] encodeRowKey(byte[] key) {
+    return new ByteWriter().writeByte(0).writeBytes(key).toByteArray();
+  }
+
+  private static byte[] encodeIndexKey(EvidenceCursor cursor) {
+    return new ByteWriter()
+        .writeByte(0)
+        .writeBytes(cursor.position().encodeSortable())
+        .writeLong(cursor.sequence())
+        .toByteArray();
+  }
+
+  private static EvidenceCursor decodeIndexKey(byte[] indexKey) {
+    var reader = new ByteReader(indexKey, 1, indexKey.length - 1);
+    return new EvidenceCursor(new Version(reader.readLong(), reader.readLong()), reader.readLong());
   }
 }

@@ -51,6 +51,9 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
   }
 
   Decision decideChange(LeaderContext context, OfferedChange change) {
+    if (ReplayableWrites.hasRepeatedChange(context, change)) {
+      return Decision.KNOWN;
+    }
     KeyMetadata local = ReplayableWrites.findBaseMetadata(context, change);
     Version origin = change.origin();
     // A lost write can have a higher epoch than a change that the source's sinks have followed.

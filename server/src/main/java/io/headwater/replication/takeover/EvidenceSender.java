@@ -1,72 +1,111 @@
 package io.headwater.replication.takeover;
 
 import io.headwater.link.SiteLink;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.EvidenceBounds;
-import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.EvidenceCursor;
+import io.headwater.replication.protocol.EvidenceRow;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.session.SendWindow;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.stream.StreamSender;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the source's {@link AdoptionEvidence} to the sink of one session. The rows precede the
- * changes, repairs and marks that depend on them, so they are complete whenever that sink takes
- * over.
+ * Sends one session the {@link AdoptionEvidence} that its stream does not carry: the bounds, and
+ * the rows that changed in the sink's gap. A sink without a gap needs no row, because it has
+ * received every write and records its own purges.
  */
-public final class EvidenceSender {
+public final class EvidenceSender implements StreamSender.EvidenceSource {
+  private static final int MAX_PAGE_BYTES = 32 << 10;
+
   private final LeaderContext context;
   private final SendWindow window;
-  private long sentSequence;
-  private @Nullable EvidenceBounds sentBounds;
-  private long lastOffset = -1;
+  private EvidenceCursor cursor;
 
-  public EvidenceSender(
-      LeaderContext context, SendWindow window, String sinkName, SinkMessage.Hello hello) {
-    ReplicationState state = context.state();
-    boolean sentOwnRows =
-        sinkName.equals(state.takeover.previousSource)
-            && hello.history().getLastEpoch() == state.evidence.receivedEpoch
-            && state.takeover.handedOver;
-    long receivedSequence =
-        sentOwnRows ? state.evidence.inheritedSequence : hello.evidenceSequence();
+  /** The stream carries the writes after this cursor. */
+  private EvidenceCursor skippedThrough;
+
+  private @Nullable EvidenceBounds sentBounds;
+  private boolean skippedRowsSent;
+
+  /** The sink has received the rows through {@code cursor}. */
+  public EvidenceSender(LeaderContext context, SendWindow window, EvidenceCursor cursor) {
     this.context = context;
     this.window = window;
-    this.sentSequence =
-        receivedSequence <= context.state().evidence.lastSequence ? receivedSequence : 0;
+    this.skippedThrough = AdoptionEvidence.pinIndex(context);
+    this.cursor = cursor.isAfter(skippedThrough) ? EvidenceCursor.ZERO : cursor;
     this.sentBounds = context.state().history.branches().size() > 1 ? null : EvidenceBounds.NONE;
   }
 
-  /** Sends at most one page. Returns whether all applied rows are sent. */
-  public boolean sendPage() {
-    if (isSent()) {
-      return true;
-    }
-    if (!window.hasCapacity(SiteLink.Traffic.STREAM)) {
-      return false;
-    }
-    ReplicationState applied =
-        ReplicationState.decodeState(context.getReplica().getAppliedReplicationState());
-    EvidenceBounds bounds = applied.getEvidenceBounds();
-    if (sentSequence >= applied.evidence.lastSequence && bounds.equals(sentBounds)) {
-      return true;
-    }
-    AdoptionEvidence.Page page = AdoptionEvidence.readPage(context.getStore(), sentSequence);
-    sentSequence = page.truncated() ? page.lastSequence() : applied.evidence.lastSequence;
-    sentBounds = bounds;
-    var message = new SourceMessage.Evidence(bounds, sentSequence, page.rows());
-    lastOffset = window.sendPacket(message, List.of(), SiteLink.Traffic.STREAM).offset();
-    return !page.truncated();
+  /** Returns whether a fullsync can proceed without making the stream wait for many rows. */
+  public boolean hasSentSkippedRows() {
+    return skippedRowsSent || !needsRows();
   }
 
-  /** Returns whether the packets below {@code confirmedOffset} hold all evaluated rows. */
-  public boolean isConfirmed(long confirmedOffset) {
-    return isSent() && confirmedOffset > lastOffset;
+  @Override
+  public void recordSkip() {
+    cursor = getResumeCursor();
+    skippedThrough = AdoptionEvidence.pinIndex(context);
+    skippedRowsSent = false;
   }
 
-  private boolean isSent() {
-    return sentSequence == context.state().evidence.lastSequence
-        && context.state().getEvidenceBounds().equals(sentBounds);
+  @Override
+  public void sendBounds() {
+    if (!computeBounds(context.state()).equals(sentBounds)) {
+      sendRows(List.of());
+    }
+  }
+
+  @Override
+  public boolean sendPage(Coverage coverage) {
+    if (coverage.hasGap() && needsRows()) {
+      Version complete = coverage.getCompletePosition(context.getAppliedState().position());
+      AdoptionEvidence.Page page =
+          AdoptionEvidence.readPage(
+              context.getStore(),
+              cursor.skipThrough(complete),
+              context.state().evidence.pinnedSequence,
+              window.hasCapacity(SiteLink.Traffic.REPAIR) ? MAX_PAGE_BYTES : 0);
+      cursor = page.end();
+      if (!page.rows().isEmpty()) {
+        sendRows(page.rows());
+      }
+      if (page.truncated()) {
+        return false;
+      }
+    }
+    skippedRowsSent = true;
+    return true;
+  }
+
+  private void sendRows(List<EvidenceRow> rows) {
+    EvidenceBounds bounds =
+        computeBounds(
+            ReplicationState.decodeState(context.getReplica().getAppliedReplicationState()));
+    if (!window.getScope().isClosed() && !(rows.isEmpty() && bounds.equals(sentBounds))) {
+      sentBounds = bounds;
+      window.sendPacket(
+          new SourceMessage.Evidence(bounds, getResumeCursor(), rows),
+          List.of(),
+          rows.isEmpty() ? SiteLink.Traffic.STREAM : SiteLink.Traffic.REPAIR);
+    }
+  }
+
+  /** Once every offer is adopted, repairs carry the results of all writes. */
+  private boolean needsRows() {
+    return context.state().isAwaitingOffer();
+  }
+
+  private EvidenceBounds computeBounds(ReplicationState state) {
+    EvidenceBounds bounds = state.getEvidenceBounds();
+    return needsRows() ? bounds : bounds.raiseHorizon(new Version(state.epoch, Long.MAX_VALUE));
+  }
+
+  private EvidenceCursor getResumeCursor() {
+    return cursor.isAfter(skippedThrough) ? skippedThrough : cursor;
   }
 }

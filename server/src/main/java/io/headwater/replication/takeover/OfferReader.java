@@ -1,5 +1,6 @@
 package io.headwater.replication.takeover;
 
+import io.headwater.binary.ByteReader;
 import io.headwater.link.Packet;
 import io.headwater.link.Statement;
 import io.headwater.partition.PartitionState;
@@ -7,6 +8,8 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
+import io.headwater.replication.protocol.EvidenceCursor;
+import io.headwater.replication.protocol.EvidenceRow;
 import io.headwater.replication.protocol.History;
 import io.headwater.replication.protocol.Reply;
 import io.headwater.replication.protocol.SinkMessage;
@@ -30,12 +33,14 @@ import java.util.function.BiPredicate;
  */
 public final class OfferReader {
   private static final int MAX_OFFER_BYTES = 512 << 10;
+  private static final int MAX_EVIDENCE_BYTES = 256 << 10;
   private static final int MAX_SCANNED_KEYS = 1 << 17;
 
   private final ReplicationState state;
   private final History sourceHistory;
   private final Version commonPrefix;
   private final boolean listsKeys;
+  private final boolean offersEvidence;
   private final boolean offersLostWrites;
   private final Version tombstoneHorizon;
   private final BitSet candidateLeaves = new BitSet();
@@ -72,6 +77,8 @@ public final class OfferReader {
             ? context.getTombstoneHorizon()
             : state.takeover.limitToForeignDeletes(
                 context.getTombstoneHorizon(), applied.position());
+    this.offersEvidence =
+        mayOffer && readEvidencePage(context.getStore(), EvidenceCursor.ZERO, 0).truncated();
     for (int leaf = 0; mayOffer && leaf < Key.LEAF_COUNT; leaf++) {
       candidateLeaves.set(
           leaf,
@@ -103,6 +110,43 @@ public final class OfferReader {
 
   public boolean hasOffer() {
     return !candidateLeaves.isEmpty();
+  }
+
+  /** Returns whether the sink may have {@link ReplayableWrites} that the source lacks. */
+  public boolean hasEvidenceOffer() {
+    return offersEvidence;
+  }
+
+  /** Returns the next of those writes after {@code cursor}. Thread-safe. */
+  public Reply readEvidenceOffer(PartitionView view, EvidenceCursor cursor) {
+    AdoptionEvidence.Page page = readEvidencePage(view, cursor, MAX_EVIDENCE_BYTES);
+    return new Reply(
+        new SinkMessage.EvidenceOffer(
+            page.truncated() ? page.end() : null,
+            page.rows().stream().filter(row -> isRowOffered(view, row)).toList()),
+        List.of());
+  }
+
+  private AdoptionEvidence.Page readEvidencePage(
+      PartitionView view, EvidenceCursor cursor, int maxBytes) {
+    return AdoptionEvidence.readPage(
+        view,
+        cursor.skipThrough(state.coverage.getCompletePosition(commonPrefix)),
+        Long.MAX_VALUE,
+        maxBytes);
+  }
+
+  /** A former source's own writes are lost writes, and are not adopted. */
+  private boolean isRowOffered(PartitionView view, EvidenceRow encoded) {
+    if (encoded.kind() == EvidenceRow.Kind.PURGES) {
+      return false;
+    }
+    ReplayableRow row = ReplayableRow.readFrom(new ByteReader(encoded.value()));
+    return !sourceHistory.containsVersion(row.getLastChange())
+        && (sourceHistory.containsVersion(row.end())
+            || !(state.takeover.isOwnEpoch(row.end().epoch())
+                || state.takeover.unexportedEpochs.contains(row.end().epoch())))
+        && row.isCurrent(view.getMetadata(new Key(encoded.key())), state.history);
   }
 
   /** Returns the offer for the keys from {@code firstHash}. Thread-safe. */

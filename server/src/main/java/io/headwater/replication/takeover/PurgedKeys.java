@@ -20,7 +20,7 @@ import java.util.Map;
  * can tell a key that the source has deleted from one that it never had.
  *
  * <pre>
- * key    0 (1) | low bits of the key hash (2)
+ * key    low bits of the key hash (2)
  * value  version of the last evicted purge | list of: key hash (8) | version | own delete (1)
  * </pre>
  *
@@ -133,6 +133,6 @@ public final class PurgedKeys {
   }
 
   private static byte[] encodeKey(Key key) {
-    return new byte[] {0, (byte) (key.getHash() >>> Byte.SIZE), (byte) key.getHash()};
+    return new byte[] {(byte) (key.getHash() >>> Byte.SIZE), (byte) key.getHash()};
   }
 }

@@ -1,92 +1,35 @@
 package io.headwater.replication.takeover;
 
+import static io.headwater.replication.takeover.ReplayableRow.isAbsent;
+
 import io.headwater.binary.ByteReader;
-import io.headwater.binary.ByteWriter;
 import io.headwater.command.CommandReplay;
+import io.headwater.keyspace.ExpiryChange;
 import io.headwater.keyspace.ReplayableWrite;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
-import io.headwater.record.KeyState;
 import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.MissedRemovals;
+import io.headwater.replication.protocol.EvidenceRow;
+import io.headwater.replication.protocol.History;
 import io.headwater.replication.state.EvidenceState;
 import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.takeover.ReplayableRow.Span;
 import io.headwater.storage.Table;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * While an offer is awaited, the keys that have had only {@link ReplayableWrite}s since a takeover.
  * Their values may be older than a sink's, so adoption takes the sink's value and repeats the
- * writes on it. The rows are {@link AdoptionEvidence}; the key of one is a zero byte and the
- * written key.
+ * writes on it. The rows are {@link AdoptionEvidence}. Each change of a row has a position, and the
+ * stream carries it there.
  */
 public final class ReplayableWrites {
   private static final long MAX_ABSENT_KEY_BYTES = 32 << 20;
-
-  /**
-   * A row of {@link Table#REPLAYABLE_WRITES}.
-   *
-   * @param start the source's position after the first of the writes
-   * @param end its position after the last one
-   * @param base the key's metadata without {@code write}
-   * @param firstBase the same before any adoption
-   */
-  private record Row(
-      Version start,
-      Version end,
-      @Nullable KeyMetadata base,
-      @Nullable KeyMetadata firstBase,
-      ReplayableWrite write) {
-    static Row readFrom(ByteReader reader) {
-      return new Row(
-          Version.readFrom(reader),
-          Version.readFrom(reader),
-          reader.readNullable(KeyMetadata::readFrom),
-          reader.readNullable(KeyMetadata::readFrom),
-          ReplayableWrite.readFrom(reader));
-    }
-
-    byte[] encodeRow() {
-      var writer = new ByteWriter();
-      start.writeTo(writer);
-      end.writeTo(writer);
-      write.writeTo(
-          writer
-              .writeNullable(base, KeyMetadata::writeTo)
-              .writeNullable(firstBase, KeyMetadata::writeTo));
-      return writer.toByteArray();
-    }
-
-    /**
-     * Returns whether {@code current} results from the writes. A sink can lack the last of them.
-     */
-    boolean hasProduced(@Nullable KeyMetadata current) {
-      return current != null
-          && base != null
-          && !current.origin().equals(Version.ZERO)
-          && !Version.max(start, base.version()).isAfter(current.version())
-          && !current.version().isAfter(end);
-    }
-
-    /** Returns whether no other write has followed, if the key has {@code current}. */
-    boolean isCurrent(@Nullable KeyMetadata current) {
-      if (current != null && !current.isTombstone()) {
-        return hasProduced(current) || (base != null && base.version().equals(current.version()));
-      }
-      // Sites can hold different tombstones of one absent key, or none.
-      boolean deletedLater =
-          current != null
-              && !current.origin().equals(Version.ZERO)
-              && current.version().isAfter(end);
-      return hasProduced(current) || (isAbsent(base) && !deletedLater);
-    }
-
-    /** Returns whether the change from {@code origin} is older than all of the writes. */
-    boolean followsChange(Version origin) {
-      return origin.epoch() < start.epoch();
-    }
-  }
+  private static final ReplayableWrite NO_WRITE =
+      ReplayableWrite.createExpiryWrite(ExpiryChange.NONE, false);
 
   private ReplayableWrites() {}
 
@@ -96,47 +39,110 @@ public final class ReplayableWrites {
     if (!AdoptionEvidence.updateRecording(context)) {
       return;
     }
-    Version position = context.leader().getState().position();
-    Row row = findCurrentRow(context, key, previous);
-    if (row == null && previous != null && previous.origin().epoch() == position.epoch()) {
+    long epoch = context.state().epoch;
+    ReplayableRow row = findCurrentRow(context, key, previous);
+    if (row == null && previous != null && previous.origin().epoch() == epoch) {
       return;
     }
-    byte[] value =
-        row == null
-            ? new Row(position, position, previous, previous, write).encodeRow()
-            : new Row(row.start, position, row.base, row.firstBase, row.write.appendWrite(write))
-                .encodeRow();
+    if (!write.changesRecord()) {
+      context.leader().advancePosition();
+    }
+    Version position = context.leader().getState().position();
+    ReplayableRow next;
+    if (row == null) {
+      next =
+          new ReplayableRow(
+              position, position, List.of(new Span(position, position, previous)), write);
+    } else {
+      Span last = row.spans().getLast();
+      Span span =
+          last.first().epoch() == epoch
+              ? new Span(last.first(), position, last.base())
+              : new Span(position, position, row.findBase(previous));
+      next =
+          new ReplayableRow(row.start(), position, row.spans(), row.write().appendWrite(write))
+              .addSpans(List.of(span), previous);
+    }
     if (isAbsent(previous)) {
       EvidenceState evidence = context.state().evidence;
       int addedBytes =
-          value.length + (row == null ? key.getBytes().length : -row.encodeRow().length);
+          next.encodeRow().length + (row == null ? key.getBytes().length : -row.encodeRow().length);
       if (addedBytes > 0 && evidence.absentKeyBytes >= MAX_ABSENT_KEY_BYTES) {
-        AdoptionEvidence.setBounds(context, evidence.bounds.withUnrecordedWrite(position.epoch()));
+        AdoptionEvidence.setBounds(context, evidence.bounds.withUnrecordedWrite(epoch));
         return;
       }
       evidence.absentKeyBytes += addedBytes;
     }
-    AdoptionEvidence.putRow(context, Table.REPLAYABLE_WRITES, encodeKey(key), value);
+    writeRow(context, key, next, row == null ? null : write);
+  }
+
+  /** At a sink, adds the source's {@code received} row to this site's. */
+  static void mergeRow(LeaderContext context, EvidenceRow received) {
+    var key = new Key(received.key());
+    ReplayableRow row = ReplayableRow.readFrom(new ByteReader(received.value()));
+    ReplayableRow local = findRow(context, key);
+    if (local != null) {
+      KeyMetadata current = context.leader().getKeyMetadata(key);
+      boolean partial = received.kind() == EvidenceRow.Kind.ADDED_WRITES;
+      // A page can be ahead of the stream.
+      boolean known =
+          context.state().history.containsVersion(local.getLastChange())
+              && local.getLastChange().compareTo(row.getLastChange()) >= (partial ? 0 : 1);
+      if (partial && local.start().equals(row.start())) {
+        row = row.withWrite(local.write().appendWrite(row.write()));
+      }
+      row = known ? local.addSpans(row.spans(), current) : row.addSpans(local.spans(), current);
+    }
+    AdoptionEvidence.putRow(context, Table.REPLAYABLE_WRITES, received.key(), row.encodeRow());
   }
 
   /** Returns the metadata of the key of {@code change} without the writes that it may lack. */
   static @Nullable KeyMetadata findBaseMetadata(LeaderContext context, OfferedChange change) {
     KeyMetadata current = context.leader().getKeyMetadata(change.key());
-    Row row = findMissingWrites(context, change);
-    return row != null && row.hasProduced(current) ? row.base : current;
+    ReplayableRow row = findMissingWrites(context, change);
+    return row == null ? current : row.findBase(current);
+  }
+
+  /**
+   * Returns whether {@code change} results from writes that this source has already repeated, on
+   * the same value or a newer one.
+   */
+  static boolean hasRepeatedChange(LeaderContext context, OfferedChange change) {
+    KeyMetadata current = context.leader().getKeyMetadata(change.key());
+    ReplayableRow row = findCurrentRow(context, change.key(), current);
+    if (row == null || current == null) {
+      return false;
+    }
+    KeyMetadata offered = row.findOfferedBase(change);
+    KeyMetadata local = row.findBase(current);
+    return offered != null
+        && local != null
+        && compareValues(local, offered) >= (change.origin().isAfter(current.origin()) ? 1 : 0);
+  }
+
+  /** A delete that was adopted by absence has the origin of the record that it removed. */
+  static int compareValues(KeyMetadata first, KeyMetadata second) {
+    int order = first.origin().compareTo(second.origin());
+    return order != 0 ? order : Boolean.compare(first.isTombstone(), second.isTombstone());
   }
 
   /** Returns whether adopting {@code change} with {@code origin} may undo a write of its key. */
   static boolean hasUnrepeatableWrite(LeaderContext context, OfferedChange change, Version origin) {
+    KeyMetadata current = context.leader().getKeyMetadata(change.key());
     if (context.state().evidence.bounds.unrecordedWriteEpoch() > origin.epoch()
-        && isAbsent(context.leader().getKeyMetadata(change.key()))) {
+        && isAbsent(current)) {
       return true;
     }
-    Row row = findMissingWrites(context, change);
-    return row == null
-        ? context.state().takeover.hasMissedRemoval()
-            && MissedRemovals.mayContainKey(context, change.key())
-        : row.write.commands() == null || !row.followsChange(origin);
+    ReplayableRow row = findMissingWrites(context, change);
+    if (row == null) {
+      return context.state().takeover.hasMissedRemoval()
+          && MissedRemovals.mayContainKey(context, change.key());
+    }
+    KeyMetadata offered = row.findOfferedBase(change);
+    Version valueOrigin = offered == null ? origin : offered.origin();
+    boolean followsWrites =
+        valueOrigin.epoch() == row.end().epoch() && valueOrigin.isAfter(row.end());
+    return !followsWrites && (row.write().commands() == null || !row.followsChange(valueOrigin));
   }
 
   /**
@@ -148,79 +154,91 @@ public final class ReplayableWrites {
       LeaderContext context, OfferedChange change, Version origin, boolean transactional) {
     Key key = change.key();
     byte[] record = change.record();
-    Row row = findMissingWrites(context, change);
+    ReplayableRow row = findMissingWrites(context, change);
     if (row == null) {
       context.leader().writeRecord(key, record, origin, transactional);
       return false;
     }
-    boolean repeats = row.followsChange(origin);
-    byte[] renewed = repeats ? CommandReplay.replayExpiry(record, row.write) : record;
-    byte[] result = repeats ? CommandReplay.replayWrite(key, record, row.write) : record;
+    Version version = context.leader().getState().position().getNext();
+    KeyMetadata base = row.findOfferedBase(change);
+    if (base == null) {
+      base =
+          ReplayableRow.createBase(
+              version, origin, transactional ? version : Version.ZERO, record == null);
+    }
+    boolean repeats = row.followsChange(base.origin());
+    byte[] renewed = repeats ? CommandReplay.replayExpiry(record, row.write()) : record;
+    byte[] result = repeats ? CommandReplay.replayWrite(key, record, row.write()) : record;
     // The result must not get a lower origin than a state that this source has shown.
     KeyMetadata current = context.leader().getKeyMetadata(key);
     boolean ownWrite =
         !Arrays.equals(result, record) || (current != null && current.origin().isAfter(origin));
     context.leader().writeRecord(key, result, ownWrite ? null : origin, transactional);
-    Version version = context.leader().getState().position();
-    KeyState base =
-        KeyState.createState(key, version, origin, transactional ? version : Version.ZERO, record);
-    AdoptionEvidence.putRow(
-        context,
-        Table.REPLAYABLE_WRITES,
-        encodeKey(key),
-        new Row(row.start, version, base.metadata(), row.firstBase, row.write).encodeRow());
+    writeRow(context, key, row.addSpans(List.of(new Span(version, version, base)), null), NO_WRITE);
     return !Arrays.equals(result, renewed);
   }
 
   /** Call this when {@code tombstone} is purged, which bounds the table. */
   static void deleteOutdatedRow(LeaderContext context, Key key, KeyMetadata tombstone) {
-    Row row = findRow(context, key);
-    if (row != null && !(row.isCurrent(tombstone) && row.isCurrent(null))) {
-      AdoptionEvidence.deleteRow(context, Table.REPLAYABLE_WRITES, encodeKey(key));
+    ReplayableRow row = findRow(context, key);
+    History history = context.state().history;
+    // A sink's row can be ahead of its records.
+    if (row != null
+        && !row.getLastChange()
+            .isAfter(
+                context
+                    .state()
+                    .coverage
+                    .getCompletePosition(key.getLeaf(), context.leader().getState().position()))
+        && !(row.isCurrent(tombstone, history) && row.isCurrent(null, history))) {
+      AdoptionEvidence.deleteRow(context, Table.REPLAYABLE_WRITES, key.getBytes());
     }
   }
 
-  /** Returns the row of the key of {@code change}, unless that change was made after its writes. */
-  private static @Nullable Row findMissingWrites(LeaderContext context, OfferedChange change) {
-    Row row = findCurrentRow(context, change.key(), context.leader().getKeyMetadata(change.key()));
+  /**
+   * At the source, stores {@code row} and queues it at the position that the caller has taken.
+   *
+   * @param addedWrite what sinks append to their row; null if they need all writes
+   */
+  static void writeRow(
+      LeaderContext context, Key key, ReplayableRow row, @Nullable ReplayableWrite addedWrite) {
+    byte[] value = row.encodeRow();
+    AdoptionEvidence.putRow(context, Table.REPLAYABLE_WRITES, key.getBytes(), value);
+    AdoptionEvidence.queueRow(
+        context,
+        addedWrite == null
+            ? new EvidenceRow(EvidenceRow.Kind.ALL_WRITES, key.getBytes(), value)
+            : new EvidenceRow(
+                EvidenceRow.Kind.ADDED_WRITES,
+                key.getBytes(),
+                row.withWrite(addedWrite).encodeRow()));
+  }
+
+  /** Returns the row of the key of {@code change}, unless its value was written after that row. */
+  private static @Nullable ReplayableRow findMissingWrites(
+      LeaderContext context, OfferedChange change) {
+    ReplayableRow row =
+        findCurrentRow(context, change.key(), context.leader().getKeyMetadata(change.key()));
     long epoch = change.getFirstVersion().epoch();
-    return row != null && epoch >= row.end.epoch() && context.state().history.containsEpoch(epoch)
+    return row != null
+            && row.findOfferedBase(change) == null
+            && epoch >= row.getLastChange().epoch()
+            && context.state().history.containsEpoch(epoch)
         ? null
         : row;
   }
 
-  /** Ignores the writes that a takeover has lost. */
-  private static @Nullable Row findCurrentRow(
+  static @Nullable ReplayableRow findCurrentRow(
       LeaderContext context, Key key, @Nullable KeyMetadata metadata) {
-    Row row = findRow(context, key);
-    if (row != null
-        && row.base != null
-        && !context.state().history.containsVersion(row.base.version())
-        && (metadata == null || row.base.version().isAfter(metadata.version()))) {
-      // This site took over with the row of an adoption, but without the adopted record.
-      row = new Row(row.start, row.end, row.firstBase, row.firstBase, row.write);
-    }
-    if (row == null || row.hasProduced(metadata)) {
-      return row;
-    }
-    return row.isCurrent(metadata) && context.state().history.containsVersion(row.start)
-        ? row
-        : null;
+    ReplayableRow row = findRow(context, key);
+    return row != null && row.isCurrent(metadata, context.state().history) ? row : null;
   }
 
-  private static @Nullable Row findRow(LeaderContext context, Key key) {
+  private static @Nullable ReplayableRow findRow(LeaderContext context, Key key) {
     ByteReader reader =
         context.state().evidence.bounds.isRecording()
-            ? AdoptionEvidence.findRow(context, Table.REPLAYABLE_WRITES, encodeKey(key))
+            ? AdoptionEvidence.findRow(context, Table.REPLAYABLE_WRITES, key.getBytes())
             : null;
-    return reader == null ? null : Row.readFrom(reader);
-  }
-
-  private static boolean isAbsent(@Nullable KeyMetadata metadata) {
-    return metadata == null || metadata.isTombstone();
-  }
-
-  private static byte[] encodeKey(Key key) {
-    return new ByteWriter().writeByte(0).writeBytes(key.getBytes()).toByteArray();
+    return reader == null ? null : ReplayableRow.readFrom(reader);
   }
 }

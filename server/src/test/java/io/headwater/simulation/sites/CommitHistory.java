@@ -259,6 +259,13 @@ final class CommitHistory {
                   new EpochHistory(
                       partitionLog, state.position(), partitions.get(partitionLog.partition).logs));
     }
+    if (isOwnEpoch(partitionLog, state.position().epoch())) {
+      partitions
+          .get(partitionLog.partition)
+          .epochs
+          .get(state.position().epoch())
+          .skipThrough(state.position().sequence());
+    }
     if (state.role() != partitionLog.role || !replication.equals(partitionLog.replication)) {
       log.traceEvent(
           () ->
@@ -288,6 +295,7 @@ final class CommitHistory {
     boolean sourceChange =
         isOwnEpoch(partitionLog, version.epoch()) && version.sequence() > epoch.getLastSequence();
     if (sourceChange) {
+      epoch.skipThrough(version.sequence() - 1);
       epoch.changeCounts.add(partitionLog.changeHashes.size());
       if (version.equals(next.metadata().origin())) {
         SourceWrite write =

@@ -71,6 +71,13 @@ final class EpochHistory {
     return version != null && !write.version.isAfter(version);
   }
 
+  /** Records that the remaining positions through {@code sequence} have changed no key. */
+  void skipThrough(long sequence) {
+    while (getLastSequence() < sequence) {
+      changeCounts.add(changeCounts.getLast());
+    }
+  }
+
   long getLastSequence() {
     return start.sequence() + changeCounts.size() - 1;
   }

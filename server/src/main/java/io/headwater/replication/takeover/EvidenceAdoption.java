@@ -1,0 +1,138 @@
+package io.headwater.replication.takeover;
+
+import static io.headwater.replication.takeover.ReplayableRow.isAbsent;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.command.CommandReplay;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.EvidenceCursor;
+import io.headwater.replication.protocol.EvidenceRow;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.replication.session.SendWindow;
+import io.headwater.replication.session.SessionOwner;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.takeover.ReplayableRow.Span;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes over the {@link ReplayableWrites} of earlier epochs that a sink has and this source lacks.
+ * It precedes the {@link Adoption} of records, which must know the versions that are no write of a
+ * value.
+ */
+public record EvidenceAdoption(
+    LeaderContext context,
+    SessionOwner sink,
+    SendWindow window,
+    SinkMessage.Hello hello,
+    AdoptionCheckpoint checkpoint,
+    Runnable onFinished) {
+  public void requestRows() {
+    window.sendMessage(new SourceMessage.PullEvidence(checkpoint.findEvidenceCursor(hello)));
+  }
+
+  public void receiveOffer(SinkMessage.EvidenceOffer offer) {
+    window.sendMessage(SourceMessage.Pull.RECEIPT);
+    adoptRows(offer.rows().iterator(), offer.nextCursor());
+  }
+
+  private void adoptRows(Iterator<EvidenceRow> rows, @Nullable EvidenceCursor nextCursor) {
+    if (Adoption.closeIfDraining(context, sink)) {
+      return;
+    }
+    if (rows.hasNext() && AdoptionEvidence.updateRecording(context)) {
+      do {
+        EvidenceRow row = rows.next();
+        adoptRow(new Key(row.key()), ReplayableRow.readFrom(new ByteReader(row.value())));
+      } while (rows.hasNext() && context.leader().getEntryBytes() < Adoption.MAX_ENTRY_BYTES);
+      window.getScope().commitState(() -> adoptRows(rows, nextCursor));
+    } else if (nextCursor != null) {
+      checkpoint.recordEvidenceCursor(hello, nextCursor);
+      requestRows();
+    } else {
+      onFinished.run();
+    }
+  }
+
+  private void adoptRow(Key key, ReplayableRow offered) {
+    KeyMetadata current = context.leader().getKeyMetadata(key);
+    ReplayableRow own = ReplayableWrites.findCurrentRow(context, key, current);
+    if (own != null && own.containsChanges(offered)) {
+      return;
+    }
+    ReplayableRow row = own == null ? offered : own.mergeRow(offered, current);
+    KeyMetadata base = row.findBase(current);
+    if (isWrittenAfter(key, base, offered.end())) {
+      return;
+    }
+    KeyMetadata offeredBase = offered.spans().getLast().base();
+    if (lacksOrigin(base)
+        && offeredBase != null
+        && !offeredBase.isTombstone()
+        && context.state().history.containsChange(offeredBase)) {
+      // This source had the offered value, so its absence stands for a later delete.
+      base =
+          ReplayableRow.createBase(offeredBase.version(), offeredBase.origin(), Version.ZERO, true);
+    }
+    int order =
+        base == null || offeredBase == null
+            ? Boolean.compare(!isAbsent(base), !isAbsent(offeredBase))
+            : ReplayableWrites.compareValues(base, offeredBase);
+    // In the other cases, the sink's record includes the writes and is adopted next.
+    boolean repeats =
+        order > 0 || (order == 0 && current != null && current.origin().isAfter(offered.end()));
+    if (!repeats || !repeatWrites(key, row, offered, order > 0)) {
+      context.leader().advancePosition();
+    }
+    Version position = context.leader().getState().position();
+    ReplayableWrites.writeRow(
+        context, key, row.addSpans(List.of(new Span(position, position, base)), current), null);
+  }
+
+  /** Returns whether the value {@code base} of {@code key} may be newer than {@code position}. */
+  private boolean isWrittenAfter(Key key, @Nullable KeyMetadata base, Version position) {
+    return context.state().takeover.flushEpoch > position.epoch()
+        || (base != null && base.origin().isAfter(position))
+        || (lacksOrigin(base) && PurgedKeys.getHorizon(context, key).isAfter(position));
+  }
+
+  private static boolean lacksOrigin(@Nullable KeyMetadata metadata) {
+    return metadata == null || metadata.origin().equals(Version.ZERO);
+  }
+
+  /**
+   * Repeats the writes of {@code row} on the source's record, and returns whether it got a version.
+   *
+   * @param newerValue whether the {@code offered} writes were made without that record's value
+   */
+  private boolean repeatWrites(
+      Key key, ReplayableRow row, ReplayableRow offered, boolean newerValue) {
+    KeyState state = context.leader().getKeyState(key);
+    byte[] record = state == null ? null : state.record();
+    byte[] result = CommandReplay.replayWrite(key, record, row.write());
+    if (newerValue
+        && state != null
+        && record != null
+        && (offered.write().commands() == null
+            || !Arrays.equals(result, CommandReplay.replayExpiry(record, row.write())))) {
+      AdoptionConflicts.addSingleKey(
+          context, hello.history(), key, state.metadata().origin(), record);
+    }
+    // The result must not have a lower origin than the state that the sink has shown.
+    boolean needsOrigin =
+        offered.write().changesRecord()
+            && (state == null || offered.getLastChange().isAfter(state.metadata().origin()));
+    if (!needsOrigin && Arrays.equals(result, record)) {
+      return false;
+    }
+    context.leader().writeRecord(key, result, null, false);
+    AdoptedKeys.addKey(context, key, offered.end());
+    return true;
+  }
+}
