@@ -145,6 +145,7 @@ final class Follower implements Role {
             accepted,
             position,
             durableIndex,
+            replica.machine.getVerifiedIndex(),
             replica.getRecoveryId(),
             replica.machine.isValid(),
             isPaused()));

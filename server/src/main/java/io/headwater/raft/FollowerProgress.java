@@ -34,6 +34,7 @@ final class FollowerProgress {
   private long sentBytes;
   private long nextIndex;
   private long matchIndex;
+  private long appliedIndex;
 
   /**
    * Where the follower's log is believed to end. Unlike a match, an earlier leader's view counts.
@@ -81,6 +82,7 @@ final class FollowerProgress {
     silentTicks = 0;
     responded = true;
     stateValid = response.stateValid();
+    appliedIndex = response.appliedIndex();
     if (response.recoveryId() != recoveryId && response.recoveryId() != 0) {
       // Committing a new entry without the follower confirms this leadership, and also defeats
       // any candidate that still holds a vote which the follower has forgotten.
@@ -234,9 +236,16 @@ final class FollowerProgress {
     return silentTicks < Ticks.FOLLOWER_TIMEOUT;
   }
 
-  /** Returns whether the follower could lead, and has synced the entries up to {@code index}. */
+  /**
+   * Returns whether the follower could lead, and has synced the entries up to {@code index}. A
+   * learner must have applied them too, because an entry may need files that it lacks.
+   */
   boolean isCurrentThrough(long index) {
-    return hasRespondedRecently() && recoveryId == 0 && stateValid && matchIndex >= index;
+    return hasRespondedRecently()
+        && recoveryId == 0
+        && stateValid
+        && matchIndex >= index
+        && (appliedIndex >= index || replica.getMembership().voters().contains(nodeId));
   }
 
   boolean needsSnapshot() {

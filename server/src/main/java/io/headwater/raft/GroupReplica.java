@@ -138,7 +138,8 @@ final class GroupReplica {
     } else if (message instanceof Append append && append.entries().isEmpty()) {
       // Only the term of this response matters: it deposes the sender.
       sendMessage(
-          senderNodeId, new AppendResponse(0, false, LogPosition.START, 0, recoveryId, true, true));
+          senderNodeId,
+          new AppendResponse(0, false, LogPosition.START, 0, 0, recoveryId, true, true));
     }
   }
 

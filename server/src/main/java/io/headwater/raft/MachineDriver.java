@@ -51,6 +51,8 @@ final class MachineDriver {
   private long commitIndexAtInstall;
   private boolean reading;
   private long commitIndexAtTick;
+  private long appliedIndexAtTick;
+  private long verifiedIndex;
   private boolean busy;
 
   /** Counts invalidations; results of work started before the last one are ignored. */
@@ -106,6 +108,14 @@ final class MachineDriver {
   /** Called when the log lacks committed entries, which will arrive faster than they apply. */
   void noteMissedEntries() {
     replay.startReplay();
+  }
+
+  /**
+   * Returns the index that the machine had applied a full tick ago, so its report of an entry that
+   * it could not apply has arrived.
+   */
+  long getVerifiedIndex() {
+    return verifiedIndex;
   }
 
   long getDispatchedIndex() {
@@ -183,6 +193,8 @@ final class MachineDriver {
 
   void invalidate() {
     state = State.INVALID;
+    appliedIndexAtTick = 0;
+    verifiedIndex = 0;
     replay.cancelReplay();
     generation++;
     dispatchedIndex = log.getBaseIndex();
@@ -193,6 +205,8 @@ final class MachineDriver {
     long commitIndex = replica.getCommitIndex();
     busy = commitIndex - commitIndexAtTick >= DEFERRED_ENTRY_COUNT / 2;
     commitIndexAtTick = commitIndex;
+    verifiedIndex = appliedIndexAtTick;
+    appliedIndexAtTick = state == State.VALID ? appliedIndex : 0;
     replay.handleTick(appliedIndex, getGroupCommitIndex());
   }
 

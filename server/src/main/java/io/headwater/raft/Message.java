@@ -55,6 +55,7 @@ sealed interface Message {
    * @param position if accepted, its index is the end of the prefix shared with the leader;
    *     otherwise it is the last entry that could be shared
    * @param durableIndex the end of the synced part of the shared prefix
+   * @param appliedIndex see {@link MachineDriver#getVerifiedIndex}
    * @param paused whether the follower refuses entries until it has worked off a backlog
    */
   record AppendResponse(
@@ -62,6 +63,7 @@ sealed interface Message {
       boolean accepted,
       LogPosition position,
       long durableIndex,
+      long appliedIndex,
       long recoveryId,
       boolean stateValid,
       boolean paused)

@@ -83,7 +83,10 @@ final class MessageCodec {
       case AppendResponse response -> {
         writer.writeByte(APPEND_RESPONSE).writeVarint(response.attempt());
         writePosition(writer.writeBoolean(response.accepted()), response.position());
-        writer.writeVarint(response.durableIndex()).writeVarint(response.recoveryId());
+        writer
+            .writeVarint(response.durableIndex())
+            .writeVarint(response.appliedIndex())
+            .writeVarint(response.recoveryId());
         writer.writeBoolean(response.stateValid()).writeBoolean(response.paused());
       }
       case TokenDeposit deposit -> writer.writeByte(TOKEN_DEPOSIT).writeVarint(deposit.value());
@@ -168,6 +171,7 @@ final class MessageCodec {
               reader.readVarintAsInt(),
               reader.readBoolean(),
               readPosition(reader),
+              reader.readVarint(),
               reader.readVarint(),
               reader.readVarint(),
               reader.readBoolean(),

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.headwater.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -176,6 +177,25 @@ class RaftGroupTest {
     BooleanSupplier promoted = () -> leader.getStatus().membership().voters().contains(3);
     assertFalse(site.simulator.tryRunUntil(promoted, Duration.ofSeconds(6)), "8 MB at 1 MB/s");
     assertTrue(site.simulator.tryRunUntil(promoted, Duration.ofSeconds(4)));
+  }
+
+  @Test
+  void learnerReplacesNoVoterBeforeItHasAppliedTheLog() {
+    var site = new SimulatedSite(1, RaftConfig.DEFAULT, 2, 1, 1);
+    SimulatedNode learner = site.getNode(1);
+    learner.machineProcess = new SimulatedProcess(site.simulator, "machine");
+    learner.machineProcess.pause();
+    site.nodes.forEach(SimulatedNode::start);
+    site.commitEntries(0, 5);
+    var target = new Membership(List.of(1), List.of());
+
+    site.getNode(0).groups.getFirst().changeMembership(target);
+
+    site.simulator.runFor(Duration.ofSeconds(20));
+    assertEquals(List.of(0), learner.groups.getFirst().getStatus().membership().voters());
+    learner.machineProcess.resume();
+    site.simulator.runUntil(
+        () -> learner.groups.getFirst().getStatus().membership().equals(target), TIMEOUT);
   }
 
   @Test

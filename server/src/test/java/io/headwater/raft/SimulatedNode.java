@@ -28,6 +28,10 @@ final class SimulatedNode {
   SimulatedProcess process;
   RaftHost host;
   DataDirectory data;
+
+  /** If set, runs the state machines, so that a test can pause them alone. */
+  SimulatedProcess machineProcess;
+
   HighWaterMark mark = new SimulatedHighWaterMark();
 
   /** The longest extra duration of a sync. */
@@ -82,7 +86,7 @@ final class SimulatedNode {
     groups.clear();
     machines.clear();
     for (int groupId = 0; groupId < site.checkers.size(); groupId++) {
-      Scheduler scheduler = process.createScheduler();
+      Scheduler scheduler = (machineProcess == null ? process : machineProcess).createScheduler();
       State state = data.states().get(groupId);
       var machine = new HashingMachine(nodeId, site.checkers.get(groupId), scheduler, state);
       machines.add(machine);
