@@ -17,18 +17,23 @@ These were compared by reasoning.
 | Refuse a switchover while an offer is awaited | Does nothing for a failover. |
 | Let the new source pull the tables from its predecessor | The same. |
 | Send changed rows from a set in memory | The set overflows under load, and each new session scans everything. |
-| Index the rows by the number of their last change | Chosen. A sink's progress is one stored number, and the index is as large as the tables. |
+| Index the rows by the number of their last change, and send them ahead of the stream | Built first, and replaced. It had no position, no backup and no offer, and sent whole rows: bugs 190 to 194, and the rest of bug 40. |
+| Scan the tables for each gap, without an index | A short gap would cost a scan of all rows. |
+| Give each write a position, carry it in its queue row, and send rows only for a gap | Chosen. |
 
-A row that follows its change leaves a moment in which a failover keeps a stale value under a new origin. So rows go first,
-and a row is valid for every version between its first and last write. A sink merges the source's purges with its own. A repair raises
-its horizon only as far as the source's own list is incomplete.
+With a position, `WAIT`, the lag, the drain of a switchover and the queue's bound need no special case. Rows are indexed by the position of their last change,
+which every site can compare with its own, so the same index finds the rows of a gap and those of an offer.
+
+The rows of a gap precede its repairs, but not the stream: a streamed write carries its row's versions, so it is valid alone. A row that changes
+during that transfer keeps its earlier index entry. Otherwise the sender would either miss it or follow it for ever.
+
+A sink merges the source's purges with its own. A repair raises its horizon only as far as the source's own list is incomplete.
 
 ## Cost
 
-While an offer is awaited, each row change writes three rows instead of one, and crosses the link. A new session sends
-the missing rows before its stream. Not measured.
+While an offer is awaited, each row change writes three rows instead of one, at every site.
 
 ## Limits
 
-A backup holds no evidence. A source that is restored from one that was taken while an offer was awaited treats an expiry as a
-write of the value, and does not know the writes that changed nothing.
+- During a gap, a purge resends its row of up to 16 purges, and the stream waits for it at the next repair. Not measured.
+- A write that changed nothing and reached no sink is in the loss window, but not in `lost-writes list`.

@@ -7,3 +7,5 @@
   On a key that the sink has deleted, the repeated command creates the key, as it would have after that delete.
 - **Test.** `AdoptionEvidenceTest.partialWriteOfTheStoredBytesTakesNoSinkBack`
 - **Cost.** One comparison of the records for each such command.
+- **Not a bug.** `INCRBY k 0` on a stale 7 gives 0 once the sink's delete is adopted. Both writes were acknowledged, and the delete came first, so that is their
+  serial result: `INCRBY` creates an absent key. The 7 does not return, and leaving the key absent would drop the later write. The test has that case.
