@@ -1,5 +1,6 @@
 package io.headwater.replication.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param agreementMillis when all sites last followed one source; 0 in a backup from before 0.3.0
  * @param evidence null in a backup from before 0.3.0
  */
+@JsonInclude(JsonInclude.Include.ALWAYS) // The body of an admin request may omit no field.
 public record BackupDescriptor(
     String sourceSite,
     History history,

@@ -1,5 +1,6 @@
 package io.headwater.replication.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.Epochs;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param removedSinks for each sink that was removed before its offer was adopted, a tombstone
  *     horizon for the deletes that have left no tombstone since
  */
+@JsonInclude(JsonInclude.Include.ALWAYS) // The body of an admin request may omit no field.
 public record EvidenceBounds(
     @Nullable Version purgedKeysStart,
     long unrecordedWriteEpoch,
