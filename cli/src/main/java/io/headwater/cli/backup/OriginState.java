@@ -7,9 +7,10 @@ import java.util.regex.Pattern;
  * What {@code INFO} reports about the server that an import reads.
  *
  * @param runId identifies the process, for which alone a scan cursor is valid; empty if unknown
- * @param freeBytes the memory that replies can use before the server evicts keys
+ * @param freeBytes the memory that replies can use before the server evicts keys or refuses
+ *     commands
  */
-record OriginState(String runId, long evictedKeyCount, long freeBytes) {
+record OriginState(String runId, long evictedKeyCount, long freeBytes, boolean canEvict) {
   static OriginState parseInfo(String info) {
     long maxBytes = parseNumber(info, "maxmemory");
     long usedBytes =
@@ -18,11 +19,8 @@ record OriginState(String runId, long evictedKeyCount, long freeBytes) {
     return new OriginState(
         findField(info, "run_id"),
         parseNumber(info, "evicted_keys"),
-        evicting ? Math.max(0, maxBytes - usedBytes) : Long.MAX_VALUE);
-  }
-
-  boolean canEvict() {
-    return freeBytes != Long.MAX_VALUE;
+        maxBytes > 0 ? Math.max(0, maxBytes - usedBytes) : Long.MAX_VALUE,
+        evicting);
   }
 
   private static long parseNumber(String info, String name) {

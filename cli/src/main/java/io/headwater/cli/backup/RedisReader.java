@@ -249,7 +249,7 @@ final class RedisReader {
   }
 
   private long getReplyLimit() {
-    return Math.max(MIN_BATCH_BYTES, state.freeBytes() / 2);
+    return state.canEvict() ? Math.max(MIN_BATCH_BYTES, state.freeBytes() / 2) : Long.MAX_VALUE;
   }
 
   /**

@@ -268,14 +268,30 @@ class ImportTest {
       var report = runImport(address, "--overwrite").parseOutput();
 
       // Above maxmemory, the next command of any client would evict keys.
-      String info = valkey.sendToNode(valkey.getNodes().getFirst(), "INFO").join().getText();
-      assertThat(Long.parseLong(info.replaceFirst("(?s).*used_memory_peak:(\\d+).*", "$1")))
-          .as(rule)
-          .isLessThan(12 << 20);
+      assertThat(readPeakMemoryBytes(valkey)).as(rule).isLessThan(12 << 20);
       assertThat(report.required("skipped_keys").toString()).contains("low memory");
       assertThat(report.required("imported_count").asInt())
           .isEqualTo(rule.equals("-memory") ? 0 : 1);
     }
+  }
+
+  /** Above maxmemory, the origin refuses other clients' writes and the import's transactions. */
+  @Test
+  void nearlyFullOriginWithoutEvictionStaysWithinItsMemory() throws IOException {
+    String address = startValkey("--maxmemory", "40mb", "--maxmemory-policy", "noeviction");
+    deployment.start(1, 1);
+    SiteClient valkey = deployment.registerResource(new SiteClient(List.of(address)));
+    List<String> keys = createKeys("key", 3600);
+    keys.forEach(key -> runCommand(valkey, "SET", key, "x".repeat(10_000)));
+
+    runImport(address).assertSuccess();
+
+    assertThat(readPeakMemoryBytes(valkey)).isLessThan(40 << 20);
+  }
+
+  private static long readPeakMemoryBytes(SiteClient valkey) {
+    String info = valkey.sendToNode(valkey.getNodes().getFirst(), "INFO").join().getText();
+    return Long.parseLong(info.replaceFirst("(?s).*used_memory_peak:(\\d+).*", "$1"));
   }
 
   @Test
