@@ -12,15 +12,17 @@ public final class LeaderPermits {
     }
   }
 
-  // The lanes without a limit on work occupy at most five eighths of the read pool.
+  // The lanes without a limit on work occupy at most seven eighths of the read pool.
   private final int coreCount = Runtime.getRuntime().availableProcessors();
   private final LanePermits large = new LanePermits(4);
+  private final LanePermits script = new LanePermits(Math.clamp(coreCount, 2, 16));
   private final LanePermits slow = new LanePermits(Math.clamp(coreCount, 2, 32));
   private final LanePermits unlimited = new LanePermits(Math.clamp(coreCount / 2, 1, 4));
 
   LanePermits getLanePermits(RequestLane lane) {
     return switch (lane) {
       case LARGE -> large;
+      case SCRIPT -> script;
       case SLOW -> slow;
       case UNLIMITED -> unlimited;
       case EVENT_LOOP, READ_POOL ->

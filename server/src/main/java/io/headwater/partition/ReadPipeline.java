@@ -241,7 +241,11 @@ final class ReadPipeline {
     Outcome outcome = executeOperation(operation, lane, null, overlay, initialAccessNumber);
     switch (outcome) {
       case TOO_SLOW, TOO_LARGE -> {
-        RequestLane nextLane = lane.selectNextLane(outcome == Outcome.TOO_SLOW);
+        boolean tooSlow = outcome == Outcome.TOO_SLOW;
+        RequestLane nextLane =
+            tooSlow && lane == RequestLane.READ_POOL && operation.containsScript()
+                ? RequestLane.SCRIPT
+                : lane.selectNextLane(tooSlow);
         ReplicaContext context = replica.getContext();
         context
             .permits()

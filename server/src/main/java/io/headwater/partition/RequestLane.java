@@ -14,6 +14,9 @@ enum RequestLane {
   EVENT_LOOP,
   READ_POOL,
 
+  /** For a read-only script that outlasts its time slice, but needs little work and memory. */
+  SCRIPT,
+
   /** For a large record and little work. */
   LARGE,
 
@@ -33,7 +36,7 @@ enum RequestLane {
   void runRequest(Runnable request) {
     switch (this) {
       case EVENT_LOOP -> WorkMeter.runWithLimit(WorkMeter.EVENT_LOOP_UNITS, request);
-      case READ_POOL ->
+      case READ_POOL, SCRIPT ->
           LargeAllocations.runSmallRequest(
               () -> WorkMeter.runWithLimit(WorkMeter.SHARED_THREAD_UNITS, request));
       case LARGE ->
@@ -43,12 +46,9 @@ enum RequestLane {
     }
   }
 
-  /**
-   * See {@link io.headwater.keyspace.Keyspace#isTimeSliced}. A small read-only script stays on the
-   * read pool, where no slow read delays it.
-   */
+  /** See {@link io.headwater.keyspace.Keyspace#isTimeSliced}. */
   boolean isTimeSliced(Operation operation) {
-    return this == LARGE && operation.containsScript();
+    return (this == READ_POOL || this == LARGE) && operation.containsScript();
   }
 
   /** Returns the lane for an operation that has exceeded the limit on work, or else on memory. */
@@ -56,6 +56,6 @@ enum RequestLane {
     if (workExceeded) {
       return SLOW;
     }
-    return this == READ_POOL ? LARGE : UNLIMITED;
+    return this == READ_POOL || this == SCRIPT ? LARGE : UNLIMITED;
   }
 }

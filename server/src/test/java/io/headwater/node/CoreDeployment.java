@@ -361,6 +361,9 @@ final class CoreDeployment {
   /** An action whose operation reads no records. */
   interface Deletion extends Consumer<Keyspace> {}
 
+  /** An action whose operation contains a script. */
+  interface ScriptAction extends Consumer<Keyspace> {}
+
   private record KeyOperation(
       List<Key> keys, Consumer<Keyspace> action, CompletableFuture<Failure> result)
       implements Operation {
@@ -372,6 +375,11 @@ final class CoreDeployment {
     @Override
     public void execute(Keyspace keyspace) {
       action.accept(keyspace);
+    }
+
+    @Override
+    public boolean containsScript() {
+      return action instanceof ScriptAction;
     }
 
     @Override

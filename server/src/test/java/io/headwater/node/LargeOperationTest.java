@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.TimeSliceException;
 import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
@@ -222,6 +223,64 @@ class LargeOperationTest {
 
     assertThat(deployment.awaitResult(reads.getLast())).isNull();
     assertThat(events).startsWith("large", "slow");
+  }
+
+  @Test
+  void scriptBeyondItsTimeSliceDoesNotWaitForSlowReads() {
+    var returnedCount = new AtomicInteger();
+    List<CompletableFuture<Failure>> reads = new ArrayList<>();
+    List<String> events = new ArrayList<>();
+    CoreDeployment.ScriptAction script =
+        keyspace -> {
+          if (keyspace.isTimeSliced()) {
+            throw new TimeSliceException();
+          }
+          events.add("script");
+        };
+    for (int index = 0; index < 40; index++) {
+      reads.add(
+          deployment.submitOperation(
+              "a-1",
+              "small",
+              false,
+              _ -> {
+                WorkMeter.chargeWork(SLOW_UNITS);
+                deployment.simulator.runFor(Duration.ofMillis(100));
+                if (returnedCount.getAndIncrement() == 0) {
+                  reads.add(deployment.submitOperation("a-1", "small", false, script));
+                  deployment.simulator.runFor(Duration.ofMillis(100));
+                }
+                events.add("slow");
+              }));
+    }
+
+    assertThat(deployment.awaitResult(reads.getLast())).isNull();
+    assertThat(events).startsWith("script", "slow");
+  }
+
+  @Test
+  void slowReadOnlyScriptsOccupyOnlyPartOfTheReadPool() {
+    // A nested task inherits the script's memory limit, so the large record replicates first.
+    deployment.simulator.runFor(Duration.ofSeconds(30));
+    var runningCount = new AtomicInteger();
+    var maxRunningCount = new AtomicInteger();
+    CoreDeployment.ScriptAction script =
+        keyspace -> {
+          if (keyspace.isTimeSliced()) {
+            throw new TimeSliceException();
+          }
+          maxRunningCount.accumulateAndGet(runningCount.incrementAndGet(), Math::max);
+          // Every script that can start runs nested in this call.
+          deployment.simulator.runFor(Duration.ofMillis(100));
+          runningCount.decrementAndGet();
+        };
+    List<CompletableFuture<Failure>> reads = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      reads.add(deployment.submitOperation("a-1", "small", false, script));
+    }
+
+    reads.forEach(read -> assertThat(deployment.awaitResult(read)).isNull());
+    assertThat(maxRunningCount).hasValueBetween(2, 16);
   }
 
   @ParameterizedTest
