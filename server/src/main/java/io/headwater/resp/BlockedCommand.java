@@ -135,6 +135,7 @@ final class BlockedCommand {
   }
 
   private void scheduleCheck() {
+    request.releaseReplyReservation(connection.memory);
     long delayMillis = signalled.get() ? 0 : Math.min(pollMillis, getRemainingMillis());
     pollMillis = Math.min(2 * pollMillis, MAX_POLL_MILLIS);
     pollTimer =

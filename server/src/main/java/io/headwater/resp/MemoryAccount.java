@@ -30,6 +30,11 @@ final class MemoryAccount {
             || totalBytes.get() + bytes <= limits.totalMemoryBytes() / 2);
   }
 
+  /** Returns whether {@code bytes} fit the connection's equal share of half of the total limit. */
+  synchronized boolean fitsShare(long bytes, int connectionCount) {
+    return (usedBytes + bytes) * connectionCount <= limits.totalMemoryBytes() / 2;
+  }
+
   /**
    * Charges {@code bytes} if they fit.
    *

@@ -68,6 +68,13 @@ final class Request {
     }
   }
 
+  /** Returns the charge for the reply to its initial size. */
+  void releaseReplyReservation(MemoryAccount memory) {
+    memory.chargeBytes(REPLY_ALLOWANCE_BYTES - chargedReplyBytes);
+    chargedReplyBytes = REPLY_ALLOWANCE_BYTES;
+    requiredReplyBytes = 0;
+  }
+
   void dropReply() {
     reply = new ReplyWriter(reply.isResp3());
   }

@@ -112,8 +112,13 @@ final class Subscriptions {
     }
     messages.writeBulk(publication.channel().getBytes());
     messages.writeBulk(publication.payload());
+    long addedBytes = messages.getHeapBytes() - backlogBytes;
+    // When memory is short, the subscribers above their share are closed first.
+    boolean essential =
+        backlogBytes == 0
+            || connection.memory.fitsShare(addedBytes, session.server.metrics.getConnectionCount());
     if (messages.getLength() <= MAX_BACKLOG_BYTES
-        && connection.memory.tryCharge(messages.getHeapBytes() - backlogBytes, backlogBytes == 0)) {
+        && connection.memory.tryCharge(addedBytes, essential)) {
       setBacklogBytes(messages.getHeapBytes());
     } else {
       overflowed = true;

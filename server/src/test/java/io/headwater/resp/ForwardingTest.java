@@ -83,6 +83,21 @@ class ForwardingTest {
   }
 
   @Test
+  void popReleasesItsReplyReservationWhenAnotherClientTakesTheElement() throws IOException {
+    client.sendCommands("BLPOP a 0");
+    completeBatch(source.takeBatch(), 0, 1 << 20);
+    ForwardedBatch retry = source.takeBatch();
+    assertThat(server.metrics.getMemoryBytes()).isGreaterThan(1 << 20);
+    server.service.holding = true;
+
+    retry.getTasks().getReply(0).writeNullArray();
+    retry.onSuccess(1, 0, new Version(1, 1));
+
+    server.service.takeSubmission();
+    assertThat(server.metrics.getMemoryBytes()).isZero();
+  }
+
+  @Test
   void redirectsAWriteToTheLeaderOfTheSink() throws IOException {
     server.setLeaders(true, _ -> 1);
     assertThat(client.callCommands("READONLY", "SET a 1")).endsWith("-MOVED 15495 127.0.0.1:1");

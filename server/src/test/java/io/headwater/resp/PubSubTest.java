@@ -143,6 +143,18 @@ class PubSubTest {
   }
 
   @Test
+  void keepsASmallBacklogWhileOtherClientsHoldHalfOfTheMemory() throws IOException {
+    server.metrics.memoryBytes.addAndGet(server.server.state.limits.totalMemoryBytes() / 2);
+    String command = "PUBLISH news " + "x".repeat(10_000);
+    // Its own event loop queues both messages before it sends one.
+    publisher.callCommands("HELLO 3", "SUBSCRIBE news");
+
+    publisher.sendCommands("MULTI", command, command, "EXEC");
+
+    assertThat(publisher.readReplies(6)).filteredOn(reply -> reply.contains("xxx")).hasSize(2);
+  }
+
+  @Test
   void refusesOversizedNamesAndMessages() throws IOException {
     assertThat(
             publisher.callCommands(
