@@ -4,5 +4,6 @@
 - **Symptom.** A site took over before its repair, and went back to a value that had only received a new expiry time.
 - **Cause.** The source stopped recording once every sink had made its offer. It also made the sinks drop their rows before they had the adopted records.
 - **Fix.** It records until every sink is complete in its epoch and has those records. No row of a gap is sent during that extension.
-- **Test.** `AdoptionEvidenceTest.sinkKeepsTheEvidenceUntilItHasTheAdoptedRecords`
+  The recording starts with the epoch. Seed 200000033 failed while it started only at the first write before the last offer.
+- **Test.** `AdoptionEvidenceTest.sinkKeepsTheEvidenceUntilItHasTheAdoptedRecords`, `siteThatIsPromotedDuringItsRejoinKeepsItsNewerValue`
 - **Cost.** The recording lasts for the fullsync of the last sink too.

@@ -31,6 +31,7 @@ import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.state.SiteDirective;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.Watermark;
+import io.headwater.replication.takeover.AdoptionEvidence;
 import io.headwater.replication.takeover.ClaimGate;
 import io.headwater.replication.takeover.EpochTransitions;
 import io.headwater.replication.takeover.ExclusiveAdoption;
@@ -573,6 +574,7 @@ final class PartitionReplicator implements LeaderListener {
     long clockStepMillis = getClockStepMillis();
     stopRole();
     EpochTransitions.changeEpoch(context, epoch, sourceSite, clockStepMillis);
+    AdoptionEvidence.updateRecording(context);
     LOGGER.info(
         "partition={} enters epoch={} of source {} at position={}",
         context.getReplica().getPartition(),

@@ -204,6 +204,29 @@ class AdoptionEvidenceTest {
   }
 
   @Test
+  void siteThatIsPromotedDuringItsRejoinKeepsItsNewerValue() {
+    sites = new TakeoverScript("");
+    runCommands("a", "SET k " + new BigInteger(1 << 19, new Random(1)).toString(16));
+    sites.runForSeconds(5);
+    sites.cutSites("a");
+    runCommands("a", "SET k 2");
+    sites.promoteIsolatedSite("b");
+    sites.deployment.network.setBottleneck(
+        "b-1", "a-1", new SimulatedBottleneck(sites.deployment.simulator, 2000));
+    sites.deployment.network.healAll();
+    sites.runForSeconds(10);
+    runCommands("b", "EXPIREAT k 4000000000");
+    sites.runForSeconds(1);
+    sites.deployment.crashNode("b-1");
+    sites.runForSeconds(10);
+
+    promoteSite("a");
+    sites.runForSeconds(10);
+
+    assertThat(runCommands("c", "STRLEN k;EXPIRETIME k")).containsExactly(":1", ":4000000000");
+  }
+
+  @Test
   void rowOfALostAdoptionStillCoversTheStaleValue() {
     String value = new BigInteger(1 << 19, new Random(1)).toString(16);
     startFourSites("queue_max_bytes = \"16KiB\"");
@@ -336,12 +359,15 @@ class AdoptionEvidenceTest {
         "queue_max_bytes = \"16KiB\"", "SET other 1", repeatCommand("SADD key%d a b"));
     sites.healLinksExcept("c");
     sites.cutSites("a");
-    runCommands("b", repeatCommand("SREM key%d a"));
-    sites.deployment.network.setBottleneck(
-        "b-1", "a-1", new SimulatedBottleneck(sites.deployment.simulator, 4000));
+    // These rows exceed the send window.
+    runCommands("b", repeatCommand("SREM key%d a " + "x".repeat(3000)));
+    var bottleneck = new SimulatedBottleneck(sites.deployment.simulator, 4000);
+    sites.deployment.network.setBottleneck("b-1", "a-1", bottleneck);
     sites.deployment.network.heal(List.of("a-1"), List.of("b-1"));
     sites.deployment.simulator.runUntil(() -> getEvidenceSequence("a") > 0, CoreDeployment.TIMEOUT);
     runCommands("b", repeatCommand("SREM key%d b"));
+    assertThat(getEvidenceSequence("a")).as("received rows").isLessThan(1500);
+    bottleneck.setBytesPerSecond(1 << 24);
     sites.runForSeconds(30);
 
     sites.healLinks(changeSource(SourceChange.FAILOVER));
