@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.headwater.cluster.model.Json;
+import io.headwater.cluster.operations.SiteOperations;
 import io.headwater.node.TakeoverScript.Backup;
 import io.headwater.record.Version;
 import io.headwater.replication.backup.BackupDescriptor;
@@ -95,6 +96,22 @@ class AdoptionHorizonTest {
 
     assertThat(sites.readKeys("b", "adopted")).containsExactly(ABSENT);
     assertThat(sites.listWrites("b", CONFLICT)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "c"})
+  void staleSinkRevivesNoAdoptedKeyThatTheCurrentSinkHasDeleted(String lateSink) {
+    sites = new TakeoverScript("");
+    Backup backup = sites.createBackup("a");
+    adoptKeyAtSiteB("adopted");
+    removeSink("b", "c");
+    sites.writeKeys("b", "adopted");
+    sites.runForSeconds(10);
+
+    restoreBesideLateSink("b", backup, lateSink);
+
+    assertThat(sites.readKeys("b", "adopted")).containsExactly(ABSENT);
+    assertThat(listConflicts("b")).isEmpty();
   }
 
   @Test
@@ -229,6 +246,24 @@ class AdoptionHorizonTest {
     sites.writeKeys("a", key + "=1");
     sites.promoteIsolatedSite("b");
     sites.healLinks("b");
+  }
+
+  /** The restore ends without {@code lateSink}, which is then adopted from. */
+  private void restoreBesideLateSink(String site, Backup backup, String lateSink) {
+    sites.deployment.crashNode(lateSink + "-1");
+    sites.restoreSource(site, backup, 2);
+    SiteOperations operations = sites.deployment.getOperations(site + "-1");
+    sites.deployment.awaitResult(operations.setSinkPaused(lateSink, true));
+    sites.waitForStatus(site, status -> status.acceptingWrites());
+    sites.deployment.startNode(lateSink + "-1");
+    sites.deployment.awaitResult(operations.setSinkPaused(lateSink, false));
+    sites.waitUntilStreaming(site);
+  }
+
+  private void removeSink(String site, String sink) {
+    sites.deployment.awaitResult(
+        sites.deployment.getOperations(site + "-1").getMembership().removeSink(sink));
+    sites.runForSeconds(5);
   }
 
   private void promoteSite(String site, int aboveEpoch) {

@@ -3,6 +3,7 @@ package io.headwater.replication.takeover;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
@@ -13,7 +14,8 @@ import java.util.List;
 
 /**
  * Writes and lists adopted changes. A row of {@link Table#ADOPTED_KEYS} has the adopting epoch and
- * the key as its key, and the origin as its value.
+ * the key as its key, and as its value the origin and the change's version at the sink, which rows
+ * of 0.2.0 lack.
  */
 public final class AdoptedKeys {
   private AdoptedKeys() {}
@@ -32,14 +34,15 @@ public final class AdoptedKeys {
       conflicts.addSupersededChange(change);
     }
 
-    addKey(context, change.key(), origin);
+    addKey(context, change.key(), origin, change.version());
   }
 
   /** Notes that the last written change, that of {@code key}, is adopted from {@code origin}. */
-  static void addKey(LeaderContext context, Key key, Version origin) {
+  static void addKey(LeaderContext context, Key key, Version origin, Version sinkVersion) {
     ReplicationState state = context.state();
     ByteWriter value = new ByteWriter();
     origin.writeTo(value);
+    sinkVersion.writeTo(value);
     context
         .leader()
         .changeRow(Table.ADOPTED_KEYS, encodeKey(state.epoch, key), value.toByteArray());
@@ -57,6 +60,24 @@ public final class AdoptedKeys {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns the version that {@code local} had at the sink that this site adopted it from, or else
+   * its origin.
+   */
+  static Version findSinkVersion(LeaderContext context, Key key, KeyMetadata local) {
+    byte[] value =
+        local.origin().equals(local.version())
+            ? null
+            : context.leader().findRow(Table.ADOPTED_KEYS, encodeKey(local.version().epoch(), key));
+    if (value != null) {
+      var reader = new ByteReader(value);
+      if (Version.readFrom(reader).equals(local.origin()) && reader.getRemaining() > 0) {
+        return Version.readFrom(reader);
+      }
+    }
+    return local.origin();
   }
 
   public static List<AdoptedKey> listAdoptedKeys(LeaderContext context, int limit) {

@@ -84,7 +84,7 @@ final class AdoptionConflicts {
 
   private boolean overwritesUnknownWrite(OfferedChange change, Version origin) {
     KeyMetadata local = ReplayableWrites.findBaseMetadata(context, change);
-    return (local != null && rule.isConcurrentChange(local, origin))
+    return (local != null && rule.isConcurrentChange(context, change.key(), local, origin))
         || ReplayableWrites.hasUnrepeatableWrite(context, change, origin);
   }
 

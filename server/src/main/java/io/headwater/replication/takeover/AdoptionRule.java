@@ -87,10 +87,11 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
    * Returns whether the sink made or received the change from {@code origin} without {@code local},
    * which is therefore lost if that change replaces it.
    */
-  boolean isConcurrentChange(KeyMetadata local, Version origin) {
+  boolean isConcurrentChange(LeaderContext context, Key key, KeyMetadata local, Version origin) {
     return !local.origin().equals(Version.ZERO)
         && (local.origin().epoch() != origin.epoch() || local.origin().equals(origin))
-        && !basis.history().containsChange(local);
+        && !basis.history().containsChange(local)
+        && !basis.history().containsVersion(AdoptedKeys.findSinkVersion(context, key, local));
   }
 
   /** Returns whether both sites may have deleted a key that neither remembers. */
@@ -115,7 +116,7 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
     }
     if (!local.isTombstone()
         && (basis.history().isSupersededByAbsence(local.origin(), version)
-            || includesLocalChange(key, local))) {
+            || includesLocalChange(context, key, local))) {
       return new Decision(Outcome.ADOPTED, local.origin(), false);
     }
     if (!local.isTombstone() && basis.tombstoneHorizon().isAfter(local.origin())) {
@@ -130,7 +131,9 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
     boolean sameEpoch =
         getFirstVersion(local).epoch() == version.epoch()
             && basis.tombstoneHorizon().epoch() <= version.epoch();
-    return (sameEpoch || includesLocalChange(key, local)) ? Decision.KNOWN : Decision.SUPERSEDED;
+    return (sameEpoch || includesLocalChange(context, key, local))
+        ? Decision.KNOWN
+        : Decision.SUPERSEDED;
   }
 
   private static Decision keepLocalChange(KeyMetadata local, Version offeredVersion) {
@@ -150,14 +153,16 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
             basis.history().findCommonPrefix(context.state().history),
             basis.getCompletePosition(key));
     return getFirstVersion(local).epoch() != origin.epoch()
-        && !includesLocalChange(key, local)
+        && !includesLocalChange(context, key, local)
         && (local.lastTransaction().isAfter(commonPosition)
             || hasPurgedUnknownDelete(context, key));
   }
 
   /** An adopted change is part of a history by its version, although its origin is not. */
-  private boolean includesLocalChange(Key key, KeyMetadata local) {
-    return basis.includesChange(key, local.version()) || basis.includesChange(key, local.origin());
+  private boolean includesLocalChange(LeaderContext context, Key key, KeyMetadata local) {
+    return basis.includesChange(key, local.version())
+        || basis.includesChange(key, local.origin())
+        || basis.includesChange(key, AdoptedKeys.findSinkVersion(context, key, local));
   }
 
   /**
@@ -198,7 +203,8 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
       // A sink without lost writes that had the record, and has not offered it, has deleted it.
       if (other.deletesUnknown()
           && other.ownEpochs().isEmpty()
-          && other.includesChange(key, change.version())) {
+          && (other.includesChange(key, change.version())
+              || other.includesChange(key, change.origin()))) {
         return Decision.KNOWN;
       }
     }

@@ -132,7 +132,7 @@ public record EvidenceAdoption(
       return false;
     }
     context.leader().writeRecord(key, result, null, false);
-    AdoptedKeys.addKey(context, key, offered.end());
+    AdoptedKeys.addKey(context, key, offered.end(), offered.end());
     return true;
   }
 }
