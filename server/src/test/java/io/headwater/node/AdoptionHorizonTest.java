@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.headwater.cluster.model.Json;
+import io.headwater.cluster.operations.DataOperations;
 import io.headwater.cluster.operations.SiteOperations;
 import io.headwater.node.TakeoverScript.Backup;
 import io.headwater.record.Version;
@@ -134,6 +135,26 @@ class AdoptionHorizonTest {
     assertThat(sites.readKeys("b", "deleted")).containsExactly(ABSENT);
     assertThat(sites.readKeys("b", "unreplicated")).containsExactly(ABSENT);
     assertThat(listConflicts("b")).containsExactly("unreplicated=1");
+  }
+
+  @Test
+  void restoreIsRepeatableUntilTheSourceHasAdopted() {
+    sites = new TakeoverScript("");
+    Backup backup = sites.createBackup("a");
+    sites.deployment.crashNode("c-1");
+    sites.restoreSource("a", backup, 0);
+    DataOperations operations = sites.deployment.getOperations("a-1").getDataOperations();
+    long backupEpoch = backup.partitions().getFirst().descriptor().position().epoch();
+    var request = new DataOperations.BeginRequest(1, 1, true, backupEpoch, 0);
+    long epoch = sites.getReplica("a").getAppliedState().position().epoch();
+
+    assertThat(sites.deployment.awaitResult(operations.beginRestore(request)))
+        .isEqualTo(new DataOperations.RestorePlan(epoch, List.of()));
+
+    sites.deployment.startNode("c-1");
+    sites.waitUntilStreaming("a");
+    assertThatThrownBy(() -> sites.deployment.awaitResult(operations.beginRestore(request)))
+        .hasMessageContaining("already been restored");
   }
 
   @Test
