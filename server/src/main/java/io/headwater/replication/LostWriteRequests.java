@@ -98,6 +98,9 @@ final class LostWriteRequests {
     submitRequest(
         result,
         () -> {
+          if (kind == UnresolvedWrite.Kind.LOST && hasUnexportedWrites()) {
+            throw new RequestRefusedException(LostWriteRestore.NOT_REJOINED);
+          }
           List<Groups> selected = selectIncidents(selection, incident -> incident.kind == kind);
           readGroups(
               selected,
@@ -267,6 +270,12 @@ final class LostWriteRequests {
     if (!context.state().takeover.ownEpochs.isEmpty()) {
       throw new RequestRefusedException(LostWriteRestore.NOT_REJOINED);
     }
+  }
+
+  /** Returns whether this is a former source whose table may still lack some lost writes. */
+  private boolean hasUnexportedWrites() {
+    return !context.state().sourceSite.equals(context.getConfig().siteName())
+        && !context.state().takeover.ownEpochs.isEmpty();
   }
 
   private void requireRejoined() {

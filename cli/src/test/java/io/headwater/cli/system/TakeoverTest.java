@@ -42,7 +42,10 @@ class TakeoverTest {
         awaitCondition()
             .until(
                 () -> deployment.runAdmin(SOURCE, "lost-writes", "list", "--json"),
-                listed -> listed.exitCode() != 0 || listed.output().contains("large"));
+                listed ->
+                    listed.exitCode() == 0
+                        ? listed.output().contains("large")
+                        : !listed.errors().contains("has not finished rejoining"));
     assertThat(result.errors()).isEmpty();
     assertThat(result.output().length()).isGreaterThan((16 << 20) * 4 / 3);
   }

@@ -6,6 +6,7 @@ import io.headwater.partition.ReplicaExport;
 import io.headwater.partition.Role;
 import io.headwater.record.Version;
 import io.headwater.replication.state.BarrierCause;
+import io.headwater.replication.state.LoadingCause;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.storage.Exporter;
@@ -20,12 +21,17 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
   public static CompletableFuture<BackupSnapshot> openSnapshot(Replica replica) {
     long startMillis = replica.getContext().clock().getWallTimeMillis();
     return ReplicaExport.openExport(replica)
-        .thenApply(export -> describeExport(export, startMillis));
+        .thenApply(export -> describeExport(export, startMillis, replica.isWithheld()));
   }
 
-  private static BackupSnapshot describeExport(ReplicaExport export, long startMillis) {
+  private static BackupSnapshot describeExport(
+      ReplicaExport export, long startMillis, boolean withheld) {
     PartitionState partition = export.state();
     ReplicationState state = ReplicationState.decodeState(export.replicationState());
+    if (withheld) {
+      export.exporter().close();
+      throw new RequestRefusedException(LoadingCause.FORMER_DISKS.getDescription());
+    }
     if (state.source.barrier != BarrierCause.NONE) {
       export.exporter().close();
       throw new RequestRefusedException(

@@ -2,6 +2,7 @@ package io.headwater.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.replication.backup.BackupSnapshot;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,16 @@ final class RemountedDiskTest {
     sites.siteC.nodes.forEach(SiteNode::losePower);
     sites.deployment.startNodes();
     assertThat(sites.readKey(sites.siteC, key)).isEqualTo(shownWrite);
+  }
+
+  @Test
+  void givesNoBackup() {
+    var snapshot =
+        BackupSnapshot.openSnapshot(
+            sites.siteC.nodes.getFirst().core.findPartition(0).getReplica());
+    sites.waitUntil(snapshot::isDone);
+
+    assertThat(snapshot.exceptionNow()).hasMessageContaining("former disks");
   }
 
   @Test
