@@ -94,6 +94,11 @@ final class IsolatingNetwork implements Network {
     }
 
     @Override
+    public boolean hasSentTlsData() {
+      return remote != null && remote.hasSentTlsData();
+    }
+
+    @Override
     public boolean hasReceivedTlsData() {
       return remote != null && remote.hasReceivedTlsData();
     }

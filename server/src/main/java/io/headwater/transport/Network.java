@@ -31,6 +31,11 @@ public interface Network {
      */
     @Nullable String getCertifiedSite();
 
+    /** Returns whether a TLS handshake has started, which takes kilobytes in each direction. */
+    default boolean hasSentTlsData() {
+      return false;
+    }
+
     /** Returns whether the other end has sent any part of a TLS handshake. */
     default boolean hasReceivedTlsData() {
       return false;

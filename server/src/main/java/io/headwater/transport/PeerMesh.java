@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -54,6 +55,9 @@ public final class PeerMesh implements PeerNetwork {
   private final SiteGuard siteGuard = new SiteGuard();
   private volatile UnaryOperator<byte[]> queryResponder = _ -> new byte[0];
   private volatile int highestRefusedNodeId = -1;
+  private volatile boolean expectsAnnouncements;
+  private volatile Set<Integer> unforwardableNodeIds = Set.of();
+  private final AtomicBoolean silent = new AtomicBoolean();
 
   /** Creates a mesh that can send once it has addresses, and receives after {@link #listen}. */
   public PeerMesh(String siteName, int localNodeId, Network network, Scheduler consensusScheduler) {
@@ -124,6 +128,16 @@ public final class PeerMesh implements PeerNetwork {
   @Override
   public int getLocalNodeId() {
     return localNodeId;
+  }
+
+  @Override
+  public boolean pollSilence() {
+    return silent.getAndSet(true) && expectsAnnouncements;
+  }
+
+  @Override
+  public boolean isForwardingFailing(int nodeId) {
+    return unforwardableNodeIds.contains(nodeId);
   }
 
   @Override
@@ -211,12 +225,29 @@ public final class PeerMesh implements PeerNetwork {
   }
 
   private void handleTick() {
+    expectsAnnouncements =
+        peers.values().stream().anyMatch(peer -> peer.senders.containsKey(Channel.CONTROL));
     siteGuard.handleTick();
     for (Peer peer : peers.values()) {
       peer.senders.values().forEach(PeerSender::handleTick);
     }
+    retryFailedForwarding();
     List<InboundConnection> connections = new ArrayList<>(inboundConnections);
     connections.forEach(InboundConnection::handleTick);
+  }
+
+  /** Other sites avoid a gateway that cannot forward, so no message would reopen its connection. */
+  private void retryFailedForwarding() {
+    Set<Integer> failedNodeIds = new LinkedHashSet<>();
+    peers.forEach(
+        (nodeId, peer) -> {
+          PeerSender sender = peer.senders.get(Channel.FORWARD);
+          if (sender != null && sender.hasFailed()) {
+            failedNodeIds.add(nodeId);
+            sender.openConnection();
+          }
+        });
+    unforwardableNodeIds = failedNodeIds;
   }
 
   private static final class Peer {
@@ -256,6 +287,7 @@ public final class PeerMesh implements PeerNetwork {
           acceptHandshake(PeerHandshake.decode(message));
         } else {
           receivedCount++;
+          silent.lazySet(false);
           deliverMessage(accepted.senderNodeId(), accepted.channel(), message);
         }
       } catch (MalformedDataException exception) {

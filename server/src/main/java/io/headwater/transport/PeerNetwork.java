@@ -29,6 +29,21 @@ public interface PeerNetwork {
   int getLocalNodeId();
 
   /**
+   * Returns whether {@link Channel#FORWARD} is known to fail towards {@code nodeId}. Thread-safe.
+   */
+  default boolean isForwardingFailing(int nodeId) {
+    return false;
+  }
+
+  /**
+   * Returns whether this node exchanges announcements with others, and none has sent a message
+   * since the last call. Thread-safe.
+   */
+  default boolean pollSilence() {
+    return false;
+  }
+
+  /**
    * Sends {@code message}, which the caller must not modify afterwards, or drops it if the node is
    * unreachable or its queue is full. {@code nodeId} may be the local node. Thread-safe.
    */

@@ -49,6 +49,7 @@ final class PeerSender implements Network.Listener {
   private long waitingBytes;
   private boolean accepted;
   private boolean backingOff;
+  private boolean failed;
   private long backoffMillis = MIN_BACKOFF_MILLIS;
   private long sentCount;
   private long acknowledgedCount;
@@ -154,6 +155,7 @@ final class PeerSender implements Network.Listener {
   private void closeAndRetry() {
     close();
     backingOff = true;
+    failed = true;
     scheduler.schedule(
         Duration.ofMillis(backoffMillis),
         () -> {
@@ -164,7 +166,19 @@ final class PeerSender implements Network.Listener {
   }
 
   private void connectIfNeeded() {
-    if (connection == null && !backingOff && !waitingMessages.isEmpty()) {
+    if (!waitingMessages.isEmpty()) {
+      openConnection();
+    }
+  }
+
+  /** Returns whether the last connection has failed, and no later one has been accepted. */
+  boolean hasFailed() {
+    return failed;
+  }
+
+  /** Does nothing if there is a connection, or during the backoff. */
+  void openConnection() {
+    if (connection == null && !backingOff) {
       sentCount = 0;
       acknowledgedCount = 0;
       largestUnacknowledgedBytes = 0;
@@ -177,6 +191,7 @@ final class PeerSender implements Network.Listener {
   private void handleHandshakeReply(Network.Connection connection, String refusal) {
     if (refusal.isEmpty()) {
       accepted = true;
+      failed = false;
       backoffMillis = MIN_BACKOFF_MILLIS;
       waitingMessages.forEach(message -> transmit(connection, message));
       waitingMessages.clear();

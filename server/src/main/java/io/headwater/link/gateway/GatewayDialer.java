@@ -8,8 +8,9 @@ import java.util.List;
  * a silent cut may stay stalled long after the cut ends. Runs on the I/O scheduler.
  *
  * <p>After a cut all nodes dial at once. If their TLS handshakes saturate the link, all of them
- * time out. So the period of the attempts grows with the site, and doubles while handshakes start
- * but do not finish (journal/scale.md).
+ * time out. So a link has one active handshake with its preferred gateway and one with another, and
+ * the period of the attempts grows with the site, and doubles while handshakes start but do not
+ * finish (journal/scale.md).
  */
 final class GatewayDialer {
   /** How often a node that uses a fallback gateway tries its preferred one. */
@@ -78,7 +79,7 @@ final class GatewayDialer {
 
   void dialPreferredGateway() {
     List<String> addresses = site.getAddresses();
-    if (!addresses.isEmpty()) {
+    if (!addresses.isEmpty() && !hasActiveHandshake(/* preferred= */ true)) {
       attempts.add(new OutboundConnection(node, site, selectAddress(addresses, 0), owner));
     }
   }
@@ -127,10 +128,15 @@ final class GatewayDialer {
 
   private void dialFallbackGateway() {
     List<String> addresses = site.getAddresses();
-    if (addresses.size() > 1) {
+    if (addresses.size() > 1 && !hasActiveHandshake(/* preferred= */ false)) {
       int distance = 1 + Math.floorMod(fallbackAttemptCount++, addresses.size() - 1);
       attempts.add(new OutboundConnection(node, site, selectAddress(addresses, distance), owner));
     }
+  }
+
+  private boolean hasActiveHandshake(boolean preferred) {
+    return attempts.stream()
+        .anyMatch(attempt -> attempt.isTlsHandshakeActive() && isPreferred(attempt) == preferred);
   }
 
   /** Returns the address at {@code distance} from this node's preferred one. */

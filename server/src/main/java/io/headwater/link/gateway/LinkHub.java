@@ -85,7 +85,7 @@ public final class LinkHub {
             node,
             sites,
             new FrameDispatcher(node, links, router),
-            new UnroutablePartitions(config.partitionCount(), leaders));
+            new UnroutablePartitions(config.partitionCount(), leaders, peers));
     ioScheduler.execute(() -> links.values().forEach(OutboundLink::startDialing));
     ioScheduler.scheduleRepeatedly(LinkConfig.TICK_PERIOD, this::handleTick);
   }

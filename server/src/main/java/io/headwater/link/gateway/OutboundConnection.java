@@ -25,12 +25,18 @@ final class OutboundConnection implements Network.Listener {
     /** {@link #getRelayCredits} has changed from {@code previousCredits}. */
     void onRelayReport(OutboundConnection connection, Map<String, RelayCredit> previousCredits);
 
+    /** {@link #getUnroutableCount} has changed. */
+    void onRoutingReport(OutboundConnection connection);
+
     /** The connection is closed; {@code refused} tells that the gateway rejected the handshake. */
     void onFailed(OutboundConnection connection, String cause, boolean refused);
   }
 
   private static final int HANDSHAKE_TIMEOUT_TICKS = 12;
   private static final int SILENCE_TIMEOUT_TICKS = 8;
+
+  /** A TLS handshake without any answer for this long may have been lost in a cut. */
+  private static final int UNANSWERED_HANDSHAKE_TICKS = 6;
 
   /**
    * After this many silent ticks and the interval below, any other gateway that answers takes over.
@@ -155,6 +161,12 @@ final class OutboundConnection implements Network.Listener {
             Math.max(0, lastMessageNanos + MAX_STATUS_INTERVAL_NANOS - node.clock().getNanoTime()));
   }
 
+  /** Returns whether this attempt's TLS handshake probably still uses the link. */
+  boolean isTlsHandshakeActive() {
+    return connection.hasReceivedTlsData()
+        || (connection.hasSentTlsData() && silentTickCount < UNANSWERED_HANDSHAKE_TICKS);
+  }
+
   boolean hasHandshakeTimedOut() {
     return !accepted && silentTickCount >= HANDSHAKE_TIMEOUT_TICKS;
   }
@@ -201,6 +213,11 @@ final class OutboundConnection implements Network.Listener {
     return unroutableCount;
   }
 
+  /** Returns whether the gateway can route no packet to a leader. */
+  boolean isGatewayIsolated() {
+    return unroutableCount == node.config().partitionCount();
+  }
+
   @Override
   public void onMessage(byte[] message) {
     silentTickCount = 0;
@@ -210,7 +227,10 @@ final class OutboundConnection implements Network.Listener {
       if (accepted) {
         switch (LinkProtocol.GatewayMessage.decode(message)) {
           case Status status -> handleStatus(status);
-          case LinkProtocol.RoutingReport report -> unroutableCount = report.unroutableCount();
+          case LinkProtocol.RoutingReport report -> {
+            unroutableCount = report.unroutableCount();
+            owner.onRoutingReport(this);
+          }
           case LinkProtocol.RelayReport report -> {
             Map<String, RelayCredit> previousCredits = relayCredits;
             relayCredits = report.credits();

@@ -284,10 +284,21 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
         successor.close();
       }
       successor = connection;
-      if (pump.getConnection().isUnresponsive()) {
+      if (pump.getConnection().isGatewayIsolated()) {
+        // Its packets are lost, and the new connection number restarts the sessions at once.
+        pump.getConnection()
+            .onClose("it reaches no leader, while " + connection.getAddress() + " does");
+      } else if (pump.getConnection().isUnresponsive()) {
         node.ioScheduler().schedule(REPLACEMENT_DELAY, this::replaceUnresponsiveGateway);
       }
       advance();
+    }
+  }
+
+  @Override
+  public void onRoutingReport(OutboundConnection connection) {
+    if (pump != null && successor == null && connection.isGatewayIsolated()) {
+      dialer.dialOtherGateway(connection);
     }
   }
 

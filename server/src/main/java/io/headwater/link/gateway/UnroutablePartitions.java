@@ -1,5 +1,6 @@
 package io.headwater.link.gateway;
 
+import io.headwater.transport.PeerNetwork;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -10,10 +11,16 @@ final class UnroutablePartitions {
   /** An election ends sooner, and no other gateway would do better meanwhile. */
   private static final int MIN_LEADERLESS_TICKS = 8;
 
+  /** Five Raft heartbeats, and one announcement of every other node. */
+  private static final int MIN_SILENT_TICKS = 2;
+
+  private final PeerNetwork peers;
   private final IntUnaryOperator leaders;
   private final int[] leaderlessTicks;
+  private int silentTickCount;
 
-  UnroutablePartitions(int partitionCount, IntUnaryOperator leaders) {
+  UnroutablePartitions(int partitionCount, IntUnaryOperator leaders, PeerNetwork peers) {
+    this.peers = peers;
     this.leaders = leaders;
     leaderlessTicks = new int[partitionCount];
   }
@@ -22,12 +29,15 @@ final class UnroutablePartitions {
   int updateCount() {
     int unroutableCount = 0;
     for (int partition = 0; partition < leaderlessTicks.length; partition++) {
+      int leader = leaders.applyAsInt(partition);
       leaderlessTicks[partition] =
-          leaders.applyAsInt(partition) >= 0
-              ? 0
-              : Math.min(leaderlessTicks[partition] + 1, MIN_LEADERLESS_TICKS);
-      unroutableCount += leaderlessTicks[partition] / MIN_LEADERLESS_TICKS;
+          leader >= 0 ? 0 : Math.min(leaderlessTicks[partition] + 1, MIN_LEADERLESS_TICKS);
+      if (leaderlessTicks[partition] == MIN_LEADERLESS_TICKS || peers.isForwardingFailing(leader)) {
+        unroutableCount++;
+      }
     }
-    return unroutableCount;
+    silentTickCount = peers.pollSilence() ? Math.min(silentTickCount + 1, MIN_SILENT_TICKS) : 0;
+    // The known leaders of an isolated node expire only seconds later.
+    return silentTickCount == MIN_SILENT_TICKS ? leaderlessTicks.length : unroutableCount;
   }
 }

@@ -15,6 +15,7 @@ final class GatewayDialerTest {
   private SimulatedSites sites;
   private int attemptCount;
   private boolean handshakesStall;
+  private boolean handshakesAnswered = true;
 
   @Test
   void fortyNodesDialNoMoreOftenThanFiveAndReconnectWithinThreeSeconds() {
@@ -42,6 +43,23 @@ final class GatewayDialerTest {
     // Ticks drift, so the two attempts of one tick may fall just outside the measured time.
     assertThat(measureAttemptsPerSecond())
         .isGreaterThanOrEqualTo(silentCutRate - 2.0 / MEASURED_SECONDS);
+  }
+
+  /**
+   * On a slow link, the first messages of the handshakes alone can keep all from being answered.
+   */
+  @Test
+  void limitsUnansweredHandshakesAndReconnectsWithinThreeSeconds() {
+    startSitesAndCutLink(5);
+    handshakesStall = true;
+    handshakesAnswered = false;
+
+    int linkCount = 10;
+    assertThat(measureAttemptsPerSecond() / linkCount).isPositive().isLessThan(1.5);
+
+    handshakesStall = false;
+    sites.network.healAll();
+    sites.simulator.runUntil(this::areAllNodesConnected, Duration.ofSeconds(3));
   }
 
   private void startSitesAndCutLink(int nodeCount) {
@@ -86,7 +104,7 @@ final class GatewayDialerTest {
   }
 
   /** A connection whose TLS handshake has started and never finishes. */
-  private static final class StalledConnection implements Network.Connection {
+  private final class StalledConnection implements Network.Connection {
     @Override
     public void send(byte[] message) {}
 
@@ -101,8 +119,13 @@ final class GatewayDialerTest {
     }
 
     @Override
-    public boolean hasReceivedTlsData() {
+    public boolean hasSentTlsData() {
       return true;
+    }
+
+    @Override
+    public boolean hasReceivedTlsData() {
+      return handshakesAnswered;
     }
 
     @Override
