@@ -48,6 +48,8 @@ final class AdaptiveRateLimiter {
   private long baselinePeriodBytes;
   private long baselineNanos;
   private int busyPeriodCount;
+  private long nextLatencyCheckNanos;
+  private boolean latencyCritical;
 
   AdaptiveRateLimiter(Limits limits, Clock clock, LongSupplier readLatencyNanos) {
     this.limits = limits;
@@ -56,6 +58,7 @@ final class AdaptiveRateLimiter {
     bytesPerSecond = (double) limits.maxBytesPerSecond();
     nextStartNanos = clock.getNanoTime();
     periodStartNanos = nextStartNanos;
+    nextLatencyCheckNanos = nextStartNanos;
   }
 
   /** Returns how long the next task must wait; zero or less if it may start. */
@@ -65,6 +68,16 @@ final class AdaptiveRateLimiter {
 
   synchronized long getBytesPerSecond() {
     return (long) bytesPerSecond;
+  }
+
+  /** Returns whether reads take over twice the target, whatever their baseline. */
+  synchronized boolean isLatencyCritical() {
+    long nowNanos = clock.getNanoTime();
+    if (nowNanos - nextLatencyCheckNanos >= 0) {
+      nextLatencyCheckNanos = nowNanos + ADJUSTMENT_PERIOD_NANOS;
+      latencyCritical = readLatencyNanos.getAsLong() > 2 * limits.targetReadLatency().toNanos();
+    }
+    return latencyCritical;
   }
 
   /** Records that a task has read {@code byteCount} bytes. */

@@ -11,7 +11,10 @@ public interface BackgroundExecutor {
    */
   void submit(LongSupplier task);
 
-  /** Like {@link #submit}, for work that may slow down almost to a stop while other tasks read. */
+  /**
+   * Like {@link #submit}, for work that may slow down almost to a stop while other tasks read or
+   * requests are slow.
+   */
   default void submitDeferrable(LongSupplier task) {
     submit(task);
   }

@@ -37,7 +37,10 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
 
   private static final long MAX_PARK_NANOS = 20_000_000;
 
-  /** While other tasks have read within this period, one deferrable task starts per period. */
+  /**
+   * While other tasks have read within this period, or foreground reads are slow, one deferrable
+   * task starts per period.
+   */
   private static final long DEFERRAL_NANOS = 200_000_000;
 
   private final ThreadPoolExecutor threads;
@@ -94,7 +97,7 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
   @Override
   public void submitDeferrable(LongSupplier task) {
     long nowNanos = System.nanoTime();
-    if (nowNanos - lastReadNanos >= DEFERRAL_NANOS) {
+    if (nowNanos - lastReadNanos >= DEFERRAL_NANOS && !limiter.isLatencyCritical()) {
       enqueueTask(task);
       return;
     }

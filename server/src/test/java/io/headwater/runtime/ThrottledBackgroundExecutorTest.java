@@ -84,6 +84,27 @@ class ThrottledBackgroundExecutorTest {
   }
 
   @Test
+  void spacesDeferrableTasksWhileReadsAreSlow() throws Exception {
+    var fatalError = new CompletableFuture<Throwable>();
+    var tasks = new CountDownLatch(5);
+    try (var executor =
+        new ThrottledBackgroundExecutor(1, LIMITS, () -> 9_000_000, fatalError::complete)) {
+      long startNanos = System.nanoTime();
+      for (long count = tasks.getCount(); count > 0; count--) {
+        executor.submitDeferrable(
+            () -> {
+              tasks.countDown();
+              return 1;
+            });
+      }
+
+      assertThat(tasks.await(20, SECONDS)).isTrue();
+      assertThat(System.nanoTime() - startNanos).isGreaterThan(900_000_000);
+    }
+    assertThat(fatalError).isNotDone();
+  }
+
+  @Test
   void delaysTaskAfterLargeReadAndReportsItsException() throws Exception {
     var fatalError = new CompletableFuture<Throwable>();
     try (var executor = new ThrottledBackgroundExecutor(1, LIMITS, () -> 0, fatalError::complete)) {
