@@ -232,6 +232,10 @@ final class SinkTracker implements SessionOwner {
       if (relayProbe.acceptReply(packet)) {
         // The sink answers, so the backoff must not prolong the relay's silence.
         openTimeout = FIRST_OPEN_TIMEOUT;
+        // Any other position may be older than the session's last acknowledgement.
+        if (reply.completePosition().equals(Version.ZERO)) {
+          checkForLostData(Version.ZERO);
+        }
       } else if (probeId != 0 && packet.sessionId() == probeId) {
         receiveProbeReply(reply);
       }
