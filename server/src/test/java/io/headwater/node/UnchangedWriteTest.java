@@ -180,7 +180,7 @@ class UnchangedWriteTest {
   @ValueSource(strings = {"b", "a"})
   void adoptionRevivesNoFlushedKey(String source) {
     promoteLaggingSite("SET known 1", "SET unknown 1");
-    flushSite("b");
+    flushSite(sites, "b");
     sites.healLinksExcept("c");
     if (source.equals("a")) {
       sites.deployment.awaitResult(sites.deployment.getOperations("a-1").promoteSite(false, 0));
@@ -196,7 +196,7 @@ class UnchangedWriteTest {
     promoteLaggingSite("DEL absent", "SET unknown 1");
     sites.healLinksExcept("c");
     sites.cutSites("a");
-    flushSite("b");
+    flushSite(sites, "b");
     assertThat(listConfirmedSinks("b")).isEmpty();
 
     sites.healLinksExcept("c");
@@ -229,13 +229,13 @@ class UnchangedWriteTest {
     sites.cutSites("a");
     runCommands("a", "SET lost 1");
     sites.promoteIsolatedSite("b");
-    flushSite("b");
+    flushSite(sites, "b");
     sites.healLinks("b");
 
     assertThat(sites.applyWrites(DEFAULT, false)).isEqualTo(new ApplyResult(0, 1, 0, 0));
   }
 
-  private void flushSite(String site) {
+  static void flushSite(TakeoverScript sites, String site) {
     sites.deployment.awaitResult(
         new PartitionScan(0, 100, null, null, /* deletesKeys= */ true)
             .runOnLeader(

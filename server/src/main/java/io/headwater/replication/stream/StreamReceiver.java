@@ -43,6 +43,7 @@ public final class StreamReceiver {
   private final StatementApplier applier;
   private final ReplicationState state;
   private final long openNanos;
+  private long sourceFlushEpoch;
 
   public StreamReceiver(
       LeaderContext context,
@@ -55,6 +56,7 @@ public final class StreamReceiver {
     this.applier = applier;
     this.state = context.state();
     this.openNanos = context.getNanoTime();
+    this.sourceFlushEpoch = state.takeover.flushEpoch;
   }
 
   /**
@@ -64,6 +66,11 @@ public final class StreamReceiver {
   public Supplier<SinkMessage.Ack> prepareAck(long endOffset, BooleanSupplier needsTombstones) {
     Version position = context.leader().getState().position();
     Version completePosition = state.coverage.getCompletePosition(position);
+    // With a gap, this site may lack the deletes of that flush.
+    if (state.takeover.flushEpoch != sourceFlushEpoch && !state.coverage.hasGap()) {
+      state.takeover.flushEpoch = sourceFlushEpoch;
+      batches.requireEntry();
+    }
     boolean flushed = state.takeover.flushEpoch == state.epoch;
     return () ->
         new SinkMessage.Ack(
@@ -120,10 +127,7 @@ public final class StreamReceiver {
   private void evaluateMark(SourceMessage.Mark mark) {
     Version position = context.leader().getState().position();
     listener.setConfirmingSinks(mark.confirmingSinksHash());
-    if (state.takeover.flushEpoch != mark.flushEpoch()) {
-      state.takeover.flushEpoch = mark.flushEpoch();
-      batches.requireEntry();
-    }
+    sourceFlushEpoch = mark.flushEpoch();
     if (mark.confirmedDistance() > 0) {
       recordConfirmedEpoch(mark.confirmingSinksHash());
       listener.setConfirmedByAllSinks(

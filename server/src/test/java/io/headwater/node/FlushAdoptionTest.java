@@ -1,0 +1,40 @@
+package io.headwater.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.simulation.SimulatedBottleneck;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** A {@code FLUSHALL} in the second epoch reaches only some sites before the next takeover. */
+class FlushAdoptionTest {
+  @Test
+  void flushInTheGapOfAPromotedSiteSplitsNoTransaction() {
+    var deployment =
+        new CoreDeployment(1, List.of("a", "b", "c", "d"), 1, 1, "queue_max_bytes = \"16KiB\"");
+    var sites = new TakeoverScript(deployment);
+    sites.writeKeys("a", "{t}sender=10");
+    sites.runForSeconds(5);
+    sites.cutSites("d");
+    sites.writeKeys("a", "{t}sender=7", "{t}receiver=3");
+    sites.promoteIsolatedSite("b");
+    deployment.crashNode("a-1");
+    UnchangedWriteTest.flushSite(sites, "b");
+    sites.writeKeys(
+        "b", "{t}sender=" + new BigInteger(1 << 19, new Random(1)).toString(16), "{t}other=1");
+    deployment.network.setBottleneck(
+        "b-1", "d-1", new SimulatedBottleneck(deployment.simulator, 2000));
+    deployment.network.setLatency("b-1", "d-1", Duration.ofMillis(300), Duration.ZERO);
+    sites.healLinksExcept("c");
+    deployment.crashNode("b-1");
+    sites.cutSites("d");
+    sites.promoteIsolatedSite("d");
+
+    sites.healLinksExcept("b");
+
+    assertThat(sites.readKeys("c", "{t}sender", "{t}receiver")).containsExactly("7", "3");
+  }
+}
