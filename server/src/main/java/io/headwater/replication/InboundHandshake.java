@@ -66,6 +66,16 @@ final class InboundHandshake {
    */
   void evaluateOpen(SourceMessage.Open received) {
     open = received;
+    PartitionState partition = context.leader().getState();
+    if (received.restored()
+        && !reset
+        && state.hasData()
+        && !state.restorePending
+        && state.takeover.isOwnEpoch(partition.position().epoch())) {
+      // A backup does not show which writes of this former source were lost, so it offers them all.
+      state.takeover.forgetOwnEpochs();
+      context.leader().setState(partition.withRole(Role.SINK, partition.position()));
+    }
     batches.requireEntry();
     batches.runAfterCommit(
         () -> {
@@ -86,7 +96,7 @@ final class InboundHandshake {
                     /* hasEvidenceOffer= */ false,
                     /* epochKnownToSource= */ false);
           } else {
-            offers = new OfferReader(context, received.history());
+            offers = new OfferReader(context, received.history(), received.restored());
             hello =
                 new SinkMessage.Hello(
                     context.createRandomId(),

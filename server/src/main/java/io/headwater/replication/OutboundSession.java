@@ -70,7 +70,10 @@ final class OutboundSession {
     this.connectionNumber = window.getLink().getConnectionNumber();
     this.openNanos = context.getNanoTime();
     this.liveness = new StreamLiveness(context, window.getLink());
-    window.sendMessage(new SourceMessage.Open(claim, context.state().history, resetId));
+    boolean restored =
+        context.state().takeover.isRestored()
+            && !context.state().takeover.isOwnEpoch(sink.getRecord().completePosition.epoch());
+    window.sendMessage(new SourceMessage.Open(claim, context.state().history, resetId, restored));
   }
 
   long getSessionId() {

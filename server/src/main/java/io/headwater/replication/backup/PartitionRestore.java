@@ -143,6 +143,7 @@ public final class PartitionRestore {
       String site = context.getConfig().siteName();
       state.sink.completeThroughMillis = backup.completeThroughMillis();
       state.source.barrier = BarrierCause.RESTORE;
+      state.takeover.restoredEpoch = finish.ownEpoch();
       EpochTransitions.changeEpoch(context, finish.ownEpoch(), site, /* clockStepMillis= */ 0);
       state.takeover.earliestRivalMillis = backup.agreementMillis();
     }

@@ -18,18 +18,25 @@ public sealed interface SourceMessage extends Message {
    *
    * @param resetId if not 0 and new to the sink, lets the source overwrite a sink with another
    *     history
+   * @param restored whether the source's data comes from a backup, and it has not adopted from this
+   *     site since. Any newer record here may then be the only copy.
    */
-  record Open(EpochClaim claim, History history, long resetId) implements SourceMessage {
+  record Open(EpochClaim claim, History history, long resetId, boolean restored)
+      implements SourceMessage {
     static Open readFrom(ByteReader reader) {
       reader.readFormatVersion("replication session", FORMAT_VERSION);
-      return new Open(EpochClaim.readFrom(reader), History.readFrom(reader), reader.readLong());
+      return new Open(
+          EpochClaim.readFrom(reader),
+          History.readFrom(reader),
+          reader.readLong(),
+          reader.readBoolean());
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
       claim.writeTo(writer.writeEnum(Type.OPEN).writeByte(FORMAT_VERSION));
       history.writeTo(writer);
-      writer.writeLong(resetId);
+      writer.writeLong(resetId).writeBoolean(restored);
     }
   }
 

@@ -86,6 +86,14 @@ public final class TakeoverState {
   /** The last epoch in which a write at this site left no new version, or {@code Epochs.NONE}. */
   public long missedRemovalEpoch;
 
+  /** The last epoch that this site began from a backup, or {@code Epochs.NONE}. */
+  public long restoredEpoch;
+
+  /** Returns whether this site became the source by a restore. */
+  public boolean isRestored() {
+    return isOwnEpoch(restoredEpoch);
+  }
+
   /** Returns whether this source may have acknowledged a delete that left no tombstone. */
   public boolean hasMissedRemoval() {
     return isOwnEpoch(missedRemovalEpoch);
@@ -98,6 +106,7 @@ public final class TakeoverState {
 
     flushEpoch = reader.readVarint();
     missedRemovalEpoch = reader.readLong();
+    restoredEpoch = reader.readVarint();
     reader
         .readList(input -> Map.entry(input.readString(), input.readVarint()))
         .forEach(site -> unfencedSinceMillis.put(site.getKey(), site.getValue()));
@@ -108,7 +117,7 @@ public final class TakeoverState {
         receivedOffers.entrySet(),
         (offer, output) -> offer.getValue().writeTo(output.writeString(offer.getKey())));
     writer.writeVarint(flushEpoch);
-    writer.writeLong(missedRemovalEpoch);
+    writer.writeLong(missedRemovalEpoch).writeVarint(restoredEpoch);
     writer.writeList(
         unfencedSinceMillis.entrySet(),
         (site, output) -> output.writeString(site.getKey()).writeVarint(site.getValue()));

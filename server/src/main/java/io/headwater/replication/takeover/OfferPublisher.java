@@ -2,8 +2,10 @@ package io.headwater.replication.takeover;
 
 import io.headwater.partition.EntryReservation;
 import io.headwater.record.Key;
+import io.headwater.record.Version;
 import io.headwater.replication.state.AdoptionProgress;
 import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.OfferBasis;
 import io.headwater.replication.takeover.AdoptionRule.Decision;
 import io.headwater.replication.takeover.AdoptionRule.Outcome;
 import java.util.function.BiConsumer;
@@ -180,7 +182,10 @@ final class OfferPublisher {
   }
 
   private boolean isConflict(Assessment slot) {
-    return slot.visible && (slot.concurrent || rule.mayHideConflict(context));
+    // A sink in its first fullsync may hold part of any transaction.
+    OfferBasis basis = progress.basis;
+    boolean partial = basis.coverage().getCompletePosition(basis.position()).equals(Version.ZERO);
+    return slot.visible && (slot.concurrent || partial || rule.mayHideConflict(context));
   }
 
   /** Lists a page of a slot that is not adopted, so that a reset of the sink destroys no change. */

@@ -39,6 +39,7 @@ public final class OfferReader {
   private final ReplicationState state;
   private final History sourceHistory;
   private final Version commonPrefix;
+  private final boolean partial;
   private final boolean listsKeys;
   private final boolean offersEvidence;
   private final boolean offersLostWrites;
@@ -46,14 +47,15 @@ public final class OfferReader {
   private final BitSet candidateLeaves = new BitSet();
 
   /** Reads the applied state, which must equal the evaluated one. */
-  public OfferReader(LeaderContext context, History sourceHistory) {
+  public OfferReader(LeaderContext context, History sourceHistory, boolean sourceRestored) {
     this.state = ReplicationState.decodeState(context.getReplica().getAppliedReplicationState());
     this.sourceHistory = sourceHistory;
     this.commonPrefix = state.history.findCommonPrefix(sourceHistory);
-    // The partial data of a first fullsync or a reset is not offered while no client can read it.
+    // No client has read the data of a first fullsync or a reset, so only a backup needs it.
+    this.partial = !state.seeded && !context.getReplica().isServing();
     boolean mayOffer =
         !state.history.isEmpty()
-            && (state.seeded || context.getReplica().isServing())
+            && (!partial || sourceRestored)
             && !state.restorePending
             && !hasOnlyHiddenChanges()
             && state.history.getLastEpoch() != sourceHistory.getLastEpoch();
@@ -105,7 +107,7 @@ public final class OfferReader {
 
   /** Returns the position through which an offered absence may stand for a purged delete. */
   public Version getTombstoneHorizon() {
-    return tombstoneHorizon;
+    return partial && hasOffer() ? Version.ZERO : tombstoneHorizon;
   }
 
   public boolean hasOffer() {
@@ -189,6 +191,8 @@ public final class OfferReader {
         sourceHistory.containsVersion(metadata.isTombstone() ? metadata.version() : origin);
     return metadata.version().isAfter(getThreshold(key.getLeaf()))
         && !known
+        // A reset has discarded the records that it has not overwritten yet.
+        && (!partial || state.history.containsVersion(metadata.version()))
         && (!state.takeover.isLostWrite(metadata, sourceHistory) || offersLostWrites);
   }
 

@@ -1,0 +1,139 @@
+package io.headwater.node;
+
+import static io.headwater.node.TakeoverScript.ABSENT;
+import static io.headwater.replication.state.UnresolvedWrite.Kind.CONFLICT;
+import static io.headwater.replication.state.UnresolvedWrite.Kind.LOST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.node.TakeoverScript.Backup;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restored source adopts from sites that would offer nothing to a promoted one. */
+class RestoreOfferTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void adoptsFromAFormerSourceWithAnUnreplicatedWrite(boolean paused) {
+    TakeoverScript sites = startTwoSites();
+    sites.writeKeys("a", "updated=old");
+    sites.writeKeys("a", "deleted=old");
+    Backup backup = sites.createBackup("a");
+    sites.writeKeys("a", "updated=new");
+    sites.writeKeys("a", "deleted");
+    sites.runForSeconds(10);
+    sites.cutSites("a");
+    sites.writeKeys("a", "unreplicated=new");
+    sites.deployment.crashNode("a-1");
+    sites.promoteIsolatedSite("b");
+
+    sites.restoreSource("b", backup, 2);
+    for (boolean pausing : paused ? List.of(true, false) : List.<Boolean>of()) {
+      sites.deployment.awaitResult(
+          sites.deployment.getOperations("b-1").setSinkPaused("a", pausing));
+      sites.runForSeconds(5);
+    }
+    sites.deployment.startNode("a-1");
+    sites.waitUntilStreaming("b");
+
+    for (String site : List.of("a", "b")) {
+      assertThat(sites.readKeys(site, "updated")).containsExactly("new");
+      assertThat(sites.readKeys(site, "deleted")).containsExactly(ABSENT);
+      assertThat(sites.readKeys(site, "unreplicated")).containsExactly("new");
+    }
+    assertThat(sites.listWrites("a", LOST)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "c"})
+  void changesOfTheLaterEpochWinOverAFormerSource(String firstSite) {
+    var sites = new TakeoverScript("");
+    sites.writeKeys("a", "updated=old");
+    sites.writeKeys("a", "deleted=old");
+    Backup backup = sites.createBackup("a");
+    sites.writeKeys("a", "replicated=1");
+    sites.runForSeconds(10);
+    sites.cutSites("a");
+    List.of("updated=lost", "deleted=lost", "created=lost").forEach(w -> sites.writeKeys("a", w));
+    sites.deployment.crashNode("a-1");
+    sites.promoteIsolatedSite("b");
+    sites.healLinksExcept("a");
+    List.of("updated=new", "deleted", "replicated").forEach(w -> sites.writeKeys("b", w));
+    sites.runForSeconds(10);
+    sites.deployment.crashNode("c-1");
+
+    sites.restoreSource("b", backup, 2);
+    sites.deployment.startNode(firstSite + "-1");
+    sites.runForSeconds(20);
+    sites.deployment.startNode(firstSite.equals("a") ? "c-1" : "a-1");
+    sites.waitUntilStreaming("b");
+
+    assertThat(sites.readKeys("c", "updated")).containsExactly("new");
+    assertThat(sites.readKeys("c", "deleted")).containsExactly(ABSENT);
+    assertThat(sites.readKeys("c", "replicated")).containsExactly(ABSENT);
+    assertThat(sites.readKeys("c", "created")).containsExactly("lost");
+  }
+
+  @Test
+  void writesOfARivalThatNoSinkFollowedStayLostWrites() {
+    var sites = new TakeoverScript("");
+    Backup backup = sites.createBackup("a");
+    sites.promoteIsolatedSite("c");
+    sites.healLinksExcept("c");
+    sites.writeKeys("c", "key=rival");
+    sites.writeKeys("a", "key=followed");
+    sites.runForSeconds(5);
+    sites.deployment.crashNode("c-1");
+
+    sites.restoreSource("a", backup, 2);
+    sites.deployment.startNode("c-1");
+    sites.waitUntilStreaming("a");
+
+    assertThat(sites.readKeys("b", "key")).containsExactly("followed");
+    assertThat(sites.listWrites("c", LOST)).hasSize(1);
+  }
+
+  @Test
+  void adoptsFromASinkInItsFirstFullsyncAndListsItsTransactions() {
+    TakeoverScript sites = startTwoSites();
+    List<String> keys = IntStream.range(0, 200).mapToObj(index -> "{key" + index + "}").toList();
+    keys.forEach(key -> sites.writeKeys("a", key + "=old"));
+    Backup backup = sites.createBackup("a");
+    var random = new Random(1);
+    for (String key : keys) {
+      byte[] value = new byte[20 << 10];
+      random.nextBytes(value);
+      sites.writeKeys("a", key + "=" + HexFormat.of().formatHex(value), key + "partner=new");
+    }
+    sites.deployment.wipeNode("b-1");
+    sites.deployment.simulator.runUntil(
+        () ->
+            sites.deployment.getCore("b-1").findPartition(0) != null
+                && sites.getReplica("b").getStore().getKeyCount() > 0,
+        CoreDeployment.TIMEOUT);
+    sites.deployment.crashNode("a-1");
+    sites.cutSites("a");
+    long receivedCount = sites.getReplica("b").getStore().getKeyCount();
+    assertThat(sites.readKeys("b", keys.getFirst())).as("the sink is loading").isEmpty();
+
+    sites.restoreSource("a", backup, 0);
+    sites.waitUntilStreaming("a");
+
+    long keptCount =
+        keys.stream()
+            .flatMap(key -> sites.readKeys("b", key, key + "partner").stream())
+            .filter(value -> !value.equals("old") && !value.equals(ABSENT))
+            .count();
+    assertThat(keptCount).isEqualTo(receivedCount);
+    assertThat(keys).noneMatch(key -> sites.readKeys("a", key).contains(ABSENT));
+    assertThat(sites.listWrites("a", CONFLICT)).hasSize((int) receivedCount);
+  }
+
+  private static TakeoverScript startTwoSites() {
+    return new TakeoverScript(new CoreDeployment(1, List.of("a", "b"), 1, 1));
+  }
+}
