@@ -161,9 +161,6 @@ final class InboundHandshake {
     if (reset) {
       state.sink.resetId = open.resetId();
       state.seeded = false;
-      if (state.history.getRootEpoch() != open.history().getRootEpoch()) {
-        state.takeover.forgetOwnEpochs();
-      }
       state.sink.completeThroughMillis = 0;
       state.agreementMillis = 0;
       state.sink.confirmedSequence = 0;

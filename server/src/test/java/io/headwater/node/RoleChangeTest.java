@@ -297,6 +297,31 @@ class RoleChangeTest {
     assertThat(deployment.hasKey("c-1", "old")).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 3})
+  void resetOfARecreatedSourceListsItsWrites(long seed) {
+    var deployment = CoreDeployment.startThreeSites(seed);
+    deployment.writeKey("a-1", "old");
+    deployment.writeKey("a-1", "both");
+    deployment.waitUntilStreaming("a-1");
+    for (String name : deployment.configs.getNodeNames("a")) {
+      deployment.crashNode(name);
+      deployment.hosts.remove(name);
+      deployment.startNode(name);
+    }
+    deployment.awaitResult(deployment.getOperations("a-1").getCreation().createSite(true));
+    deployment.writeKey("a-1", "new");
+    deployment.writeKey("a-1", "both");
+    promoteSite(deployment, "b-1", false, 0);
+
+    deployment.awaitResult(deployment.getOperations("b-1").resetSink("a", true, true));
+
+    deployment.waitUntilStreaming("b-1");
+    assertThat(deployment.hasKey("a-1", "old")).isTrue();
+    assertThat(deployment.hasKey("a-1", "new")).isFalse();
+    assertThat(listLostKeys(deployment, "a-1")).containsExactlyInAnyOrder("new", "both");
+  }
+
   /** Returns once a-1 is draining toward b, which cannot confirm the last write. */
   private static CompletableFuture<?> startBlockedSwitchover(CoreDeployment deployment) {
     deployment.cutSite("b");

@@ -24,8 +24,11 @@ public final class LostWriteExporter {
   public static void beginExport(LeaderContext context, History sourceHistory) {
     ReplicationState state = context.state();
     Incidents incidents = state.incidents;
-    if (state.history.getRootEpoch() != sourceHistory.getRootEpoch()) {
+    long rootEpoch = state.history.getRootEpoch();
+    // A source that was created again has acknowledged writes in a deployment of its own.
+    if (rootEpoch != sourceHistory.getRootEpoch() && !state.takeover.isOwnEpoch(rootEpoch)) {
       incidents.closeCurrentIncident();
+      state.takeover.forgetOwnEpochs();
     } else if (incidents.export != null) {
       History own = incidents.export.ownHistory;
       Version fork = own.findCommonPrefix(sourceHistory);
