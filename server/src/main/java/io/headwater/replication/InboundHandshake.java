@@ -71,8 +71,11 @@ final class InboundHandshake {
         && !reset
         && state.hasData()
         && !state.restorePending
-        && state.takeover.isOwnEpoch(partition.position().epoch())) {
+        && state.takeover.isOwnEpoch(partition.position().epoch())
+        && (state.takeover.followed
+            || received.history().containsEpoch(partition.position().epoch()))) {
       // A backup does not show which writes of this former source were lost, so it offers them all.
+      // Those of a rival would outrank the changes that the sinks have shown.
       state.takeover.forgetOwnEpochs();
       context.leader().setState(partition.withRole(Role.SINK, partition.position()));
     }

@@ -89,6 +89,9 @@ public final class TakeoverState {
   /** The last epoch that this site began from a backup, or {@code Epochs.NONE}. */
   public long restoredEpoch;
 
+  /** At a former source, whether a sink had confirmed one of its {@link #ownEpochs}. */
+  public boolean followed;
+
   /** Returns whether this site became the source by a restore. */
   public boolean isRestored() {
     return isOwnEpoch(restoredEpoch);
@@ -107,6 +110,7 @@ public final class TakeoverState {
     flushEpoch = reader.readVarint();
     missedRemovalEpoch = reader.readLong();
     restoredEpoch = reader.readVarint();
+    followed = reader.readBoolean();
     reader
         .readList(input -> Map.entry(input.readString(), input.readVarint()))
         .forEach(site -> unfencedSinceMillis.put(site.getKey(), site.getValue()));
@@ -117,7 +121,7 @@ public final class TakeoverState {
         receivedOffers.entrySet(),
         (offer, output) -> offer.getValue().writeTo(output.writeString(offer.getKey())));
     writer.writeVarint(flushEpoch);
-    writer.writeLong(missedRemovalEpoch).writeVarint(restoredEpoch);
+    writer.writeLong(missedRemovalEpoch).writeVarint(restoredEpoch).writeBoolean(followed);
     writer.writeList(
         unfencedSinceMillis.entrySet(),
         (site, output) -> output.writeString(site.getKey()).writeVarint(site.getValue()));

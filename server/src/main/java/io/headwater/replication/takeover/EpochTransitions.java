@@ -189,6 +189,9 @@ public final class EpochTransitions {
     state.sink.completeThroughMillis = state.agreementMillis;
     state.sink.confirmedSequence =
         state.source.getConfirmedSequence(partition.position().sequence());
+    state.takeover.followed =
+        state.source.sinks.values().stream()
+            .anyMatch(sink -> state.takeover.isOwnEpoch(sink.completePosition.epoch()));
     if (lossless) {
       // It keeps serving reads, so if a third site takes over, it must offer its writes like any
       // sink.
