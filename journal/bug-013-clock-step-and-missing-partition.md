@@ -6,5 +6,17 @@
 - **Fix.** A leader that finds a stored time in the future makes all such times unknown, durably. `pending_writes` is absent unless a majority has confirmed the leader of every partition during the request. A step that is smaller than the downtime of a restart equals a shorter downtime, and stays undetected.
 - **Test.** `UnknownProgressTest.storedTimeInTheFutureIsUnknownEvenAfterItHasPassed` and `leaderWithoutAMajorityReportsNoPendingWrites`, `StatusAggregatorTest`
 - **Cost.** A status of the source takes one Raft round trip more, at most 250 ms. Its readers must expect `pending_writes` to be absent.
-- **Review.** An independent model confirmed the argument for a reboot only. Within one boot, a stored boot identifier and monotonic time would reveal the step;
-  that needs a record on each node, and was not attempted. Expected failure: `UndetectedFaultTest.clockStepDuringARebootHidesNoLag`.
+
+## Steps that leave no time in the future
+
+An independent model confirmed the argument about downtime for a reboot only. A step of 20 s after 30 s of lag also hid 20 s after a restart of the process,
+after a leader change, and at the successor of a source whose clock had stepped.
+
+- **Fix.** The state stores the boot's identifier and the difference between its wall and monotonic clocks. When that difference falls, the leader
+  moves all stored times back and commits them. A provisional loss window grows to span the readings from before and after the step.
+- **Test.** `ClockStepTest`. The checkers now tolerate 3 ms for a site that has had one node and one boot.
+- **Cost.** 17 bytes of state, and one log entry after a step or after a leader change between machines.
+- **No fix** for a step during a reboot: the disk and both clocks equal those after a shorter downtime. Expected failure: `UndetectedFaultTest.clockStepDuringARebootHidesNoLag`.
+- **Open** for a new leader whose clock is behind the former leader's: the two share no monotonic clock. Nodes could measure their offsets while both run, which was not
+  attempted. Treating every inherited time as unknown was rejected, because any leader change during a cut would start the loss window in 1970.
+  Expected failure: `ClockStepTest.leaderWithASlowerClockHidesNoLag`.

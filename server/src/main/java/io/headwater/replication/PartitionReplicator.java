@@ -22,6 +22,7 @@ import io.headwater.replication.protocol.Message;
 import io.headwater.replication.protocol.Probe;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.replication.state.ClockOffset;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.LoadingCause;
 import io.headwater.replication.state.ReplicationContext;
@@ -73,6 +74,7 @@ final class PartitionReplicator implements LeaderListener {
   private @Nullable SiteRole role;
 
   private long lastEpochReportNanos;
+  private ClockOffset storedClockOffset;
 
   PartitionReplicator(
       Leader leader, ReplicationContext site, long replicaStartMillis, Runnable onStopped) {
@@ -82,6 +84,8 @@ final class PartitionReplicator implements LeaderListener {
     this.onStopped = onStopped;
     this.lastEpochReportNanos = context.getNanoTime() - EPOCH_REPORT_INTERVAL.toNanos();
     state.source.sinks.values().forEach(sink -> sink.closeRuns(leader.getState().position()));
+    storedClockOffset = state.clockOffset;
+    state.compensateClockStep(context.getClock());
     if (state.discardFutureTimes(context.getClock())) {
       leader.execute(() -> context.commitState(() -> {}));
     }
@@ -411,6 +415,7 @@ final class PartitionReplicator implements LeaderListener {
     } else if (directive.epoch() > state.epoch && !restore.isLoading() && !isSourceWithoutData()) {
       changeEpoch(directive.epoch(), directive.sourceSite(), () -> {});
     } else if (role != null) {
+      storeClockOffset();
       reportEpoch();
       role.runTick();
       gate.runTick();
@@ -425,6 +430,17 @@ final class PartitionReplicator implements LeaderListener {
   private boolean isSourceWithoutData() {
     return !state.isPromotable()
         && context.getDirective().sourceSite().equals(context.getConfig().siteName());
+  }
+
+  /**
+   * A disconnected sink commits nothing else, and a leader on another machine would miss a step.
+   */
+  private void storeClockOffset() {
+    state.compensateClockStep(context.getClock());
+    if (state.seeded && !state.clockOffset.equals(storedClockOffset)) {
+      storedClockOffset = state.clockOffset;
+      context.commitState(() -> {});
+    }
   }
 
   private void reportEpoch() {
@@ -592,6 +608,7 @@ final class PartitionReplicator implements LeaderListener {
   }
 
   private SiteRole createRole() {
+    state.compensateClockStep(context.getClock());
     return context.leader().getState().role() == Role.SOURCE
         ? new SourceRole(context, new RestartBarrier(context, replicaStartMillis))
         : new SinkRole(context);

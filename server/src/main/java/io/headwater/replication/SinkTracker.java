@@ -87,8 +87,8 @@ final class SinkTracker implements SessionOwner {
   /** Identifies the probes since the last session, or is 0. An older reply may be outdated. */
   private long probeId;
 
-  /** The sink has confirmed a packet that was sent at this time or later; 0 if none. */
-  private long followedMillis;
+  /** The sink has confirmed a packet that was sent at this time or later. */
+  private @Nullable Watermark followedTime;
 
   private @Nullable String refusal;
 
@@ -135,7 +135,10 @@ final class SinkTracker implements SessionOwner {
     record.awaitingAdoption = state.source.barrier != BarrierCause.NONE;
     // The creation time is on the clock of the first source.
     record.completeThroughMillis =
-        state.takeover.previousSource.isEmpty() ? state.history.createdMillis() : 0;
+        state.takeover.previousSource.isEmpty()
+            ? Watermark.subtractClockStep(
+                state.history.createdMillis(), state.clockOffset.backwardStepMillis())
+            : 0;
     state.agreementMillis = Math.min(state.agreementMillis, record.completeThroughMillis);
     return record;
   }
@@ -351,14 +354,15 @@ final class SinkTracker implements SessionOwner {
 
   /** Returns a time at which the sink followed this source and had all its writes, or 0. */
   long getAgreementMillis() {
-    return context.state().takeover.lacksAdoptedChange(record)
+    return followedTime == null || context.state().takeover.lacksAdoptedChange(record)
         ? 0
-        : Math.min(followedMillis, record.completeThroughMillis);
+        : Math.min(
+            followedTime.getEarliestWallMillis(context.getClock()), record.completeThroughMillis);
   }
 
   /** {@code sentMillis} is not after the time at which the last confirmed packet was sent. */
   void recordAck(SinkMessage.Ack ack, long sentMillis) {
-    followedMillis = sentMillis;
+    followedTime = Watermark.convertWallTime(sentMillis, context.getClock());
     lostWriteReceiver.recordAck(ack);
     refusal = null;
     record.streamPosition = Version.max(record.streamPosition, ack.position());
@@ -375,7 +379,7 @@ final class SinkTracker implements SessionOwner {
     while (!marks.isEmpty()
         && marks.element().position.compareTo(ack.completePosition()) < (gapFree ? 1 : 0)) {
       completeThrough = marks.remove().time;
-      record.completeThroughMillis = completeThrough.wallMillis();
+      record.completeThroughMillis = completeThrough.getEarliestWallMillis(context.getClock());
     }
   }
 

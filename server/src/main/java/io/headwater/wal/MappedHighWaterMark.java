@@ -3,6 +3,7 @@ package io.headwater.wal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.headwater.runtime.SystemClock;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -21,7 +22,6 @@ import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +83,7 @@ public final class MappedHighWaterMark implements HighWaterMark {
    */
   public static HighWaterMark openForDirectory(Path logDirectory, Path markRoot) {
     try {
-      long bootHash = hashText(FORMAT_VERSION + ":" + readBootId());
+      long bootHash = hashText(FORMAT_VERSION + ":" + SystemClock.readBootId());
       String logPath = logDirectory.toAbsolutePath().normalize().toString();
       Path directory = createPrivateDirectory(markRoot);
       Path file = directory.resolve("%016x.mark".formatted(hashText(logPath)));
@@ -184,17 +184,6 @@ public final class MappedHighWaterMark implements HighWaterMark {
       throw new IOException(directory + " is not a directory of " + userName + " with mode 0700");
     }
     return directory;
-  }
-
-  private static String readBootId() throws IOException {
-    Path bootIdFile = Path.of("/proc/sys/kernel/random/boot_id");
-    if (Files.isReadable(bootIdFile)) {
-      return Files.readString(bootIdFile);
-    }
-    return ProcessHandle.of(1)
-        .flatMap(initProcess -> initProcess.info().startInstant())
-        .map(Instant::toString)
-        .orElseThrow(() -> new IOException("the operating system reports no boot identifier"));
   }
 
   private static long hashText(String text) {

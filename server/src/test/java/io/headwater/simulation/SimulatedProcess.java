@@ -30,6 +30,7 @@ public final class SimulatedProcess {
   private Consumer<RuntimeException> fatalErrorHandler;
   private Scheduler runningScheduler;
   private long maxDelayNanos = 2_000_000;
+  private long nanoTimeOrigin;
   private long wallClockOffsetMillis;
   private long syncDelayNanos;
   private long backgroundBytesPerSecond;
@@ -40,12 +41,17 @@ public final class SimulatedProcess {
     this.simulator = simulator;
     this.random = simulator.getRandom();
     this.hostName = hostName;
-    long nanoTimeOrigin = random.nextLong(-(1L << 50), 1L << 50);
+    nanoTimeOrigin = random.nextLong(-(1L << 50), 1L << 50);
     this.clock =
         new Clock() {
           @Override
           public long getNanoTime() {
             return nanoTimeOrigin + simulator.getNanoTime();
+          }
+
+          @Override
+          public long getOriginId() {
+            return nanoTimeOrigin;
           }
 
           @Override
@@ -59,6 +65,11 @@ public final class SimulatedProcess {
         failure -> {
           throw new AssertionError("task failed on " + hostName + ": " + failure, failure);
         };
+  }
+
+  /** Gives this new process the monotonic clock of {@code previous}, as within one boot. */
+  public void inheritMonotonicClock(SimulatedProcess previous) {
+    nanoTimeOrigin = previous.nanoTimeOrigin;
   }
 
   public String getHostName() {

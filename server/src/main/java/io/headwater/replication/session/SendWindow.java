@@ -7,11 +7,13 @@ import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.SessionBudgets;
+import io.headwater.replication.state.Watermark;
 import io.headwater.runtime.HeapBudget;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sending half of a source's session. It bounds what the sink must hold in memory, and does
@@ -45,8 +47,8 @@ public final class SendWindow {
    */
   private long timedOffset = -1;
 
-  private long timedSendMillis;
-  private long confirmedSendMillis;
+  private @Nullable Watermark timedSendTime;
+  private @Nullable Watermark confirmedSendTime;
 
   public SendWindow(LeaderContext context, SessionChannel channel, String sink) {
     this.context = context;
@@ -126,20 +128,22 @@ public final class SendWindow {
     Packet packet = channel.sendPacket(message, statements, traffic);
     if (timedOffset < 0) {
       timedOffset = packet.offset();
-      timedSendMillis = context.getClock().getWallTimeMillis();
+      timedSendTime = Watermark.readClock(context.getClock());
     }
     return packet;
   }
 
   /** Returns when a recently confirmed packet was sent, or 0 before the first confirmation. */
   public long getConfirmedSendMillis() {
-    return confirmedSendMillis;
+    return confirmedSendTime == null
+        ? 0
+        : confirmedSendTime.getEarliestWallMillis(context.getClock());
   }
 
   public void confirmPackets(long endOffset) {
     if (timedOffset >= 0 && timedOffset < endOffset) {
       timedOffset = -1;
-      confirmedSendMillis = timedSendMillis;
+      confirmedSendTime = timedSendTime;
     }
     while (!unconfirmedPackets.isEmpty() && unconfirmedPackets.element().offset < endOffset) {
       SentPacket confirmed = unconfirmedPackets.remove();

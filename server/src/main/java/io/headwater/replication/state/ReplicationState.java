@@ -54,6 +54,8 @@ public final class ReplicationState {
    */
   public long agreementMillis;
 
+  public ClockOffset clockOffset = ClockOffset.UNKNOWN;
+
   /** Through this position, tombstones may be missing because another site had purged them. */
   public Version inheritedHorizon = Version.ZERO;
 
@@ -141,6 +143,7 @@ public final class ReplicationState {
       state.source.barrier = reader.readEnum(BarrierCause.values());
       state.source.readMembershipFields(reader, formatVersion);
       state.sink.coveredSites = reader.readList(CoveredSite::readFrom);
+      state.clockOffset = ClockOffset.readFrom(reader);
     } else if (state.takeover.isOwnEpoch(state.epoch)) {
       state.source.barrier = state.restorePending ? BarrierCause.RESTORE : BarrierCause.NONE;
       state.takeover.missedRemovalEpoch = state.epoch;
@@ -193,6 +196,7 @@ public final class ReplicationState {
     writer.writeEnum(source.barrier);
     source.writeMembershipFields(writer);
     writer.writeList(sink.coveredSites, CoveredSite::writeTo);
+    clockOffset.writeTo(writer);
     return writer.toByteArray();
   }
 
@@ -271,6 +275,27 @@ public final class ReplicationState {
 
   public boolean isReadable() {
     return hasData() && !isAdoptingOverBackup();
+  }
+
+  /**
+   * Moves the stored times back by as much as {@code clock} has been set back since the last call
+   * on this machine and boot, which preserves their ages. A forward step only overstates them.
+   */
+  public void compensateClockStep(Clock clock) {
+    ClockOffset previous = clockOffset;
+    clockOffset = previous.measureAgain(clock);
+    long stepMillis = clockOffset.backwardStepMillis() - previous.backwardStepMillis();
+    if (stepMillis == 0) {
+      return;
+    }
+    agreementMillis = Watermark.subtractClockStep(agreementMillis, stepMillis);
+    sink.completeThroughMillis =
+        Watermark.subtractClockStep(sink.completeThroughMillis, stepMillis);
+    for (SinkRecord record : source.sinks.values()) {
+      record.completeThroughMillis =
+          Watermark.subtractClockStep(record.completeThroughMillis, stepMillis);
+    }
+    takeover.compensateClockStep(stepMillis, clock.getWallTimeMillis());
   }
 
   /**

@@ -127,6 +127,17 @@ public final class TakeoverState {
         (site, output) -> output.writeString(site.getKey()).writeVarint(site.getValue()));
   }
 
+  /** A loss window that is not final spans the readings from before and after the step. */
+  void compensateClockStep(long stepMillis, long nowMillis) {
+    earliestRivalMillis = Watermark.subtractClockStep(earliestRivalMillis, stepMillis);
+    unfencedSinceMillis.replaceAll(
+        (_, sinceMillis) -> Watermark.subtractClockStep(sinceMillis, stepMillis));
+    if (!unreachedSites.isEmpty() || !unfencedSources.isEmpty()) {
+      lossStartMillis = Watermark.subtractClockStep(lossStartMillis, stepMillis);
+      lossEndMillis = Math.max(lossEndMillis, nowMillis + stepMillis);
+    }
+  }
+
   public boolean isOwnEpoch(long candidate) {
     return ownEpochs.contains(candidate);
   }

@@ -34,17 +34,23 @@ public record Watermark(long wallMillis, long nanos) {
   }
 
   /**
-   * Returns how far the wall clock has been set back since this moment. It is rounded to seconds,
-   * so that repeated calls agree.
+   * Returns how far the wall clock has been set back since this moment. It is rounded up to
+   * seconds, so that repeated calls agree.
    */
   public long getBackwardStepMillis(Clock clock) {
     long stepMillis = wallMillis + getAgeMillis(clock) - clock.getWallTimeMillis();
-    return TimeUnit.SECONDS.toMillis(Math.max(0, Math.round(stepMillis / 1000.0)));
+    return TimeUnit.SECONDS.toMillis(
+        Math.max(0, Math.ceilDiv(stepMillis - ClockOffset.MAX_ERROR_MILLIS, 1000)));
+  }
+
+  /** Converts {@code wallMillis} from before a backward step of the clock. 0 stays unknown. */
+  public static long subtractClockStep(long wallMillis, long clockStepMillis) {
+    return Math.max(0, wallMillis - clockStepMillis);
   }
 
   /** Returns the earlier of this moment's readings before and after a step of {@code clock}. */
   public long getEarliestWallMillis(Clock clock) {
-    return Math.max(0, wallMillis - getBackwardStepMillis(clock));
+    return subtractClockStep(wallMillis, getBackwardStepMillis(clock));
   }
 
   public long getAgeMillis(Clock clock) {

@@ -373,6 +373,7 @@ public final class StreamSender {
    * source has withdrawn its agreement, so a slower link does not widen a forecast loss window.
    */
   private long computeAgreementAge(long probeMillis) {
+    context.state().compensateClockStep(context.getClock());
     long agreementMillis = context.state().agreementMillis;
     long ageMillis =
         Watermark.convertWallTime(agreementMillis, context.getClock())

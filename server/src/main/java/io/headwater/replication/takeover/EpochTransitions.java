@@ -36,9 +36,7 @@ public final class EpochTransitions {
     state.evidence.bounds = state.getEvidenceBounds();
     state.takeover.offerHorizons.clear();
     state.takeover.receivedOffers.clear();
-    state.sink.completeThroughMillis =
-        LossWindows.subtractClockStep(state.sink.completeThroughMillis, clockStepMillis);
-    state.agreementMillis = LossWindows.subtractClockStep(state.agreementMillis, clockStepMillis);
+    state.compensateClockStep(context.getClock());
     if (context.leader().getState().role() == Role.SOURCE) {
       state.sink.coveredSites = state.source.listCoveredSites(context.getConfig().siteName());
     }

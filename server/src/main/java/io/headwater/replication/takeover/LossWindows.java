@@ -4,6 +4,7 @@ import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.ReplicationStatus.Promotion;
+import io.headwater.replication.state.Watermark;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -93,30 +94,34 @@ public final class LossWindows {
       LeaderContext context, ReplicationState durable, long clockStepMillis) {
     ReplicationState state = context.state();
     long nowMillis = context.getClock().getWallTimeMillis();
+    long unstoredStepMillis =
+        state.clockOffset.backwardStepMillis() - durable.clockOffset.backwardStepMillis();
     long completeThroughMillis =
         context.isSourceSite()
             ? nowMillis
-            : Math.min(state.sink.completeThroughMillis, durable.sink.completeThroughMillis);
+            : Math.min(
+                state.sink.completeThroughMillis,
+                Watermark.subtractClockStep(
+                    durable.sink.completeThroughMillis, unstoredStepMillis));
     boolean coversAllSites =
         context.isSourceSite()
             || (state.sink.coversAllSites(context.getDirective())
                 && durable.sink.coversAllSites(context.getDirective()));
     long agreementMillis =
-        coversAllSites ? Math.min(state.agreementMillis, durable.agreementMillis) : 0;
+        coversAllSites
+            ? Math.min(
+                state.agreementMillis,
+                Watermark.subtractClockStep(durable.agreementMillis, unstoredStepMillis))
+            : 0;
     long startMillis = Math.min(completeThroughMillis, agreementMillis);
     return new Promotion(
         state.sourceSite,
-        subtractClockStep(completeThroughMillis, clockStepMillis),
-        subtractClockStep(startMillis, clockStepMillis),
+        completeThroughMillis,
+        startMillis,
         Math.max(completeThroughMillis, nowMillis + clockStepMillis),
         /* sourceFenced= */ false,
         /* lossless= */ false,
         0,
         List.of());
-  }
-
-  /** Converts {@code wallMillis} from before a backward step of the clock. 0 stays unknown. */
-  static long subtractClockStep(long wallMillis, long clockStepMillis) {
-    return Math.max(0, wallMillis - clockStepMillis);
   }
 }

@@ -1,6 +1,7 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.keyspace.Topology;
+import io.headwater.replication.state.ClockOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +33,9 @@ final class Site {
   long minClockOffsetMillis;
 
   long maxClockOffsetMillis;
+
+  /** How many monotonic clocks the site has had: one for each boot of each node. */
+  int bootCount;
 
   /** Whether an operator has discarded this site's data with {@code sink reset}. */
   boolean resetRequested;
@@ -85,8 +89,11 @@ final class Site {
     return activeFaultCount > 0 || lastFaultEndNanos >= timeNanos;
   }
 
+  /** Returns the size of the clock jumps that no single monotonic clock can have measured. */
   long getClockSpreadNanos() {
-    return TimeUnit.MILLISECONDS.toNanos(maxClockOffsetMillis - minClockOffsetMillis);
+    long spreadMillis = maxClockOffsetMillis - minClockOffsetMillis;
+    return TimeUnit.MILLISECONDS.toNanos(
+        bootCount > 1 ? spreadMillis : Math.min(spreadMillis, ClockOffset.MAX_ERROR_MILLIS));
   }
 
   /** Returns a random node that is running and not paused, or null. */

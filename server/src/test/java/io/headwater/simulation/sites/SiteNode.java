@@ -56,6 +56,7 @@ final class SiteNode {
   private HighWaterMark mark = new SimulatedHighWaterMark();
   private Scheduler clientScheduler;
   private long clockOffsetMillis;
+  private boolean poweredOn;
 
   SiteNode(Deployment deployment, Site site, int nodeId) {
     this.deployment = deployment;
@@ -75,7 +76,14 @@ final class SiteNode {
       return;
     }
     deployment.log.traceEvent(() -> "start " + name);
+    SimulatedProcess previous = process;
     process = new SimulatedProcess(deployment.simulator, name);
+    if (poweredOn) {
+      process.inheritMonotonicClock(previous);
+    } else {
+      poweredOn = true;
+      site.bootCount++;
+    }
     process.jumpWallClock(Duration.ofMillis(clockOffsetMillis));
     SimulatedProcess owner = process;
     process.setFatalErrorHandler(
@@ -160,6 +168,7 @@ final class SiteNode {
       return;
     }
     deployment.log.traceEvent(() -> "power loss at " + name);
+    poweredOn = false;
     deployment.network.powerOff(process);
     disk.losePower(deployment.random);
     // A task that is inside a sync continues, and must not change the disk.

@@ -76,8 +76,9 @@ final class UnknownProgressTest {
     sites.waitUntil(() -> sites.getLog(sites.siteA).role != Role.SOURCE);
   }
 
-  @Test
-  void storedTimeInTheFutureIsUnknownEvenAfterItHasPassed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storedTimeInTheFutureIsUnknownEvenAfterItHasPassed(boolean rebooted) {
     var sites = ScriptedSites.startSites(1);
     SiteNode node = sites.siteB.nodes.getFirst();
     node.jumpClock(Duration.ofSeconds(20).toMillis());
@@ -86,7 +87,11 @@ final class UnknownProgressTest {
     sites.writeKey(sites.siteA, sites.getKey(0));
     node.jumpClock(-Duration.ofSeconds(20).toMillis());
     Instant writeTime = sites.getWallTime(sites.siteB);
-    assertThat(sites.getStatus(sites.siteB).upstream().completeThrough()).isBefore(writeTime);
+    if (rebooted) {
+      node.losePower();
+    } else {
+      assertThat(sites.getStatus(sites.siteB).upstream().completeThrough()).isBefore(writeTime);
+    }
 
     restartSite(sites.siteB);
     sites.runForSeconds(30);

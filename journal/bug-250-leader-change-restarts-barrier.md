@@ -1,4 +1,4 @@
-# A leader change restarted a promoted site's wait for a silent sink
+# Bug 250: a leader change restarted a promoted site's wait for a silent sink
 
 - **Found by** `AvailableSource` in seed 96, after a longer mark had changed its timing.
 - **Symptom.** A node was replaced 3 s after a promotion, while a sink was down. The partition still refused writes 8 s after the promotion.

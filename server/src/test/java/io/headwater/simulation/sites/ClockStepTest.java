@@ -1,0 +1,102 @@
+package io.headwater.simulation.sites;
+
+import static io.headwater.testing.ExpectedFailure.assertStillFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+/** A wall clock is set back by less than the age of the stored times, so none is in the future. */
+final class ClockStepTest {
+  private static final int OUTAGE_SECONDS = 30;
+  private static final long STEP_MILLIS = -20_400;
+
+  private ScriptedSites sites;
+
+  @Test
+  void stepWhileTheProcessIsDownHidesNoLag() {
+    writeDuringOutage(1);
+    SiteNode node = sites.findLeader(sites.siteB);
+    node.killProcess();
+    node.jumpClock(STEP_MILLIS);
+    Instant writeTime = sites.getWallTime(sites.siteB).minusSeconds(OUTAGE_SECONDS);
+    node.startProcess();
+    sites.runForSeconds(5);
+
+    assertThat(getSinkLagSeconds()).isGreaterThan(OUTAGE_SECONDS);
+    assertThat(sites.promoteSite(sites.siteB, 0).lossWindow().start()).isBefore(writeTime);
+  }
+
+  @Test
+  void stepBeforeALeaderChangeHidesNoLag() {
+    writeDuringOutage(3);
+    sites.deployment.getNodes().forEach(node -> node.jumpClock(STEP_MILLIS));
+    sites.runForSeconds(0.2);
+    sites.findLeader(sites.siteA).losePower();
+    sites.findLeader(sites.siteB).losePower();
+    sites.runForSeconds(5);
+
+    assertThat(getSinkLagSeconds()).isGreaterThan(OUTAGE_SECONDS);
+    assertThat(sites.getSinkProgress(sites.siteA, sites.siteB).lagSeconds())
+        .isGreaterThan(OUTAGE_SECONDS);
+  }
+
+  @Test
+  void stepAtTheFormerSourceHidesNoLag() {
+    writeDuringOutage(1);
+    sites.findLeader(sites.siteA).jumpClock(STEP_MILLIS);
+    sites.runForSeconds(2);
+    sites.isolateAllSites();
+    sites.forcePromotion(sites.siteC, 0);
+
+    assertThat(sites.getSinkProgress(sites.siteC, sites.siteB).lagSeconds())
+        .isGreaterThan(OUTAGE_SECONDS);
+  }
+
+  @Test
+  void provisionalWindowSpansTheReadingsBeforeAndAfterAStep() {
+    sites = ScriptedSites.startSites(1);
+    sites.isolateSite(sites.siteA);
+    sites.promoteSite(sites.siteB, 0);
+    sites.runForSeconds(1);
+    Instant timeBeforeStep = sites.getWallTime(sites.siteB);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.findLeader(sites.siteB).jumpClock(STEP_MILLIS);
+    Instant timeAfterStep = sites.getWallTime(sites.siteB);
+    sites.writeKey(sites.siteA, sites.getKey(1));
+
+    sites.checkConvergence();
+
+    var window = sites.getStatus(sites.siteB).promotion().lossWindow();
+    assertThat(window.start()).isBefore(timeAfterStep);
+    assertThat(window.end()).isAfter(timeBeforeStep);
+  }
+
+  @Test
+  void leaderWithASlowerClockHidesNoLag() {
+    writeDuringOutage(3);
+    sites.findLeader(sites.siteB).losePower();
+    sites.siteB.nodes.forEach(node -> node.jumpClock(STEP_MILLIS));
+    sites.runForSeconds(5);
+
+    double lagSeconds = getSinkLagSeconds();
+
+    assertStillFails(
+        13,
+        "lag_seconds",
+        () -> assertThat(lagSeconds).as("lag_seconds").isGreaterThan(OUTAGE_SECONDS));
+  }
+
+  /** Leaves site B isolated and without a write that is {@link #OUTAGE_SECONDS} old. */
+  private void writeDuringOutage(int nodeCount) {
+    sites = ScriptedSites.startSites(nodeCount);
+    sites.runForSeconds(2);
+    sites.isolateSite(sites.siteB);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(OUTAGE_SECONDS);
+  }
+
+  private double getSinkLagSeconds() {
+    return sites.getStatus(sites.siteB).upstream().lagSeconds();
+  }
+}
