@@ -99,7 +99,7 @@ final class InboundHandshake {
                     /* hasEvidenceOffer= */ false,
                     /* epochKnownToSource= */ false);
           } else {
-            offers = new OfferReader(context, received.history(), received.restored());
+            offers = new OfferReader(context, received);
             hello =
                 new SinkMessage.Hello(
                     context.createRandomId(),

@@ -41,6 +41,7 @@ final class OutboundSession {
   private final StreamLiveness liveness;
   private SinkMessage.@Nullable Hello hello;
   private boolean helloAnswered;
+  private boolean adoptionDeferred;
   private boolean streamDeferred;
   private @Nullable EvidenceAdoption evidenceAdoption;
   private @Nullable Adoption adoption;
@@ -73,7 +74,13 @@ final class OutboundSession {
     boolean restored =
         context.state().takeover.isRestored()
             && !context.state().takeover.isOwnEpoch(sink.getRecord().completePosition.epoch());
-    window.sendMessage(new SourceMessage.Open(claim, context.state().history, resetId, restored));
+    window.sendMessage(
+        new SourceMessage.Open(
+            claim,
+            context.state().history,
+            resetId,
+            restored,
+            context.state().isAdoptingOverBackup()));
   }
 
   long getSessionId() {
@@ -155,6 +162,8 @@ final class OutboundSession {
       sendHandshakeHeartbeat();
     } else if (!helloAnswered) {
       answerHello(hello);
+    } else if (adoptionDeferred && !sink.hasPrecedingSink()) {
+      beginAdoption(hello);
     } else if (streamDeferred && !context.state().isAdoptingOverBackup()) {
       streamDeferred = false;
       beginStream(hello);
@@ -246,7 +255,7 @@ final class OutboundSession {
 
   private void receiveHello(SinkMessage.Hello received) {
     hello = received;
-    sink.checkForLostData(received.coverage().getCompletePosition(received.position()));
+    sink.recordHello(received);
     LossWindows.recordHello(context, sink.getName(), received);
     answerHello(received);
   }
@@ -276,8 +285,18 @@ final class OutboundSession {
           "it holds writes through position "
               + received.position()
               + " that this source has lost; promote it");
-    } else if (received.hasEvidenceOffer()) {
-      sink.beginAdoption();
+    } else {
+      beginAdoption(received);
+    }
+  }
+
+  private void beginAdoption(SinkMessage.Hello received) {
+    sink.beginAdoption();
+    adoptionDeferred = sink.hasPrecedingSink();
+    if (adoptionDeferred) {
+      return;
+    }
+    if (received.hasEvidenceOffer()) {
       evidenceAdoption =
           new EvidenceAdoption(
               context, sink, window, received, sink.getCheckpoint(), () -> adoptRecords(received));
@@ -289,7 +308,6 @@ final class OutboundSession {
 
   private void adoptRecords(SinkMessage.Hello received) {
     if (received.hasOffer()) {
-      sink.beginAdoption();
       adoption =
           new Adoption(
               context,
@@ -297,7 +315,11 @@ final class OutboundSession {
               window,
               received,
               sink.getCheckpoint(),
-              () -> finishAdoption(received));
+              basis -> {
+                if (!sink.adoptHistory(basis)) {
+                  finishAdoption(received);
+                }
+              });
     } else {
       finishAdoption(received);
     }

@@ -16,6 +16,7 @@ import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.session.SessionOwner;
 import io.headwater.replication.state.BarrierCause;
 import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.OfferBasis;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.RequestRefusedException;
@@ -72,8 +73,9 @@ final class SinkTracker implements SessionOwner {
   private final SessionContinuity continuity;
   private final LostWriteReceiver lostWriteReceiver;
   private final AdoptionBarrier barrier;
-  private final AdoptionCheckpoint checkpoint = new AdoptionCheckpoint();
   private final Deque<TimeMark> marks = new ArrayDeque<>();
+  private AdoptionCheckpoint checkpoint = new AdoptionCheckpoint();
+  private @Nullable Version offeredPosition;
   private Watermark completeThrough;
   private @Nullable OutboundSession session;
   private Duration openTimeout = FIRST_OPEN_TIMEOUT;
@@ -444,6 +446,37 @@ final class SinkTracker implements SessionOwner {
     closeSession();
   }
 
+  /**
+   * Returns the complete position of the sink's offer, zero if it has none, or null before its
+   * first Hello.
+   */
+  @Nullable Version getOfferedPosition() {
+    return offeredPosition;
+  }
+
+  void recordHello(SinkMessage.Hello hello) {
+    Version position = hello.coverage().getCompletePosition(hello.position());
+    offeredPosition = hello.hasOffer() ? position : Version.ZERO;
+    checkForLostData(position);
+  }
+
+  /** See {@link SourceRole#findPrecedingSink}. */
+  boolean hasPrecedingSink() {
+    return source.findPrecedingSink(this) != null;
+  }
+
+  /** See {@link SourceRole#adoptHistory}. If the result is true, the session has ended. */
+  boolean adoptHistory(OfferBasis basis) {
+    refusal = null;
+    return source.adoptHistory(basis);
+  }
+
+  void restartAdoption() {
+    record.awaitingAdoption = true;
+    checkpoint = new AdoptionCheckpoint();
+    closeSession();
+  }
+
   /** Revokes the refusal of an earlier handshake, which would hide that an adoption is pending. */
   void beginAdoption() {
     if (!adoptionRefused) {
@@ -548,7 +581,10 @@ final class SinkTracker implements SessionOwner {
       state = ReplicationStatus.State.FULLSYNC;
       cause = "fullsync is repairing keys that changed after position " + record.completePosition;
     }
-    if (isAwaited()) {
+    SinkTracker precedingSink = source.findPrecedingSink(this);
+    if (isAwaited() && isConnected() && precedingSink != null) {
+      cause = "its newer records wait for those of " + precedingSink.name;
+    } else if (isAwaited()) {
       cause = (isConnected() ? "" : cause + "; ") + barrier.describeWait();
     } else if (isConnected() && context.state().isAdoptingOverBackup()) {
       cause = "its stream starts once the newer records of the other sinks are adopted";

@@ -10,6 +10,7 @@ import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.state.BarrierCause;
 import io.headwater.replication.state.ChangeIndex;
 import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.OfferBasis;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.RequestRefusedException;
@@ -21,6 +22,7 @@ import io.headwater.replication.state.Watermark;
 import io.headwater.replication.stream.CatchUpPolicy;
 import io.headwater.replication.takeover.AdoptionEvidence;
 import io.headwater.replication.takeover.PurgedKeys;
+import io.headwater.replication.takeover.RestoredHistory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -165,6 +167,41 @@ final class SourceRole implements SiteRole {
 
   boolean isAwaitingRefusedSink() {
     return sinks.values().stream().anyMatch(sink -> sink.isAwaited() && sink.isRefused());
+  }
+
+  /**
+   * Returns a sink from which a restored source must adopt before {@code sink}, because it is
+   * further ahead or has not sent its position; or null.
+   */
+  @Nullable SinkTracker findPrecedingSink(SinkTracker sink) {
+    Version position = sink.getOfferedPosition();
+    if (position == null || !context.state().isAdoptingOverBackup()) {
+      return null;
+    }
+    Version fork = context.state().history.getTakeoverPosition();
+    for (SinkTracker other : sinks.values()) {
+      Version offered = other.getOfferedPosition();
+      boolean precedes =
+          offered == null
+              || (offered.isAfter(fork)
+                  && (offered.equals(position)
+                      ? other.getName().compareTo(sink.getName()) < 0
+                      : offered.isAfter(position)));
+      if (precedes && other.isAwaited() && !other.isRefused()) {
+        return other;
+      }
+    }
+    return null;
+  }
+
+  /** See {@link RestoredHistory}. What a sink offers depends on the history that it was sent. */
+  boolean adoptHistory(OfferBasis basis) {
+    boolean changed = RestoredHistory.adoptHistory(context, basis);
+    if (changed) {
+      sinks.values().forEach(SinkTracker::restartAdoption);
+      context.commitState(() -> {});
+    }
+    return changed;
   }
 
   /** A sink that returns after the release is adopted from while writes continue. */

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.headwater.cluster.model.Json;
 import io.headwater.cluster.operations.DataOperations;
-import io.headwater.cluster.operations.SiteOperations;
 import io.headwater.node.TakeoverScript.Backup;
 import io.headwater.record.Version;
 import io.headwater.replication.backup.BackupDescriptor;
@@ -48,12 +47,17 @@ class AdoptionHorizonTest {
 
     sites.deployment.crashNode("c-1");
     sites.restoreSource("a", backup, 3);
+    sites.setSinkPaused("a", "c", true);
     sites.deployment.simulator.runUntil(
         () -> sites.getReplica("a").getStore().getKeyCount() > 1, CoreDeployment.TIMEOUT);
     sites.deployment.crashNode("b-1");
+    assertThat(sites.getReplica("a").getStore().getKeyCount()).isLessThan(keys.size());
+    sites.setSinkPaused("a", "c", false);
+    sites.setSinkPaused("a", "b", true);
     sites.deployment.startNode("c-1");
     sites.waitForStatus("a", status -> status.keyCount() == keys.size());
     sites.deployment.startNode("b-1");
+    sites.setSinkPaused("a", "b", false);
     sites.waitUntilStreaming("a");
 
     assertThat(keys).allMatch(key -> sites.readKeys("a", key).equals(List.of(value)));
@@ -105,7 +109,7 @@ class AdoptionHorizonTest {
     sites = new TakeoverScript("");
     Backup backup = sites.createBackup("a");
     adoptKeyAtSiteB("adopted");
-    removeSink("b", "c");
+    sites.removeSink("b", "c");
     sites.writeKeys("b", "adopted");
     sites.runForSeconds(10);
 
@@ -226,12 +230,14 @@ class AdoptionHorizonTest {
     sites.runForSeconds(5);
     sites.deployment.crashNode("a-1");
     sites.restoreSource("b", removeEvidence(sites.createBackup("b")), 2);
+    sites.setSinkPaused("b", "a", true);
     sites.waitForStatus(
         "b", status -> status.sinks().getLast().progress().cause().contains("key undecidable;"));
 
     assertThat(listConflicts("b")).containsExactly("undecidable=1");
     sites.deployment.awaitResult(sites.deployment.getOperations("b-1").resetSink("c", true, true));
     sites.deployment.wipeNode("a-1");
+    sites.setSinkPaused("b", "a", false);
     sites.waitUntilStreaming("b");
     assertThat(keys).allMatch(key -> sites.readKeys("c", key).equals(List.of(value)));
   }
@@ -273,18 +279,11 @@ class AdoptionHorizonTest {
   private void restoreBesideLateSink(String site, Backup backup, String lateSink) {
     sites.deployment.crashNode(lateSink + "-1");
     sites.restoreSource(site, backup, 2);
-    SiteOperations operations = sites.deployment.getOperations(site + "-1");
-    sites.deployment.awaitResult(operations.setSinkPaused(lateSink, true));
+    sites.setSinkPaused(site, lateSink, true);
     sites.waitForStatus(site, status -> status.acceptingWrites());
     sites.deployment.startNode(lateSink + "-1");
-    sites.deployment.awaitResult(operations.setSinkPaused(lateSink, false));
+    sites.setSinkPaused(site, lateSink, false);
     sites.waitUntilStreaming(site);
-  }
-
-  private void removeSink(String site, String sink) {
-    sites.deployment.awaitResult(
-        sites.deployment.getOperations(site + "-1").getMembership().removeSink(sink));
-    sites.runForSeconds(5);
   }
 
   private void promoteSite(String site, int aboveEpoch) {

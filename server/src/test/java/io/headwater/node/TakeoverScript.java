@@ -226,6 +226,16 @@ final class TakeoverScript {
     return deployment.getCore(getNode(site)).findPartition(partition).getReplica();
   }
 
+  void removeSink(String site, String sink) {
+    deployment.awaitResult(
+        deployment.getOperations(getNode(site)).getMembership().removeSink(sink));
+    runForSeconds(5);
+  }
+
+  void setSinkPaused(String site, String sink, boolean paused) {
+    deployment.awaitResult(deployment.getOperations(getNode(site)).setSinkPaused(sink, paused));
+  }
+
   void restartSite(String site) {
     deployment.crashNode(getNode(site));
     deployment.startNode(getNode(site));

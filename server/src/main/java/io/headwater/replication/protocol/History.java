@@ -57,6 +57,28 @@ public record History(long createdMillis, List<Branch> branches) {
     return new History(isEmpty() ? nowMillis : createdMillis, ancestors);
   }
 
+  /** Returns the position at which the last source took over, even if it has raised its epoch. */
+  public Version getTakeoverPosition() {
+    return branches.get(findTakeoverIndex()).fork;
+  }
+
+  /** Returns this history if its last source had taken over at {@code fork} in {@code base}. */
+  public History moveTakeover(History base, Version fork) {
+    int index = findTakeoverIndex();
+    List<Branch> moved =
+        new ArrayList<>(base.createBranch(branches.get(index).epoch, fork, createdMillis).branches);
+    moved.addAll(branches.subList(index + 1, branches.size()));
+    return new History(createdMillis, moved);
+  }
+
+  private int findTakeoverIndex() {
+    int index = branches.size() - 1;
+    while (index > 0 && Epochs.hasSameIdentifier(branches.get(index - 1).epoch, getLastEpoch())) {
+      index--;
+    }
+    return index;
+  }
+
   /** Returns whether the change at {@code version} is part of this history. */
   public boolean containsVersion(Version version) {
     for (int index = 0; index < branches.size(); index++) {

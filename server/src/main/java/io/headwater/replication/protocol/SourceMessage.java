@@ -20,8 +20,10 @@ public sealed interface SourceMessage extends Message {
    *     history
    * @param restored whether the source's data comes from a backup, and it has not adopted from this
    *     site since. Any newer record here may then be the only copy.
+   * @param restorePending whether the source has served no client since its restore
    */
-  record Open(EpochClaim claim, History history, long resetId, boolean restored)
+  record Open(
+      EpochClaim claim, History history, long resetId, boolean restored, boolean restorePending)
       implements SourceMessage {
     static Open readFrom(ByteReader reader) {
       reader.readFormatVersion("replication session", FORMAT_VERSION);
@@ -29,6 +31,7 @@ public sealed interface SourceMessage extends Message {
           EpochClaim.readFrom(reader),
           History.readFrom(reader),
           reader.readLong(),
+          reader.readBoolean(),
           reader.readBoolean());
     }
 
@@ -36,7 +39,7 @@ public sealed interface SourceMessage extends Message {
     public void writeTo(ByteWriter writer) {
       claim.writeTo(writer.writeEnum(Type.OPEN).writeByte(FORMAT_VERSION));
       history.writeTo(writer);
-      writer.writeLong(resetId).writeBoolean(restored);
+      writer.writeLong(resetId).writeBoolean(restored).writeBoolean(restorePending);
     }
   }
 

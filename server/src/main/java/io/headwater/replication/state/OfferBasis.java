@@ -60,6 +60,11 @@ public record OfferBasis(
     lastForeignPosition.writeTo(writer);
   }
 
+  /** Returns the position through which the sink has every change. */
+  public Version getCompletePosition() {
+    return coverage.getCompletePosition(position);
+  }
+
   /** Returns the position through which the sink has every change of {@code key}. */
   public Version getCompletePosition(Key key) {
     return coverage.getCompletePosition(key.getLeaf(), position);

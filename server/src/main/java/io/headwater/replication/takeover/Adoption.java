@@ -21,6 +21,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,7 @@ public final class Adoption {
   private final SendWindow window;
   private final SinkMessage.Hello hello;
   private final AdoptionCheckpoint checkpoint;
-  private final Runnable onFinished;
+  private final Consumer<OfferBasis> onFinished;
   private final OfferTable table;
   private @Nullable OfferPublisher publisher;
   private long firstHash;
@@ -56,7 +57,7 @@ public final class Adoption {
       SendWindow window,
       SinkMessage.Hello hello,
       AdoptionCheckpoint checkpoint,
-      Runnable onFinished) {
+      Consumer<OfferBasis> onFinished) {
     this.context = context;
     this.sink = sink;
     this.window = window;
@@ -200,7 +201,10 @@ public final class Adoption {
       // That ends this session. The next one finds nothing to adopt.
       state.takeover.exclusiveAdoption = current.getProgress();
     } else {
-      commitEntry(refusedKey == null ? onFinished : () -> refuseSink(refusedKey));
+      commitEntry(
+          refusedKey == null
+              ? () -> onFinished.accept(current.getProgress().basis)
+              : () -> refuseSink(refusedKey));
     }
   }
 

@@ -1,10 +1,13 @@
 package io.headwater.replication.takeover;
 
+import static java.util.Objects.requireNonNull;
+
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.OfferBasis;
+import io.headwater.replication.state.ReplicationState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -62,6 +65,15 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
     }
     boolean delete = change.record() == null;
     boolean localLive = local != null && !local.isTombstone();
+    if (replacesAllKeys(context)) {
+      boolean differs =
+          delete
+              ? localLive && !includesLocalChange(context, change.key(), requireNonNull(local))
+              : !localLive || !origin.equals(requireNonNull(local).origin());
+      if (differs) {
+        return new Decision(Outcome.ADOPTED, origin, false);
+      }
+    }
     if (origin.equals(Version.ZERO)) {
       return decideAbsence(context, change.key(), local, change.version());
     }
@@ -89,7 +101,7 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
    */
   boolean isConcurrentChange(LeaderContext context, Key key, KeyMetadata local, Version origin) {
     return !local.origin().equals(Version.ZERO)
-        && (local.origin().epoch() != origin.epoch() || local.origin().equals(origin))
+        && (local.origin().epoch() != origin.epoch() || !origin.isAfter(local.origin()))
         && !basis.history().containsChange(local)
         && !basis.history().containsVersion(AdoptedKeys.findSinkVersion(context, key, local));
   }
@@ -97,6 +109,7 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
   /** Returns whether both sites may have deleted a key that neither remembers. */
   boolean mayHideConflict(LeaderContext context) {
     return basis.deletesUnknown()
+        && !replacesAllKeys(context)
         && (isOutsideSinkHistory(
                 context,
                 Version.max(
@@ -106,6 +119,15 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
                     offer ->
                         !offer.getKey().equals(sinkName)
                             && hasUnknownHorizon(offer.getValue().basis())));
+  }
+
+  /** See {@link RestoredHistory#hasLostChanges}. Such an offer has all of the sink's records. */
+  private boolean replacesAllKeys(LeaderContext context) {
+    return context.state().isAdoptingOverBackup()
+        && basis.deletesUnknown()
+        && basis.ownEpochs().isEmpty()
+        && RestoredHistory.hasLostChanges(
+            context.state().history, basis.history(), basis.getCompletePosition());
   }
 
   /** The sink knows that {@code key} was absent at {@code version}, but not when it was deleted. */
@@ -248,7 +270,17 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
     Version commonPrefix = basis.history().findCommonPrefix(context.state().history);
     // The horizon is a maximum, so one in a later epoch also covers the end of an abandoned epoch.
     return horizon.isAfter(commonPrefix)
-        && (horizon.epoch() != commonPrefix.epoch() || !basis.history().containsVersion(horizon));
+        && (!basis.history().containsVersion(horizon)
+            || (horizon.epoch() != commonPrefix.epoch() && mayHaveDiverged(context)));
+  }
+
+  /** Returns false if this site had followed only the sink's history when it took over. */
+  private boolean mayHaveDiverged(LeaderContext context) {
+    ReplicationState state = context.state();
+    // A raised epoch has merged the horizons of all earlier offers into the inherited one.
+    return state.sink.divergentChangeCount > 0
+        || state.takeover.ownEpochs.size() > 1
+        || !basis.history().containsVersion(state.history.getTakeoverPosition());
   }
 
   private static Version getFirstVersion(KeyMetadata metadata) {

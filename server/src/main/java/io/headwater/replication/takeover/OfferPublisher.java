@@ -5,7 +5,6 @@ import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.replication.state.AdoptionProgress;
 import io.headwater.replication.state.LeaderContext;
-import io.headwater.replication.state.OfferBasis;
 import io.headwater.replication.takeover.AdoptionRule.Decision;
 import io.headwater.replication.takeover.AdoptionRule.Outcome;
 import java.util.function.BiConsumer;
@@ -183,8 +182,7 @@ final class OfferPublisher {
 
   private boolean isConflict(Assessment slot) {
     // A sink in its first fullsync may hold part of any transaction.
-    OfferBasis basis = progress.basis;
-    boolean partial = basis.coverage().getCompletePosition(basis.position()).equals(Version.ZERO);
+    boolean partial = progress.basis.getCompletePosition().equals(Version.ZERO);
     return slot.visible && (slot.concurrent || partial || rule.mayHideConflict(context));
   }
 

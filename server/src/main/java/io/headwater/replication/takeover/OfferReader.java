@@ -13,6 +13,7 @@ import io.headwater.replication.protocol.EvidenceRow;
 import io.headwater.replication.protocol.History;
 import io.headwater.replication.protocol.Reply;
 import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
 import io.headwater.replication.state.ExportProgress;
 import io.headwater.replication.state.LeaderContext;
@@ -40,6 +41,7 @@ public final class OfferReader {
   private final History sourceHistory;
   private final Version commonPrefix;
   private final boolean partial;
+  private final boolean offersAllRecords;
   private final boolean listsKeys;
   private final boolean offersEvidence;
   private final boolean offersLostWrites;
@@ -47,15 +49,15 @@ public final class OfferReader {
   private final BitSet candidateLeaves = new BitSet();
 
   /** Reads the applied state, which must equal the evaluated one. */
-  public OfferReader(LeaderContext context, History sourceHistory, boolean sourceRestored) {
+  public OfferReader(LeaderContext context, SourceMessage.Open open) {
     this.state = ReplicationState.decodeState(context.getReplica().getAppliedReplicationState());
-    this.sourceHistory = sourceHistory;
+    this.sourceHistory = open.history();
     this.commonPrefix = state.history.findCommonPrefix(sourceHistory);
     // No client has read the data of a first fullsync or a reset, so only a backup needs it.
     this.partial = !state.seeded && !context.getReplica().isServing();
     boolean mayOffer =
         !state.history.isEmpty()
-            && (!partial || sourceRestored)
+            && (!partial || open.restored())
             && !state.restorePending
             && !hasOnlyHiddenChanges()
             && state.history.getLastEpoch() != sourceHistory.getLastEpoch();
@@ -70,7 +72,14 @@ public final class OfferReader {
     Version inherited =
         state.takeover.limitToForeignDeletes(state.inheritedHorizon, applied.position());
     boolean deletesUnknown = purgedUnknownDelete || inherited.isAfter(commonPrefix);
-    this.listsKeys = mayOffer && state.seeded && deletesUnknown;
+    this.offersAllRecords =
+        open.restorePending()
+            && state.takeover.ownEpochs.isEmpty()
+            && RestoredHistory.hasLostChanges(
+                sourceHistory,
+                state.history,
+                state.coverage.getCompletePosition(applied.position()));
+    this.listsKeys = mayOffer && state.seeded && (deletesUnknown || offersAllRecords);
     this.offersLostWrites =
         listsKeys || state.holdsForeignChanges(sourceHistory, applied.position());
     // A key list shows every purged delete as an absence, a former source's own deletes too.
@@ -183,6 +192,9 @@ public final class OfferReader {
 
   /** See {@link OfferedChange#lost} for why a lost write can be offered. */
   private boolean isOffered(Key key, KeyMetadata metadata) {
+    if (offersAllRecords && !metadata.isTombstone()) {
+      return true;
+    }
     Version origin =
         metadata.origin().equals(Version.ZERO) ? metadata.version() : metadata.origin();
     // A delete that was adopted by absence is newer than its origin, which the source's history may

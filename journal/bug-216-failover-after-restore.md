@@ -1,0 +1,11 @@
+# Bug 216: a failover during the fullsync after a restore refused the other sink
+
+- **Found by** an independent model that tested the runbooks.
+- **Symptom.** A promoted stale sink lacked up to 2,850 of 4,000 keys that the connected sink had, and refused that sink.
+- **Cause.** The restored source's history forked at the backup, although it had adopted everything from the newest sink. Its stream moved that sink's complete position back to the backup, and gave the stale sink a tombstone horizon from after it. No site was then known to have applied the purged deletes.
+- **Fix.** The source adopts from the sink with the highest complete position first, and then takes that sink's history (`RestoredHistory`). No other site has stored the old history, because no stream has started. All sinks then offer against the new one, usually nothing. The result no longer depends on which sink answers first, and a really undecidable key refuses the stale sink.
+- **Second cause.** A horizon in a later epoch was always assumed to hide deletes of an abandoned one. It cannot if the promoted site had followed only the offering sink's history.
+- **Test.** `RestoredHistoryTest.failoverDuringTheFullsyncAfterARestoreRefusesNoSink`, `undecidableKeyRefusesTheStaleSinkInEitherOrder`
+- **Cost.** Adoption starts only when every sink has answered, or is paused or removed; the site answered `LOADING` until then already. Each sink repeats its handshake once.
+- **Rejected by reasoning.** With concurrent offers and a change of history at the end, a delete that a stale sink has purged can leave neither a tombstone nor a horizon above the newest sink's position.
+- **Limit.** The history is fixed once the site serves clients. A sink that was paused until then is adopted from as after a promotion, and a failover during its fullsync can still refuse a sink.

@@ -1,0 +1,187 @@
+package io.headwater.node;
+
+import static io.headwater.node.TakeoverScript.ABSENT;
+import static io.headwater.replication.state.UnresolvedWrite.Kind.CONFLICT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.node.TakeoverScript.Backup;
+import io.headwater.record.Version;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.WriteSelection;
+import io.headwater.simulation.SimulatedBottleneck;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restore beside newer sinks has the result of a promotion of the newest one. */
+class RestoredHistoryTest {
+  private TakeoverScript sites = new TakeoverScript("");
+
+  @ParameterizedTest
+  @CsvSource({"b,false", "c,false", "b,true", "c,true"})
+  void failoverDuringTheFullsyncAfterARestoreRefusesNoSink(String target, boolean switchesSource) {
+    sites.writeKeys("a", "deleted=1");
+    Backup backup = sites.createBackup("a");
+    sites.removeSink("a", "c");
+    List<String> keys = IntStream.range(0, 200).mapToObj(index -> "key" + index).toList();
+    keys.forEach(key -> sites.writeKeys("a", key + "=" + createValue(key)));
+    if (switchesSource) {
+      promoteSite("b");
+      promoteSite("a");
+    }
+    sites.writeKeys("a", "deleted");
+    sites.runForSeconds(10);
+    sites.restoreSource("a", backup, 3);
+    for (String sink : List.of("b-1", "c-1")) {
+      sites.deployment.network.setBottleneck(
+          "a-1", sink, new SimulatedBottleneck(sites.deployment.simulator, 1 << 20));
+    }
+    long epoch = sites.getReplica("a").getAppliedState().position().epoch();
+    sites.deployment.simulator.runUntil(
+        () ->
+            sites.getReplica("b").getAppliedState().position().epoch() == epoch
+                && ReplicationState.decodeState(sites.getReplica("c").getAppliedReplicationState())
+                    .inheritedHorizon
+                    .isAfter(Version.ZERO),
+        CoreDeployment.TIMEOUT);
+    // The reset drops the repairs that are still in the bottleneck.
+    sites.deployment.network.resetConnections("a-1", "b-1");
+    sites.deployment.network.resetConnections("a-1", "c-1");
+    sites.deployment.crashNode("a-1");
+    sites.cutSites("a");
+    assertThat(sites.getReplica("c").getStore().getKeyCount()).isLessThan(keys.size());
+
+    sites.promoteIsolatedSite(target);
+    sites.healLinksExcept("a");
+    sites.removeSink(target, "a");
+    sites.waitUntilStreaming(target);
+
+    assertThat(keys).allMatch(key -> sites.readKeys(target, key).equals(List.of(createValue(key))));
+    assertThat(sites.readKeys(target, "deleted")).containsExactly(ABSENT);
+    assertThat(listConflicts(target)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "tombstone_max_bytes = \"1B\""})
+  void lostWritesInABackupReplaceNothingAtTheSinks(String settings) {
+    sites = new TakeoverScript(settings);
+    writeOldKeys();
+    sites.cutSites("a");
+    Backup backup = createBackupWithNewKeys();
+    sites.promoteIsolatedSite("b");
+    sites.healLinks("b");
+    sites.discardWrites("a", WriteSelection.DEFAULT);
+
+    sites.restoreSource("b", backup, 2);
+    sites.waitUntilStreaming("b");
+
+    assertThat(readAllKeys("c")).containsExactly("old", "old", "item", ABSENT);
+    assertThat(listConflicts("b"))
+        .contains("changed=new", "{t}to=item")
+        .hasSize(settings.isEmpty() ? 4 : 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sinkThatHasShownTheLostWritesOfABackupKeepsThem(boolean paused) {
+    writeOldKeys();
+    sites.cutSites("b");
+    Backup backup = createBackupWithNewKeys();
+    sites.promoteIsolatedSite("b");
+    sites.deployment.crashNode("c-1");
+    sites.healLinksExcept("c");
+
+    sites.restoreSource("b", backup, 2);
+    sites.setSinkPaused("b", "c", paused);
+    sites.runForSeconds(20);
+    sites.deployment.startNode("c-1");
+    sites.setSinkPaused("b", "c", false);
+    sites.waitUntilStreaming("b");
+
+    assertThat(readAllKeys("c")).containsExactly("new", ABSENT, ABSENT, "item");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "c"})
+  void undecidableKeyRefusesTheStaleSinkInEitherOrder(String lateSink) {
+    Backup backup = sites.createBackup("a");
+    writeOldKeys();
+    sites.cutSites("b");
+    sites.writeKeys("a", "undecidable=1");
+    sites.promoteIsolatedSite("b");
+    sites.removeSink("b", "c");
+    sites.healLinksExcept("c");
+    sites.discardWrites("a", WriteSelection.DEFAULT);
+    sites.writeKeys("b", "deleted");
+    sites.runForSeconds(10);
+
+    sites.deployment.crashNode(lateSink + "-1");
+    sites.restoreSource("b", backup, 2);
+    sites.runForSeconds(20);
+    sites.deployment.startNode(lateSink + "-1");
+
+    sites.waitForStatus(
+        "b", status -> status.sinks().getLast().progress().cause().contains("key undecidable;"));
+    sites.removeSink("b", "c");
+    sites.waitUntilStreaming("b");
+    assertThat(readAllKeys("b")).containsExactly("old", ABSENT, "item", ABSENT);
+    assertThat(listConflicts("b")).containsExactly("undecidable=1");
+  }
+
+  @Test
+  void statusNamesTheSinkThatDelaysAnAdoption() {
+    Backup backup = sites.createBackup("a");
+    writeOldKeys();
+    sites.deployment.crashNode("c-1");
+
+    sites.restoreSource("a", backup, 0);
+
+    sites.waitForStatus(
+        "a",
+        status -> status.sinks().getFirst().progress().cause().contains("wait for those of c"));
+  }
+
+  private static String createValue(String key) {
+    byte[] bytes = new byte[20 << 10];
+    new Random(key.hashCode()).nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
+  }
+
+  private void writeOldKeys() {
+    List.of("changed=old", "deleted=old", "{t}from=item").forEach(key -> sites.writeKeys("a", key));
+    sites.runForSeconds(5);
+  }
+
+  private Backup createBackupWithNewKeys() {
+    sites.writeKeys("a", "changed=new");
+    sites.writeKeys("a", "deleted");
+    sites.writeKeys("a", "{t}from", "{t}to=item");
+    sites.runForSeconds(5);
+    return sites.createBackup("a");
+  }
+
+  private List<String> readAllKeys(String site) {
+    return List.of("changed", "deleted", "{t}from", "{t}to").stream()
+        .map(key -> sites.readKeys(site, key).getFirst())
+        .toList();
+  }
+
+  private void promoteSite(String site) {
+    sites.deployment.awaitResult(sites.deployment.getOperations(site + "-1").promoteSite(false, 0));
+    sites.waitUntilStreaming(site);
+  }
+
+  private List<String> listConflicts(String site) {
+    return sites.listWrites(site, CONFLICT).stream()
+        .map(
+            write ->
+                new String(write.key(), UTF_8) + "=" + TakeoverScript.decodeValue(write.record()))
+        .toList();
+  }
+}
