@@ -38,6 +38,14 @@ public final class BlockingHandler implements DataHandler {
     return hasDestination ? keys.subList(0, keys.size() - 1) : keys;
   }
 
+  /** Returns how many attempts {@code record} can answer. A wrong type fails any number. */
+  public static int countElements(byte[] record) {
+    ValueType type = ValueType.getTypeOf(record);
+    return type == ValueType.LIST || type == ValueType.SORTED_SET
+        ? new PackedCollection(type, null, record).getCount()
+        : Integer.MAX_VALUE;
+  }
+
   @Override
   public void runCommand(Call call) {
     var _ = parseTimeoutMillis(call);

@@ -7,7 +7,9 @@ import io.headwater.command.ReplyWriter;
 import io.headwater.command.Task;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -23,8 +25,8 @@ final class BlockedCommand {
   private static final long MIN_POLL_MILLIS = 10;
   private static final long MAX_POLL_MILLIS = 500;
 
-  /** Replies with a null if none of {@code keys} exists. */
-  private record ExistenceTask(List<Key> keys) implements Task {
+  /** Replies with a null if none of {@code keys} exists, and sets their {@code elementCounts}. */
+  private record ExistenceTask(List<Key> keys, Map<Key, Integer> elementCounts) implements Task {
     @Override
     public List<Key> getKeys() {
       return keys;
@@ -37,10 +39,17 @@ final class BlockedCommand {
 
     @Override
     public void runTask(Keyspace keyspace, ReplyWriter reply) {
-      if (keys.stream().anyMatch(keyspace::hasRecord)) {
-        reply.writeOk();
-      } else {
+      elementCounts.clear();
+      for (Key key : keys) {
+        byte[] record = keyspace.getRecord(key);
+        if (record != null) {
+          elementCounts.put(key, BlockingHandler.countElements(record));
+        }
+      }
+      if (elementCounts.isEmpty()) {
         reply.writeNull();
+      } else {
+        reply.writeOk();
       }
     }
   }
@@ -54,10 +63,14 @@ final class BlockedCommand {
   private final AtomicBoolean signalled = new AtomicBoolean();
 
   private long startNanos;
+  private boolean attempted;
   private long pollMillis = MIN_POLL_MILLIS;
 
   /** Null while a task is in progress, and after the reply. */
   private @Nullable Future<?> pollTimer;
+
+  /** The key for which {@link KeyWaiters#tryStartAttempt} has counted the current attempt. */
+  private @Nullable Key attemptedKey;
 
   private BlockedCommand(
       Connection connection, Request request, BlockingHandler handler, Invocation attempt) {
@@ -101,14 +114,25 @@ final class BlockedCommand {
     startNanos = System.nanoTime();
     connection.releaseAdmission(request);
     connection.session.blockedCommand = this;
-    connection.server.keyWaiters.addWaiter(awaitedKeys, this);
-    submitTask(attempt, this::finishCommand);
+    ServerState server = connection.server;
+    // Attempts without an element would overload the source, until a successful one times out.
+    boolean queuedAtSink =
+        server.limits.forwardWrites()
+            && server.topology.get().sink()
+            && awaitedKeys.stream().allMatch(server.keyWaiters::hasWaiter);
+    server.keyWaiters.addWaiter(awaitedKeys, this);
+    if (queuedAtSink) {
+      checkKeys();
+    } else {
+      submitTask(attempt, this::finishCommand);
+    }
   }
 
   /** Waits again if {@code task} replies with a null, and otherwise runs {@code continuation}. */
   private void submitTask(Task task, Runnable continuation) {
     request.dropReply();
     request.receivedNanos = System.nanoTime();
+    attempted |= task.isWrite();
     var routed =
         new RoutedTask(
             request,
@@ -136,6 +160,7 @@ final class BlockedCommand {
 
   private void scheduleCheck() {
     request.releaseReplyReservation(connection.memory);
+    finishAttempt();
     long delayMillis = signalled.get() ? 0 : Math.min(pollMillis, getRemainingMillis());
     pollMillis = Math.min(2 * pollMillis, MAX_POLL_MILLIS);
     pollTimer =
@@ -147,16 +172,42 @@ final class BlockedCommand {
 
   private void checkKeys() {
     pollTimer = null;
-    signalled.set(false);
-    submitUnlessEnded(
-        new ExistenceTask(awaitedKeys), () -> submitUnlessEnded(attempt, this::finishCommand));
+    boolean wasSignalled = signalled.getAndSet(false);
+    var check = new ExistenceTask(awaitedKeys, new LinkedHashMap<>());
+    submitUnlessEnded(check, () -> startAttempt(check.elementCounts, wasSignalled));
+  }
+
+  /** Every waiter's periodic read sees an element, so only one attempt per element follows them. */
+  private void startAttempt(Map<Key, Integer> elementCounts, boolean wasSignalled) {
+    if (!connection.isOpen()) {
+      return;
+    }
+    for (Map.Entry<Key, Integer> entry : elementCounts.entrySet()) {
+      int maxCount = wasSignalled ? Integer.MAX_VALUE : entry.getValue();
+      if (connection.server.keyWaiters.tryStartAttempt(entry.getKey(), maxCount)) {
+        attemptedKey = entry.getKey();
+        submitUnlessEnded(attempt, this::finishCommand);
+        return;
+      }
+    }
+    scheduleCheck();
+  }
+
+  private void finishAttempt() {
+    if (attemptedKey != null) {
+      connection.server.keyWaiters.finishAttempt(attemptedKey);
+      attemptedKey = null;
+    }
   }
 
   private void submitUnlessEnded(Task task, Runnable continuation) {
     if (connection.session.authentication.isRevoked()) {
       connection.closeAfterReplies();
     }
-    if (getRemainingMillis() <= 0) {
+    if (getRemainingMillis() <= 0 && !attempted) {
+      // Only the source can tell that the keys are empty.
+      submitTask(attempt, this::finishCommand);
+    } else if (getRemainingMillis() <= 0) {
       request.dropReply();
       request.reply.writeNullArray();
       finishWithoutElement();
@@ -193,6 +244,7 @@ final class BlockedCommand {
   /** Also called when the connection closes, because its queued tasks then never complete. */
   void removeWaiter() {
     connection.session.blockedCommand = null;
+    finishAttempt();
     connection.server.keyWaiters.removeWaiter(awaitedKeys, this);
   }
 }

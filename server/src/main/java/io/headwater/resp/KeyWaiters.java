@@ -1,6 +1,7 @@
 package io.headwater.resp;
 
 import io.headwater.record.Key;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,22 @@ final class KeyWaiters {
   static final int BYTES_PER_KEY = 256;
 
   private final Map<Key, SequencedSet<BlockedCommand>> waitersByKey = new ConcurrentHashMap<>();
+
+  /** The unfinished attempts that follow a read of the key. */
+  private final Map<Key, Integer> attemptCountsByKey = new HashMap<>();
+
+  /** Counts an attempt on {@code key}, unless {@code maxCount} are in progress. */
+  synchronized boolean tryStartAttempt(Key key, int maxCount) {
+    if (attemptCountsByKey.getOrDefault(key, 0) >= maxCount) {
+      return false;
+    }
+    attemptCountsByKey.merge(key, 1, Integer::sum);
+    return true;
+  }
+
+  synchronized void finishAttempt(Key key) {
+    attemptCountsByKey.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1);
+  }
 
   synchronized void addWaiter(List<Key> keys, BlockedCommand waiter) {
     keys.forEach(key -> waitersByKey.computeIfAbsent(key, _ -> new LinkedHashSet<>()).add(waiter));

@@ -90,11 +90,44 @@ class ForwardingTest {
     assertThat(server.metrics.getMemoryBytes()).isGreaterThan(1 << 20);
     server.service.holding = true;
 
-    retry.getTasks().getReply(0).writeNullArray();
-    retry.onSuccess(1, 0, new Version(1, 1));
+    completeWithoutElement(retry);
 
     server.service.takeSubmission();
     assertThat(server.metrics.getMemoryBytes()).isZero();
+  }
+
+  @Test
+  void waitingPopsForwardOneAttemptPerElement() throws IOException {
+    server.setLeaders(false, _ -> 0);
+    client.callCommand("RPUSH a 1 2");
+    server.setLeaders(true, _ -> 0);
+    client.sendCommands("BLPOP a 0");
+    completeWithoutElement(source.takeBatch());
+    ForwardedBatch attempt = source.takeBatch();
+    server.connectClient().sendCommands("BLPOP a 0");
+    server.connectClient().sendCommands("BLPOP a 0");
+    source.takeBatch();
+
+    int readCount = server.service.submitCallCount.get();
+    await()
+        .until(
+            () ->
+                server.service.submitCallCount.get() > readCount + 3 || !source.batches.isEmpty());
+    assertThat(source.batches).isEmpty();
+
+    completeBatch(attempt, 1, 0);
+    source.takeBatch();
+  }
+
+  @Test
+  void popBehindAnotherWaiterAsksTheSourceBeforeItTimesOut() throws IOException {
+    server.connectClient().sendCommands("BLPOP a 0");
+    completeWithoutElement(source.takeBatch());
+
+    client.sendCommands("BLPOP a 0.001");
+
+    completeBatch(source.takeBatch(), 1, 0);
+    assertThat(client.readReplies(1)).containsExactly("+source");
   }
 
   @Test
@@ -394,6 +427,11 @@ class ForwardingTest {
       batch.getTasks().getReply(index).writeStatus("source");
     }
     batch.onSuccess(executedCount, requiredReplyBytes, new Version(1, 1));
+  }
+
+  private static void completeWithoutElement(ForwardedBatch batch) {
+    batch.getTasks().getReply(0).writeNullArray();
+    batch.onSuccess(1, 0, new Version(1, 1));
   }
 
   private static Confirmation confirmSinks(String... sinkNames) {
