@@ -5,5 +5,8 @@
 - **Cause.** The heap may grow to 640 MiB plus 64 MiB per peer, but storage was sized as if it took a third of the budget.
 - **Fix.** Storage yields the difference, down to 300 MiB. The node of 1,536 MiB now reaches 1,408 MiB. Each case ran once.
 - **Not fixed.** That heap and the JVM alone exceed a smaller budget. A lower limit needs fewer copies of a write, which is copied about ten times.
+- **Failed attempt.** Lower heap limits, for one node of 384 MiB under 48 writes of 16 MB, one run each. With values of 16 KB it reaches 188 MiB.
+  One write at a time reaches 924 MiB and eight reach 912 MiB, so admitting fewer gains nothing. A heap of 384 MiB gives 689 MiB with eight writers.
+  With one writer, 256 MiB gives 561 MiB, and with 128 MiB the node closes the connection.
 - **Test.** `DeploymentConfigTest.leavesStorageNoMemoryThatTheHeapMayNeed`; the expected failure `known-issues/clients/large_writes_exceed_node_memory.py`
 - **Cost.** In three sites of three nodes, a default node has 768 MiB for storage instead of 917 MiB.

@@ -4,7 +4,7 @@
 - **Symptom.** With `retry=Retry(NoBackoff(), 0)`, the first node kill left elements twice in lists.
 - **Cause.** The manual was measured with single commands. `PipelineStrategy` of redis-py 7.4 sends a command again after a connection error or a timeout, whatever `retry` says.
 - **Fix.** The manual says that no setting covers a plain pipeline, and recommends `pipeline(transaction=True)`. With that and the same `retry`, six kills under 24 writers repeated none of 218,584 elements. Timeouts were not measured.
-- **Open.** A plain pipeline still repeats. Its second transmission has the same bytes as an application that sends the same commands
+- **Not changed.** A plain pipeline still repeats. Its second transmission has the same bytes as an application that sends the same commands
   on a new connection, so a node that dropped it would lose that application's writes.
-- **Test.** `known-issues/clients/redis_py_pipeline_repeats_writes.py`, an expected failure. It closes the connection while the pipeline waits in `BLPOP`, so it needs no race.
+- **Test.** `check_documented_retry_setting` in `idioms_check.py`, which `ClientIdiomsTest` runs. After a lost reply, the transaction has run once and the plain pipeline twice, as the manual says.
 - **Cost.** A transaction needs keys of one slot.
