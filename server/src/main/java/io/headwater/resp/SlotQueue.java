@@ -143,7 +143,7 @@ final class SlotQueue {
 
   private Routing.Route chooseRoute(Topology topology, RoutedTask routed) {
     routed.followerAllowed |=
-        !routed.task.isWrite() && connection.session.transaction.hasWatchMoved(topology);
+        !routed.task.isWrite() && connection.session.transaction.allowsFollowerReads(topology);
     return Routing.chooseRoute(
         connection.server.limits, topology, slot, routed.task, routed.followerAllowed);
   }
@@ -327,7 +327,9 @@ final class SlotQueue {
   private void failTask(RoutedTask routed, String error) {
     boolean reachesClient = !routed.request.abandoned && routed.request.arguments != null;
     routed.request.reply.setError(
-        reachesClient ? connection.session.transaction.replaceRoutingError(error) : error);
+        reachesClient
+            ? connection.session.transaction.replaceRoutingError(routed.task, error)
+            : error);
     routed.completionHandler.run();
   }
 }

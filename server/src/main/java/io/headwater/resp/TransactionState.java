@@ -56,6 +56,9 @@ final class TransactionState {
 
   private boolean movedWatchReported;
 
+  /** Whether the client may repeat a write elsewhere, which later reads must not overtake. */
+  private boolean writeRedirected;
+
   private long chargedBytes;
   private boolean aborted;
 
@@ -183,6 +186,7 @@ final class TransactionState {
     queued = null;
     watchedAtLeader = false;
     movedWatchReported = false;
+    writeRedirected = false;
     aborted = false;
     watchFailed = false;
   }
@@ -270,6 +274,10 @@ final class TransactionState {
     return watchedAtLeader && !watchedKeys.isEmpty() && getWatchedSlot() == slot;
   }
 
+  boolean allowsFollowerReads(Topology topology) {
+    return !writeRedirected && hasWatchMoved(topology);
+  }
+
   private int getWatchedSlot() {
     return Slots.computeSlot(watchedKeys.keySet().iterator().next().getBytes());
   }
@@ -278,7 +286,7 @@ final class TransactionState {
    * Returns whether this node has stopped leading the slot of the watched keys. A library that
    * learns this sends the transaction to the new leader, without its {@code WATCH}.
    */
-  boolean hasWatchMoved(Topology topology) {
+  private boolean hasWatchMoved(Topology topology) {
     return watchedAtLeader
         && !watchedKeys.isEmpty()
         && Routing.chooseNode(topology, getWatchedSlot(), false) != Routing.Route.LOCAL;
@@ -288,10 +296,12 @@ final class TransactionState {
    * Replaces an {@code error} that would reveal {@link #hasWatchMoved} only to the library. It does
    * so once, so that a connection with a forgotten watch remains usable.
    */
-  String replaceRoutingError(String error) {
-    if (movedWatchReported
-        || !(error.startsWith("MOVED") || error.startsWith("CLUSTERDOWN"))
-        || !hasWatchMoved(session.server.topology.get())) {
+  String replaceRoutingError(Task task, String error) {
+    if (watchedKeys.isEmpty() || !(error.startsWith("MOVED") || error.startsWith("CLUSTERDOWN"))) {
+      return error;
+    }
+    if (movedWatchReported || !hasWatchMoved(session.server.topology.get())) {
+      writeRedirected |= task.isWrite();
       return error;
     }
     movedWatchReported = true;

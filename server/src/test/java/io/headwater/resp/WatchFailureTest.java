@@ -182,6 +182,15 @@ class WatchFailureTest {
   }
 
   @Test
+  void redirectsAReadBehindARedirectedWriteOfAMovedWatch() throws IOException {
+    client.callCommand("WATCH a");
+    server.setLeaders(false, _ -> 1);
+
+    assertThat(client.callCommands("SET a 1", "GET a", "SET a 2", "GET a"))
+        .endsWith("$-1", "-MOVED 15495 127.0.0.1:1", "-MOVED 15495 127.0.0.1:1");
+  }
+
+  @Test
   void redirectsAWriteWhoseKeyWasWatchedAtAFollower() throws IOException {
     server.setLeaders(false, _ -> 1);
 
