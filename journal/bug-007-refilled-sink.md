@@ -8,6 +8,10 @@
   (b) has no fix: once every copy of the value is lost, the sites' state equals one in which it was never shown. Only never refilling would be safe.
   If the former source survives, the value is its lost write; but no site knows which lost writes the sink had shown.
   All of them would have to be adopted without the operator, and the sink could serve nothing until that source returned. That was rejected by reasoning.
+  A second attempt looked for a record of what the sink had shown. The former source knows only a lower bound, because a sink shows a change before its acknowledgement arrives.
+  An upper bound in the marker directory would need a sync before each change is shown, and is lost with the host.
+  With or without a bound, the value is unavailable while the former source is, and it keeps only the last lost write of each key.
+  `lost-writes apply` before the sink refills avoids the bug, as `AdoptionLimitTest` shows.
   `AdoptionLimitTest.refilledSinkShowsNoOlderValue` is the expected failure.
 - **Test.** `RemountedDiskTest`
 - **Cost.** One small file per node, written when a partition first serves.

@@ -13,3 +13,6 @@
 - **Cost.** `apply` at a sink without a session is refused after 10 s, not at once.
 - **What no fix can remove.** A `promote` whose node crashes gets no reply, and the source cannot learn of the crash at once. Its
   [lease](bug-087-refused-promote-acts-later.md) limits the handover to the next 5 s.
+  Asking the node again before the commit only shortens that time, because it can crash while its reply is in transit. Leaving the commit
+  to the node has the same gap between its proposal and the commit. The handover is lossless, and repeating the command reports it.
+  `LateRequestTest.sourceDoesNotHandOverAfterThePromotingNodeHasCrashed` is the expected failure.

@@ -4,6 +4,7 @@ import static io.headwater.replication.state.UnresolvedWrite.Kind.CONFLICT;
 import static io.headwater.testing.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.replication.state.WriteSelection;
 import org.junit.jupiter.api.Test;
 
 /** The open bugs of a promotion while a sink that is ahead is unreachable. */
@@ -30,6 +31,27 @@ class AdoptionLimitTest {
 
   @Test
   void refilledSinkShowsNoOlderValue() {
+    wipeSinkThatIsAheadOfThePromotedSite();
+
+    sites.healLinksExcept("c");
+    sites.healLinks("b");
+
+    assertStillFails(
+        7, "older", () -> assertThat(sites.readKeys("c", "key")).containsExactly("newer"));
+  }
+
+  @Test
+  void sinkThatRefillsAfterTheLostWritesAreAppliedShowsNoOlderValue() {
+    wipeSinkThatIsAheadOfThePromotedSite();
+    sites.healLinksExcept("c");
+
+    sites.applyWrites(WriteSelection.DEFAULT, /* overwrite= */ false);
+    sites.healLinks("b");
+
+    assertThat(sites.readKeys("c", "key")).containsExactly("newer");
+  }
+
+  private void wipeSinkThatIsAheadOfThePromotedSite() {
     sites.writeKeys("a", "key=older");
     sites.runForSeconds(5);
     sites.cutSites("b");
@@ -37,11 +59,5 @@ class AdoptionLimitTest {
     sites.promoteIsolatedSite("b");
     assertThat(sites.readKeys("c", "key")).containsExactly("newer");
     sites.deployment.wipeNode("c-1");
-
-    sites.healLinksExcept("c");
-    sites.healLinks("b");
-
-    assertStillFails(
-        7, "older", () -> assertThat(sites.readKeys("c", "key")).containsExactly("newer"));
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.command.PartitionScan;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.state.ReplicationStatus;
+import io.headwater.testing.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,6 +93,24 @@ final class LateRequestTest {
     sites.runForSeconds(10);
 
     assertThat(sites.getStatus(sites.siteA).source()).isEqualTo(sites.siteA.name);
+  }
+
+  @Test
+  void sourceDoesNotHandOverAfterThePromotingNodeHasCrashed() {
+    deployment.setLatency(sites.siteA, sites.siteB, 150);
+    sites.runForSeconds(3);
+    SiteNode caller = sites.siteB.nodes.get((sites.findLeader(sites.siteB).nodeId + 1) % 3);
+    var _ = caller.core.getOperations().promoteSite(false, 0);
+    sites.waitUntil(() -> sites.getStatus(sites.siteA).draining());
+
+    caller.killProcess();
+    assertThat(sites.getStatus(sites.siteA).source()).isEqualTo(sites.siteA.name);
+    sites.runForSeconds(10);
+
+    String source = sites.getStatus(sites.siteA).source();
+    ExpectedFailure.assertStillFails(
+        27, sites.siteB.name, () -> assertThat(source).isEqualTo(sites.siteA.name));
+    assertThat(sites.getStatus(sites.siteB).promotion().lossless()).isTrue();
   }
 
   private void setSinkPaused(boolean paused) {
