@@ -1,11 +1,14 @@
 package io.headwater.node;
 
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
 import io.headwater.cluster.model.SiteMarker;
 import io.headwater.config.NodeConfig;
 import io.headwater.replication.state.ServedIncarnations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -15,17 +18,34 @@ import org.slf4j.LoggerFactory;
 final class FileSiteMarker implements SiteMarker {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileSiteMarker.class);
   static final String DIRECTORY_VARIABLE = "HEADWATER_MARKER_DIRECTORY";
+  private static final int SITES_FORMAT_VERSION = 1;
 
   private final Path directory;
   private final Path file;
   private final AtomicBoolean present;
-  private final ServedIncarnationsFile servedFile;
+  private final ServedIncarnations served = new ServedIncarnations(this::storeServedIncarnations);
+  private final MarkerFile servedFile;
+  private final MarkerFile sitesFile;
+  private volatile List<String> remoteSites = List.of();
 
   FileSiteMarker(Path directory, NodeConfig config) {
     this.directory = directory;
     String prefix = config.cluster().site() + "." + config.node().name();
     file = directory.resolve(prefix + ".joined");
-    servedFile = new ServedIncarnationsFile(directory, prefix + ".served");
+    servedFile =
+        new MarkerFile(
+            directory,
+            prefix + ".served",
+            "detect the return of former disks",
+            served::encodeState);
+    servedFile.readFile(served::loadState);
+    sitesFile =
+        new MarkerFile(
+            directory,
+            prefix + ".sites",
+            "tell a restore which sites exist",
+            this::encodeRemoteSites);
+    sitesFile.readFile(this::loadRemoteSites);
     present = new AtomicBoolean(Files.exists(file));
   }
 
@@ -56,7 +76,37 @@ final class FileSiteMarker implements SiteMarker {
 
   @Override
   public ServedIncarnations getServedIncarnations() {
-    return servedFile.getIncarnations();
+    return served;
+  }
+
+  @Override
+  public List<String> getRemoteSites() {
+    return remoteSites;
+  }
+
+  @Override
+  public void setRemoteSites(List<String> siteNames) {
+    if (!siteNames.equals(remoteSites)) {
+      remoteSites = siteNames;
+      sitesFile.scheduleWrite();
+    }
+  }
+
+  private void storeServedIncarnations() {
+    servedFile.scheduleWrite();
+  }
+
+  private byte[] encodeRemoteSites() {
+    return new ByteWriter()
+        .writeByte(SITES_FORMAT_VERSION)
+        .writeList(remoteSites, (name, output) -> output.writeString(name))
+        .toByteArray();
+  }
+
+  private void loadRemoteSites(byte[] bytes) {
+    var reader = new ByteReader(bytes);
+    reader.readFormatVersion("site list", SITES_FORMAT_VERSION);
+    remoteSites = reader.readList(ByteReader::readString);
   }
 
   private void writeFile() {

@@ -86,6 +86,7 @@ final class InboundHandshake {
             hello =
                 new SinkMessage.Hello(
                     context.createRandomId(),
+                    context.getDirective().changedSites(),
                     History.EMPTY,
                     Version.ZERO,
                     new Coverage(),
@@ -103,6 +104,7 @@ final class InboundHandshake {
             hello =
                 new SinkMessage.Hello(
                     context.createRandomId(),
+                    context.getDirective().changedSites(),
                     state.history,
                     context.getAppliedState().position(),
                     state.coverage.createCopy(),

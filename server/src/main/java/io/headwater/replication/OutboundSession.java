@@ -13,6 +13,7 @@ import io.headwater.replication.session.SendWindow;
 import io.headwater.replication.session.StreamLiveness;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.SiteDirective;
 import io.headwater.replication.stream.CatchUpPolicy;
 import io.headwater.replication.stream.StreamSender;
 import io.headwater.replication.takeover.Adoption;
@@ -271,6 +272,11 @@ final class OutboundSession {
           .accept(EpochClaim.createFollowed(state.epoch, state.sourceSite));
       return;
     }
+    if (state.isAdoptingOverBackup()
+        && !received.changedSites().stream().allMatch(this::isKnownSite)) {
+      // Gossip will add that site, which may hold newer data than this sink does.
+      return;
+    }
     helloAnswered = true;
     boolean unknownPosition =
         !sink.checkPosition(received.runId(), received.position(), received.epochKnownToSource());
@@ -323,6 +329,14 @@ final class OutboundSession {
     } else {
       finishAdoption(received);
     }
+  }
+
+  /** Returns whether {@code site} is this one, one of its sinks, or removed. */
+  private boolean isKnownSite(String site) {
+    SiteDirective directive = context.getDirective();
+    return site.equals(context.getConfig().siteName())
+        || context.state().source.sinks.containsKey(site)
+        || (directive.changedSites().contains(site) && directive.findRemoteSite(site) == null);
   }
 
   /** A stream would let the sink serve a backup's values that another sink has yet to replace. */

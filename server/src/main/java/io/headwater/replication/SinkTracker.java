@@ -135,6 +135,10 @@ final class SinkTracker implements SessionOwner {
         Math.max(state.source.additionRevision, context.getDirective().revision());
     record.tombstonesReleased = true;
     record.awaitingAdoption = state.source.barrier != BarrierCause.NONE;
+    if (record.awaitingAdoption) {
+      // The takeover learns late of this site, which may have been a source.
+      state.takeover.unreachedSites.add(name);
+    }
     // The creation time is on the clock of the first source.
     record.completeThroughMillis =
         state.takeover.previousSource.isEmpty()

@@ -35,5 +35,11 @@ class FileSiteMarkerTest {
                             .getServedIncarnations()
                             .getIncarnations(3))
                     .containsExactly(70_000, 5));
+
+    marker.setRemoteSites(List.of("b", "c"));
+
+    await()
+        .until(
+            () -> new FileSiteMarker(directory, config).getRemoteSites().equals(List.of("b", "c")));
   }
 }

@@ -9,6 +9,7 @@ import io.headwater.config.NodeConfig;
 import io.headwater.node.TakeoverScript.Backup;
 import io.headwater.testing.ExpectedFailure;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,6 +100,56 @@ final class RestoreMembershipTest {
 
     ExpectedFailure.assertStillFails(
         43, "[\"old\"]", () -> assertThat(sites.readKeys("a", "key")).isEmpty());
+  }
+
+  @Test
+  void restoreWaitsForASinkThatOnlyAReturningSinkKnows() {
+    removeSink("c");
+    sites.writeKeys("a", "key=old");
+    Backup backup = sites.createBackup("a");
+    addSink("c");
+    deployment.crashNode("b-1");
+    sites.writeKeys("a", "key=new");
+    sites.runForSeconds(5);
+    deployment.crashNode("c-1");
+    deleteLastConfiguredSite();
+    sites.restoreSource("a", backup, 0);
+
+    deployment.startNode("b-1");
+
+    for (int step = 0; step < 4000; step++) {
+      assertThat(sites.readKeys("a", "key")).isEmpty();
+      deployment.simulator.runFor(Duration.ofMillis(5));
+    }
+    assertThat(deployment.getStatus("a-1").promotion().lossWindow().sourceFenced()).isFalse();
+    deployment.startNode("c-1");
+    sites.waitUntilStreaming("a");
+    assertThat(sites.readKeys("a", "key")).containsExactly("new");
+    assertThat(deployment.getStatus("a-1").promotion().lossWindow().sourceFenced()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hostRemembersItsSinksAfterTheLossOfItsDisk(boolean removed) {
+    if (removed) {
+      removeSink("c");
+    }
+    deployment.crashNode("b-1");
+    deployment.crashNode("c-1");
+    deleteLastConfiguredSite();
+    deployment.wipeNode("a-1");
+    sites.runForSeconds(10);
+
+    var siteList =
+        deployment.awaitResult(deployment.getOperations("a-1").getCopyOperations().listSites());
+
+    assertThat(siteList.unlisted()).isEqualTo(removed ? List.of() : List.of("c"));
+  }
+
+  private void deleteLastConfiguredSite() {
+    String configText = deployment.getConfigText("a-1");
+    deployment.configTexts.put(
+        "a-1", configText.substring(0, configText.lastIndexOf("[[replication.sites]]")));
   }
 
   private void addSink(String sink) {

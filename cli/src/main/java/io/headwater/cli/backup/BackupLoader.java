@@ -85,7 +85,7 @@ public final class BackupLoader {
     ignoredSites.forEach(unknownSites::remove);
     if (!unknownSites.isEmpty()) {
       throw new IOException(
-          "the sites %s, which the backup lists or which dial this site, are unknown here and may hold newer data; add each with `sink add` or in [[replication.sites]], or pass --ignore-site for one that is lost or belongs to another deployment"
+          "the sites %s, which dial this site or which the backup or a marker directory lists, are unknown here and may hold newer data; add each with `sink add` or in [[replication.sites]], or pass --ignore-site for one that is lost or belongs to another deployment"
               .formatted(unknownSites));
     }
   }

@@ -13,6 +13,8 @@ import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
 import io.headwater.raft.RaftGroup;
+import io.headwater.record.Epochs;
+import io.headwater.replication.state.SiteDirective.RemoteSite;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -80,6 +82,12 @@ public final class MetadataDiscovery {
       return;
     }
     context.network().getSiteGuard().setSiteId(document.siteId());
+    if (document.epoch() != Epochs.NONE) {
+      context
+          .siteMarker()
+          .setRemoteSites(
+              document.toDirective().remoteSites().stream().map(RemoteSite::name).toList());
+    }
     List<String> listedNames =
         context.config().cluster().nodes().stream().map(NodeConfig.ClusterNode::name).toList();
     if (context.config().node().id().isEmpty()

@@ -1,6 +1,7 @@
 package io.headwater.cluster.model;
 
 import io.headwater.replication.state.ServedIncarnations;
+import java.util.List;
 
 /**
  * Records, outside the data directory, that this node's site has had a member that its
@@ -17,4 +18,9 @@ public interface SiteMarker {
 
   /** Returns the record of served data that is kept beside the marker. */
   ServedIncarnations getServedIncarnations();
+
+  /** Returns the other sites of the deployment, as of the last time that this site had an epoch. */
+  List<String> getRemoteSites();
+
+  void setRemoteSites(List<String> siteNames);
 }

@@ -121,7 +121,8 @@ public record SiteMetadata(
                 site ->
                     site.name().equals(sourceSite)
                         || !Objects.requireNonNull(findSite(site.name())).removed())
-            .toList());
+            .toList(),
+        sites.stream().filter(site -> site.version() > 0).map(SiteEntry::name).toList());
   }
 
   public List<Integer> getNodeIds() {

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Copies replicas' files for {@code backup} and {@code restore}. Any node forwards a request to the
@@ -39,7 +40,8 @@ public final class CopyOperations {
    * The sites of the deployment, as this site knows them.
    *
    * @param current includes this site
-   * @param unlisted sites that dial a reachable node of this one, and are in neither other list
+   * @param unlisted sites that dial a reachable node of this one or are in its marker directory,
+   *     and are in neither other list
    */
   public record SiteList(List<String> current, List<String> removed, List<String> unlisted) {}
 
@@ -85,7 +87,13 @@ public final class CopyOperations {
         OPEN_RESTORE, (_, request) -> sessions.openRestore(getReplica(request), request));
     server.registerProcedure(
         GET_UNLISTED_SITES,
-        (_, _) -> CompletableFuture.completedFuture(new SiteNames(node.getUnlistedSites())));
+        (_, _) ->
+            CompletableFuture.completedFuture(
+                new SiteNames(
+                    Stream.concat(
+                            node.getUnlistedSites().stream(),
+                            context.siteMarker().getRemoteSites().stream())
+                        .toList())));
     server.registerProcedure(RUN_COPY_STEP, (_, step) -> sessions.runStep(step));
   }
 

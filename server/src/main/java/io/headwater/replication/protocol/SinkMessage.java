@@ -72,6 +72,7 @@ public sealed interface SinkMessage extends Message {
   /**
    * Accepts an {@code Open}. From now on the sink takes nothing from a lower epoch.
    *
+   * @param changedSites see {@code SiteDirective}
    * @param history empty if the sink has no data or is being reset
    * @param hasOffer whether it may have shown changes that the source lacks
    * @param tombstoneHorizon it may lack the tombstones through this position
@@ -86,6 +87,7 @@ public sealed interface SinkMessage extends Message {
    */
   record Hello(
       long nonce,
+      List<String> changedSites,
       History history,
       Version position,
       Coverage coverage,
@@ -102,6 +104,7 @@ public sealed interface SinkMessage extends Message {
     static Hello readFrom(ByteReader reader) {
       return new Hello(
           reader.readLong(),
+          reader.readList(ByteReader::readString),
           History.readFrom(reader),
           Version.readFrom(reader),
           Coverage.readFrom(reader),
@@ -129,7 +132,8 @@ public sealed interface SinkMessage extends Message {
 
     @Override
     public void writeTo(ByteWriter writer) {
-      history.writeTo(writer.writeEnum(Type.HELLO).writeLong(nonce));
+      writer.writeEnum(Type.HELLO).writeLong(nonce);
+      history.writeTo(writer.writeList(changedSites, (site, output) -> output.writeString(site)));
       position.writeTo(writer);
       coverage.writeTo(writer);
       tombstoneHorizon.writeTo(writer.writeLong(runId).writeBoolean(hasOffer));

@@ -117,7 +117,8 @@ public sealed interface SourceMessage extends Message {
                       input.readVarint(),
                       input.readVarint(),
                       input.readVarint(),
-                      input.readList(CoveredSite::readFrom))),
+                      input.readList(CoveredSite::readFrom),
+                      input.readNullable(list -> list.readList(ByteReader::readString)))),
           reader.getRemaining() > 0 && reader.readBoolean(),
           reader.getRemaining() > 0 ? reader.readList(ByteReader::readSizedBytes) : List.of());
     }
@@ -136,7 +137,8 @@ public sealed interface SourceMessage extends Message {
                   .writeVarint(value.pendingCount)
                   .writeVarint(value.agreementAgeMillis)
                   .writeVarint(value.flushEpoch)
-                  .writeList(value.coveredSites, CoveredSite::writeTo));
+                  .writeList(value.coveredSites, CoveredSite::writeTo)
+                  .writeNullable(value.unfencedSites, Mark::writeSiteNames));
       if (throttled || !attachments.isEmpty()) {
         writer.writeBoolean(throttled);
       }
@@ -159,6 +161,8 @@ public sealed interface SourceMessage extends Message {
    * @param flushEpoch see {@code TakeoverState.flushEpoch}
    * @param coveredSites the sites that {@code pendingCount} and {@code agreementAgeMillis}
    *     describe; empty if they are those of the session's previous mark
+   * @param unfencedSites the sites that may have acknowledged writes alone and have not answered
+   *     since; null if they are those of the session's previous mark
    */
   record Mark(
       long probeMillis,
@@ -167,7 +171,12 @@ public sealed interface SourceMessage extends Message {
       long pendingCount,
       long agreementAgeMillis,
       long flushEpoch,
-      List<CoveredSite> coveredSites) {}
+      List<CoveredSite> coveredSites,
+      @Nullable List<String> unfencedSites) {
+    private static void writeSiteNames(List<String> names, ByteWriter writer) {
+      writer.writeList(names, (name, output) -> output.writeString(name));
+    }
+  }
 
   /** Gives rows of adoption evidence. The sink then has all that changed through {@code cursor}. */
   record Evidence(EvidenceBounds bounds, EvidenceCursor cursor, List<EvidenceRow> rows)

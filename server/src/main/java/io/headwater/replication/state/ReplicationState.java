@@ -259,6 +259,9 @@ public final class ReplicationState {
         && !evidence.bounds.removedSinks().containsKey(sinkName)) {
       evidence.bounds = evidence.bounds.withRemovedSink(sinkName, Version.ZERO);
     }
+    if (takeover.unreachedSites.contains(sinkName)) {
+      takeover.unfencedSinceMillis.putIfAbsent(sinkName, takeover.earliestRivalMillis);
+    }
     source.removeSink(sinkName, position);
   }
 

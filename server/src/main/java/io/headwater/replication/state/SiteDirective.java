@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     it as a handover to another site
  * @param draining whether the source refuses writes to prepare a switchover
  * @param remoteSites all other sites of the deployment
+ * @param changedSites the sites that an operator has added or removed
  */
 public record SiteDirective(
     long revision,
@@ -22,7 +23,8 @@ public record SiteDirective(
     String sourceSite,
     @Nullable EpochClaim ownClaim,
     boolean draining,
-    List<RemoteSite> remoteSites) {
+    List<RemoteSite> remoteSites,
+    List<String> changedSites) {
   /**
    * Another site.
    *

@@ -45,8 +45,9 @@ public final class TakeoverState {
   public final Set<String> unfencedSources = new TreeSet<>();
 
   /**
-   * By former source, the earliest time of a write that it may have acknowledged alone. Unlike
-   * {@link #unfencedSources}, it keeps a removed site, which may be added again.
+   * By site that may have been a source, the earliest time of a write that it may have acknowledged
+   * alone. Unlike {@link #unfencedSources}, it keeps a removed site, and sinks learn its keys from
+   * their source.
    */
   public final Map<String, Long> unfencedSinceMillis = new TreeMap<>();
 

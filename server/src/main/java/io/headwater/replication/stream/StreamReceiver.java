@@ -10,11 +10,9 @@ import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.session.InboundBatches;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
-import io.headwater.replication.state.SinkSets;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.Watermark;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -44,6 +42,7 @@ public final class StreamReceiver {
   private final ReplicationState state;
   private final long openNanos;
   private long sourceFlushEpoch;
+  private List<String> unfencedSites = List.of();
 
   public StreamReceiver(
       LeaderContext context,
@@ -108,28 +107,31 @@ public final class StreamReceiver {
     batches.requireEntry();
   }
 
+  /** Call this before the mark advances the agreement, which disregards removed sites. */
+  private void recordUnfencedSites(List<String> sites) {
+    unfencedSites = sites;
+    for (String site : sites) {
+      if (state.takeover.unfencedSinceMillis.putIfAbsent(site, state.agreementMillis) == null) {
+        batches.requireEntry();
+      }
+    }
+  }
+
   /** Every site has confirmed a position of this epoch, unless the source has removed it. */
-  private void recordConfirmedEpoch(int confirmingSinksHash) {
+  private void recordConfirmedEpoch() {
     state.takeover.unfencedSources.clear();
-    if (state.takeover.unfencedSinceMillis.isEmpty()) {
-      return;
-    }
-    Set<String> sinks = SinkSets.listSinks(context.getDirective(), context.getConfig().siteName());
-    if (SinkSets.computeHash(sinks) == confirmingSinksHash) {
-      state
-          .takeover
-          .unfencedSinceMillis
-          .keySet()
-          .removeIf(site -> sinks.contains(site) || site.equals(state.sourceSite));
-    }
+    state.takeover.unfencedSinceMillis.keySet().retainAll(unfencedSites);
   }
 
   private void evaluateMark(SourceMessage.Mark mark) {
     Version position = context.leader().getState().position();
     listener.setConfirmingSinks(mark.confirmingSinksHash());
     sourceFlushEpoch = mark.flushEpoch();
+    if (mark.unfencedSites() != null) {
+      recordUnfencedSites(mark.unfencedSites());
+    }
     if (mark.confirmedDistance() > 0) {
-      recordConfirmedEpoch(mark.confirmingSinksHash());
+      recordConfirmedEpoch();
       listener.setConfirmedByAllSinks(
           new Version(position.epoch(), position.sequence() - (mark.confirmedDistance() - 1)));
     }

@@ -101,6 +101,7 @@ public final class StreamSender {
   private boolean evidencePending;
   private boolean evidenceScheduled;
   private List<CoveredSite> sentSites = List.of();
+  private List<String> sentUnfencedSites = List.of();
 
   /** The agreement of the last mark, on this site's clock and on that of the sink's probes. */
   private long sentAgreementMillis;
@@ -358,7 +359,15 @@ public final class StreamSender {
             - context.state().source.getConfirmedSequence(sentPosition.sequence()),
         computeAgreementAge(reached.probeMillis),
         context.state().takeover.flushEpoch,
-        takeChangedSites());
+        takeChangedSites(),
+        takeUnfencedSites());
+  }
+
+  /** See {@link SourceMessage.Mark#unfencedSites}. */
+  private @Nullable List<String> takeUnfencedSites() {
+    List<String> previousSites = sentUnfencedSites;
+    sentUnfencedSites = List.copyOf(context.state().takeover.unfencedSinceMillis.keySet());
+    return sentUnfencedSites.equals(previousSites) ? null : sentUnfencedSites;
   }
 
   /** See {@link SourceMessage.Mark#coveredSites}. */

@@ -7,6 +7,7 @@ import io.headwater.replication.state.ReplicationStatus.Promotion;
 import io.headwater.replication.state.Watermark;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,9 +40,13 @@ public final class LossWindows {
       state.takeover.lossStartMillis = getWidestStartMillis(state);
     }
     Long sinceMillis = state.takeover.unfencedSinceMillis.remove(site);
-    if (sinceMillis != null && !unfenced && !state.history.containsVersion(hello.position())) {
-      // The site was removed before the last change of source, so no window has waited for it.
-      state.takeover.lossStartMillis = Math.min(state.takeover.lossStartMillis, sinceMillis);
+    // Nothing is known of what an added site did before.
+    boolean added = !unreached && state.source.isAdding(site) && !hello.history().isEmpty();
+    if ((sinceMillis != null || added)
+        && !unfenced
+        && !state.history.containsVersion(hello.position())) {
+      state.takeover.lossStartMillis =
+          Math.min(state.takeover.lossStartMillis, sinceMillis == null ? 0 : sinceMillis);
       unfenced = true;
     }
     if (unfenced || mayHaveHadUnknownEpoch) {
@@ -54,6 +59,17 @@ public final class LossWindows {
 
   private static long getWidestStartMillis(ReplicationState state) {
     return Math.min(state.takeover.lossStartMillis, state.takeover.earliestRivalMillis);
+  }
+
+  /**
+   * Returns the earliest time of a write at an unfenced site that is not {@code covered} otherwise,
+   * as after its removal.
+   */
+  private static long getInheritedStartMillis(ReplicationState state, Predicate<String> covered) {
+    return state.takeover.unfencedSinceMillis.entrySet().stream()
+        .filter(site -> !covered.test(site.getKey()))
+        .mapToLong(Map.Entry::getValue)
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   /** Returns whether every site that may have been a source has accepted this source's epoch. */
@@ -71,11 +87,13 @@ public final class LossWindows {
     return new Promotion(
         state.takeover.previousSource,
         state.takeover.lossStartMillis,
-        state.takeover.unreachedSites.isEmpty()
-            ? state.takeover.lossStartMillis
-            : getWidestStartMillis(state),
+        Math.min(
+            getInheritedStartMillis(state, state.takeover.unfencedSources::contains),
+            state.takeover.unreachedSites.isEmpty()
+                ? state.takeover.lossStartMillis
+                : getWidestStartMillis(state)),
         state.takeover.lossEndMillis,
-        hasFencedAllSites(state),
+        hasFencedAllSites(state) && state.takeover.unfencedSinceMillis.isEmpty(),
         lossless,
         state.takeover.adoptedKeyCount,
         state.source.sinks.entrySet().stream()
@@ -113,7 +131,12 @@ public final class LossWindows {
                 state.agreementMillis,
                 Watermark.subtractClockStep(durable.agreementMillis, unstoredStepMillis))
             : 0;
-    long startMillis = Math.min(completeThroughMillis, agreementMillis);
+    long inheritedMillis =
+        Math.min(
+            getInheritedStartMillis(state, _ -> false),
+            Watermark.subtractClockStep(
+                getInheritedStartMillis(durable, _ -> false), unstoredStepMillis));
+    long startMillis = Math.min(completeThroughMillis, Math.min(agreementMillis, inheritedMillis));
     return new Promotion(
         state.sourceSite,
         completeThroughMillis,

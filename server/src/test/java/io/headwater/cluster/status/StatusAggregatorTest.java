@@ -73,7 +73,13 @@ class StatusAggregatorTest {
     }
     var directive =
         new SiteDirective(
-            1, 1, "a", null, false, List.of(new SiteDirective.RemoteSite("b", false, 0)));
+            1,
+            1,
+            "a",
+            null,
+            false,
+            List.of(new SiteDirective.RemoteSite("b", false, 0)),
+            List.of());
     SiteStatus status =
         new StatusAggregator(
                 "a",

@@ -2,11 +2,14 @@ package io.headwater.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.config.Address;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code sink remove} and {@code sink add} of sites that keep their data. */
 final class SinkMembershipTest {
@@ -187,6 +190,70 @@ final class SinkMembershipTest {
     SiteStatus.Progress progress = sites.getSinkProgress(sites.siteB, sites.siteC);
 
     assertThat(progress.completeThrough()).isEqualTo(Instant.EPOCH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void windowCoversARemovedSourceUntilItHasRejoined(boolean targetJoinsLater) {
+    sites.isolateSite(sites.siteA);
+    sites.promoteSite(sites.siteB, 0);
+    sites.runForSeconds(3);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    Instant writeTime = sites.getWallTime(sites.siteC);
+    removeSink(sites.siteB, sites.siteA);
+    if (targetJoinsLater) {
+      sites.wipeSite(sites.siteC);
+      sites.isolateSite(sites.siteA);
+    }
+    sites.runForSeconds(20);
+    var forecast = sites.runCommand(sites.siteC, site -> site.promoteSite(true, 0));
+
+    var window = switchSource(sites.siteB, sites.siteC);
+
+    assertThat(window.sourceFenced()).isFalse();
+    assertThat(window.start()).isBefore(writeTime);
+    assertThat(forecast.lossWindow().start()).isBefore(writeTime);
+
+    sites.deployment.reconnectSite(sites.siteA);
+    addSink(sites.siteC, sites.siteA);
+    sites.runForSeconds(20);
+    window = switchSource(sites.siteC, sites.siteB);
+    assertThat(window.sourceFenced()).isTrue();
+    assertThat(window.start()).isAfter(writeTime);
+  }
+
+  @Test
+  void sourceThatIsRemovedAfterItsSwitchoverLeavesLaterWindowsFinal() {
+    sites.switchSource(sites.siteA, sites.siteB);
+    removeSink(sites.siteB, sites.siteA);
+
+    assertThat(switchSource(sites.siteB, sites.siteC).sourceFenced()).isTrue();
+  }
+
+  @Test
+  void windowCoversASiteThatWasPromotedWhileItWasRemoved() {
+    sites.isolateSite(sites.siteC);
+    removeSink(sites.siteA, sites.siteC);
+    sites.promoteSite(sites.siteC, 0);
+    sites.writeKey(sites.siteC, sites.getKey(0));
+    Instant writeTime = sites.getWallTime(sites.siteA);
+    sites.runForSeconds(8);
+    sites.switchSource(sites.siteA, sites.siteB);
+    sites.switchSource(sites.siteB, sites.siteA);
+
+    sites.deployment.reconnectSite(sites.siteC);
+    addSink(sites.siteA, sites.siteC);
+    sites.runForSeconds(10);
+
+    var report = sites.getStatus(sites.siteA).promotion();
+    assertThat(report.lossless()).isFalse();
+    assertThat(writeTime).isBetween(report.lossWindow().start(), report.lossWindow().end());
+  }
+
+  private PromotionReport.LossWindow switchSource(Site source, Site target) {
+    sites.switchSource(source, target);
+    sites.runForSeconds(3);
+    return sites.getStatus(target).promotion().lossWindow();
   }
 
   private void addSink(Site source, Site sink) {

@@ -3,32 +3,42 @@ package io.headwater.node;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import io.headwater.binary.MalformedDataException;
-import io.headwater.replication.state.ServedIncarnations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Keeps {@link ServedIncarnations} in a file, which it replaces in the background after a change.
- */
-final class ServedIncarnationsFile {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ServedIncarnationsFile.class);
+/** A file of the marker directory, which is replaced in the background after a change. */
+final class MarkerFile {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MarkerFile.class);
 
   private final Path directory;
   private final Path file;
-  private final ServedIncarnations incarnations = new ServedIncarnations(this::scheduleWrite);
+  private final String purpose;
+  private final Supplier<byte[]> encoder;
   private final AtomicBoolean writeScheduled = new AtomicBoolean();
   private boolean failureLogged;
 
-  ServedIncarnationsFile(Path directory, String fileName) {
+  /**
+   * @param purpose what the node cannot do without the file
+   * @param encoder returns the current content, on any thread
+   */
+  MarkerFile(Path directory, String fileName, String purpose, Supplier<byte[]> encoder) {
     this.directory = directory;
-    file = directory.resolve(fileName);
+    this.file = directory.resolve(fileName);
+    this.purpose = purpose;
+    this.encoder = encoder;
+  }
+
+  /** Passes the content to {@code decoder} if the file exists. */
+  void readFile(Consumer<byte[]> decoder) {
     try {
       if (Files.exists(file)) {
-        incarnations.loadState(Files.readAllBytes(file));
+        decoder.accept(Files.readAllBytes(file));
       }
     } catch (IOException | MalformedDataException e) {
       throw new IllegalStateException(
@@ -38,13 +48,9 @@ final class ServedIncarnationsFile {
     }
   }
 
-  ServedIncarnations getIncarnations() {
-    return incarnations;
-  }
-
-  private void scheduleWrite() {
+  void scheduleWrite() {
     if (!writeScheduled.getAndSet(true)) {
-      Thread.ofPlatform().name("served-incarnations").start(this::writeFile);
+      Thread.ofPlatform().name("marker-file").start(this::writeFile);
     }
   }
 
@@ -52,15 +58,16 @@ final class ServedIncarnationsFile {
     writeScheduled.set(false);
     Path temporaryFile = directory.resolve(file.getFileName() + ".tmp");
     try {
-      DataDirectory.syncPath(Files.write(temporaryFile, incarnations.encodeState()));
+      DataDirectory.syncPath(Files.write(temporaryFile, encoder.get()));
       Files.move(temporaryFile, file, ATOMIC_MOVE);
       DataDirectory.syncPath(directory);
     } catch (IOException e) {
       if (!failureLogged) {
         failureLogged = true;
         LOGGER.warn(
-            "cannot write {}, so this node cannot detect the return of former disks; set {} to a writable directory: {}",
+            "cannot write {}, so this node cannot {}; set {} to a writable directory: {}",
             file,
+            purpose,
             FileSiteMarker.DIRECTORY_VARIABLE,
             e.toString());
       }
