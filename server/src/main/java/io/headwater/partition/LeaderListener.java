@@ -4,6 +4,7 @@ import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.ReplayableWrite;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a {@link Leader} takes writes, and follows its progress for one Raft term. */
@@ -24,6 +25,9 @@ public interface LeaderListener {
    * {@link #isEveryDeleteRecorded}.
    */
   void onReplayableWrite(Key key, @Nullable KeyMetadata previous, ReplayableWrite write);
+
+  /** Returns the bytes that {@link #onReplayableWrite} adds to a log entry for {@code writes}. */
+  long estimateEvidenceBytes(Map<Key, ReplayableWrite> writes);
 
   /** The entry that is being collected begins a flush of the partition. */
   void onFlush();

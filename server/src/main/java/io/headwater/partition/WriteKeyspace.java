@@ -201,6 +201,12 @@ final class WriteKeyspace implements Keyspace {
     return byteCount;
   }
 
+  /** Returns the result of {@link #countBytes} and what {@code listener} adds to the log entry. */
+  long estimateEntryBytes(LeaderListener listener) {
+    return countBytes()
+        + (replayableWrites.isEmpty() ? 0 : listener.estimateEvidenceBytes(replayableWrites));
+  }
+
   /** Returns why the staged changes cannot be stored, or null if they can. */
   @Nullable Failure checkLimits() {
     if (countBytes() > KeyValueService.MAX_OPERATION_BYTES

@@ -34,6 +34,9 @@ final class WritePipeline {
   private static final long MAX_ENTRY_HEAP_BYTES = 3 << 20;
   private static final int MAX_WAITING_OPERATIONS = 1 << 15;
 
+  /** Leaves room for the entry's earlier operations within the limit of a Raft payload. */
+  private static final long MAX_OPERATION_ENTRY_BYTES = 74 << 20;
+
   private final Leader leader;
   private final LeaderListener listener;
   private final EntryReservation memory;
@@ -177,6 +180,7 @@ final class WritePipeline {
               : new WriteKeyspace(
                   leader, leader, timeMillis, !largeOperations.hasResult(operation));
       Failure failure;
+      long byteCount = 0;
       try {
         if (executed == null) {
           entryUnits +=
@@ -187,6 +191,10 @@ final class WritePipeline {
                   () -> operation.execute(keyspace));
         }
         failure = keyspace.checkLimits();
+        if (failure == null) {
+          byteCount = keyspace.estimateEntryBytes(listener);
+          failure = byteCount > MAX_OPERATION_ENTRY_BYTES ? Failure.TOO_LARGE : null;
+        }
       } catch (TimeSliceException _) {
         largeOperations.deferSlowOperation(waitingOperations.remove());
         break;
@@ -199,7 +207,7 @@ final class WritePipeline {
       }
       if (failure != null) {
         waitingOperations.remove().onFailure(failure);
-      } else if (memory.tryReserve(keyspace.getChangeCount(), keyspace.countBytes())) {
+      } else if (memory.tryReserve(keyspace.getChangeCount(), byteCount)) {
         keyspace.writeChanges(listener, operation.isAtomic());
         operation.setPosition(leader.getState().position());
         expirer.addExpiringRecords(keyspace.getExpiringRecordCount());

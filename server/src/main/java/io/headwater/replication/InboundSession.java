@@ -1,6 +1,7 @@
 package io.headwater.replication;
 
 import io.headwater.binary.MalformedDataException;
+import io.headwater.keyspace.KeyValueService;
 import io.headwater.link.Packet;
 import io.headwater.link.Statement;
 import io.headwater.partition.EntryReservation;
@@ -22,6 +23,7 @@ import io.headwater.replication.stream.StagingArea;
 import io.headwater.replication.stream.StatementApplier;
 import io.headwater.replication.stream.StreamReceiver;
 import io.headwater.replication.takeover.AdoptionEvidence;
+import io.headwater.replication.takeover.ReplayableWrites;
 import io.headwater.runtime.HeapBudget;
 import io.headwater.storage.KeyReads;
 import java.util.ArrayDeque;
@@ -205,10 +207,14 @@ final class InboundSession {
 
   private boolean tryReserveMemory() {
     Received next = inbox.element();
+    int rowCount =
+        next.message instanceof SourceMessage.Stream stream ? stream.attachments().size() : 0;
     return !next.hasChanges()
         || entryMemory.tryReserve(
-            next.packet.statements().size(),
-            Math.max(announcedBytes, next.packet.estimateBytes()) + estimateExportedBytes(next));
+            next.packet.statements().size() + rowCount,
+            Math.min(rowCount * ReplayableWrites.MAX_ROW_BYTES, KeyValueService.MAX_OPERATION_BYTES)
+                + Math.max(announcedBytes, next.packet.estimateBytes())
+                + estimateExportedBytes(next));
   }
 
   /** At a former source, a small statement can export a large lost write. */

@@ -41,6 +41,7 @@ import io.headwater.replication.takeover.ReplayableWrites;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -135,6 +136,11 @@ final class PartitionReplicator implements LeaderListener {
   @Override
   public void onReplayableWrite(Key key, @Nullable KeyMetadata previous, ReplayableWrite write) {
     ReplayableWrites.recordWrite(context, key, previous, write);
+  }
+
+  @Override
+  public long estimateEvidenceBytes(Map<Key, ReplayableWrite> writes) {
+    return ReplayableWrites.estimateEntryBytes(context, writes);
   }
 
   @Override

@@ -3,7 +3,10 @@ package io.headwater.node;
 import static io.headwater.replication.state.UnresolvedWrite.Kind.CONFLICT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.command.ReplyWriter;
 import io.headwater.config.Address;
+import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.KeyValueService;
 import io.headwater.partition.ChangeQueue;
 import io.headwater.record.Version;
 import io.headwater.replication.state.EvidenceState;
@@ -350,6 +353,41 @@ class AdoptionEvidenceTest {
         .flatMap(ChangeQueue.Row::attachments)
         .hasSize(30)
         .allMatch(attachment -> attachment.length < 256);
+  }
+
+  @Test
+  void largestTransactionOfExpiriesFitsALogEntry() {
+    String key = "{t}%05d" + "k".repeat(1020);
+    promoteLaggingSite("", "SET other 1", "SET other 2");
+    sites.runTransaction("b", createLargestTransaction("SET " + key + " 1"));
+    changeSource(SourceChange.SWITCHOVER);
+
+    for (int round = 0; round < 2; round++) {
+      assertThat(sites.runTransaction("a", createLargestTransaction("EXPIRE " + key + " 9000")))
+          .endsWith(":1");
+    }
+  }
+
+  @Test
+  void refusesATransactionWhoseRowsExceedALogEntry() {
+    promoteLaggingSite("", "SET other 1", "SET other 2");
+    String[] removals = createLargestTransaction("SREM {t}%d " + "x".repeat(4000));
+    sites.runTransaction("b", createLargestTransaction("SADD {t}%d a"));
+    changeSource(SourceChange.SWITCHOVER);
+    for (int start = 0; start < removals.length; start += 1000) {
+      sites.runTransaction("a", Arrays.copyOfRange(removals, start, start + 1000));
+    }
+
+    assertThat(
+            sites.tryTransaction(
+                "a", new ReplyWriter(false), createLargestTransaction("EXPIRE {t}%d 9000")))
+        .isEqualTo(Failure.TOO_LARGE);
+  }
+
+  private static String[] createLargestTransaction(String format) {
+    return IntStream.range(0, KeyValueService.MAX_OPERATION_KEYS)
+        .mapToObj(format::formatted)
+        .toArray(String[]::new);
   }
 
   /** The writes continue while the rows of the skipped ones cross a slow link. */

@@ -15,6 +15,8 @@ import io.headwater.replication.state.RowRange;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionView;
 import io.headwater.storage.Table;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -25,13 +27,15 @@ import org.jspecify.annotations.Nullable;
  * records and tombstones. The source keeps them while a site may yet make an offer, and its sinks
  * keep a copy, because one of them may be the source by then.
  *
- * <p>A row's key starts with a zero byte, and its value with its {@link IndexEntries}. {@link
- * Table#EVIDENCE_INDEX} maps a zero byte and an {@link EvidenceCursor} (24) to the row's table (1)
- * and key, so the rows that another site lacks are found without a scan.
+ * <p>A row's key is the result of {@link #encodeRowKey}. Its value starts with its {@link
+ * IndexEntries} and the caller's key. {@link Table#EVIDENCE_INDEX} maps a zero byte and an {@link
+ * EvidenceCursor} (24) to the row's table (1) and key, so the rows that another site lacks are
+ * found without a scan.
  */
 public final class AdoptionEvidence {
   private static final RowRange ALL_ROWS = RowRange.matchPrefix(new byte[] {0});
   private static final int MAX_OMITTED_ROWS = 256;
+  private static final int DIGEST_BYTES = 32;
 
   /** The rows that changed through {@code end}, and whether later ones exist. */
   record Page(List<EvidenceRow> rows, EvidenceCursor end, boolean truncated) {}
@@ -149,6 +153,7 @@ public final class AdoptionEvidence {
     }
     var reader = new ByteReader(stored);
     var _ = IndexEntries.readFrom(reader);
+    var _ = reader.readSizedBytes();
     return reader;
   }
 
@@ -166,11 +171,12 @@ public final class AdoptionEvidence {
     var latest = new EvidenceCursor(leader.getState().position(), ++evidence.lastSequence);
     var stored = new ByteWriter();
     new IndexEntries(latest, retained).writeTo(stored);
-    leader.changeRow(table, encodeRowKey(key), stored.writeBytes(value).toByteArray());
+    leader.changeRow(
+        table, encodeRowKey(key), stored.writeSizedBytes(key).writeBytes(value).toByteArray());
     leader.changeRow(
         Table.EVIDENCE_INDEX,
         encodeIndexKey(latest),
-        new ByteWriter().writeEnum(table).writeSizedBytes(key).toByteArray());
+        new ByteWriter().writeEnum(table).writeSizedBytes(encodeRowKey(key)).toByteArray());
     context.addStateToEntry();
   }
 
@@ -235,8 +241,7 @@ public final class AdoptionEvidence {
     if (!listsPurges && cursor.sequence() > maxWriteSequence) {
       return null;
     }
-    byte[] key = referenceReader.readSizedBytes();
-    byte[] stored = view.findRow(table, encodeRowKey(key));
+    byte[] stored = view.findRow(table, referenceReader.readSizedBytes());
     if (stored == null) {
       throw new DamagedDataException("table=%s lacks the row of %s".formatted(table, cursor));
     }
@@ -246,7 +251,7 @@ public final class AdoptionEvidence {
         ? null
         : new EvidenceRow(
             listsPurges ? EvidenceRow.Kind.PURGES : EvidenceRow.Kind.ALL_WRITES,
-            key,
+            reader.readSizedBytes(),
             reader.readBytes(reader.getRemaining()));
   }
 
@@ -261,8 +266,17 @@ public final class AdoptionEvidence {
     }
   }
 
+  /** Returns a zero byte and {@code key} or, if that is no longer, its SHA-256. */
   private static byte[] encodeRowKey(byte[] key) {
-    return new ByteWriter().writeByte(0).writeBytes(key).toByteArray();
+    try {
+      return new ByteWriter()
+          .writeByte(0)
+          .writeBytes(
+              key.length < DIGEST_BYTES ? key : MessageDigest.getInstance("SHA-256").digest(key))
+          .toByteArray();
+    } catch (NoSuchAlgorithmException exception) {
+      throw new IllegalStateException(exception);
+    }
   }
 
   private static byte[] encodeIndexKey(EvidenceCursor cursor) {

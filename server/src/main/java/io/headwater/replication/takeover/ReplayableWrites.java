@@ -18,6 +18,7 @@ import io.headwater.replication.takeover.ReplayableRow.Span;
 import io.headwater.storage.Table;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplayableWrites {
   private static final long MAX_ABSENT_KEY_BYTES = 32 << 20;
+
+  /** The versions and lengths in one write's change, row, index entries and attachment. */
+  private static final int WRITE_OVERHEAD_BYTES = 400;
+
+  /** A row with the most commands and spans, without its key. */
+  public static final long MAX_ROW_BYTES = 5 << 10;
+
+  /** Up to this many rows are estimated without reading them. */
+  private static final int MAX_UNREAD_ROWS = 16;
+
   private static final ReplayableWrite NO_WRITE =
       ReplayableWrite.createExpiryWrite(ExpiryChange.NONE, false);
 
@@ -74,6 +85,27 @@ public final class ReplayableWrites {
       evidence.absentKeyBytes += addedBytes;
     }
     writeRow(context, key, next, row == null ? null : write);
+  }
+
+  /** Returns the bytes that {@link #recordWrite} adds to a log entry for {@code writes}. */
+  public static long estimateEntryBytes(LeaderContext context, Map<Key, ReplayableWrite> writes) {
+    if (!context.state().evidence.bounds.isRecording() && !context.state().isAwaitingOffer()) {
+      return 0;
+    }
+    long byteCount = 0;
+    for (Map.Entry<Key, ReplayableWrite> write : writes.entrySet()) {
+      Key key = write.getKey();
+      byteCount +=
+          WRITE_OVERHEAD_BYTES + 2L * (key.getBytes().length + write.getValue().countBytes());
+      if (writes.size() <= MAX_UNREAD_ROWS) {
+        byteCount += MAX_ROW_BYTES;
+      } else {
+        ReplayableRow row = findRow(context, key);
+        // The attachment repeats all but the commands.
+        byteCount += row == null ? 0 : 2L * row.encodeRow().length - row.write().countBytes();
+      }
+    }
+    return byteCount;
   }
 
   /** At a sink, adds the source's {@code received} row to this site's. */
