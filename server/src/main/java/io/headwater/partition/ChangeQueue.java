@@ -215,7 +215,11 @@ public final class ChangeQueue {
     }
     LargeAllocations.announceBytes(estimateLargeRowBytes(position, 0, applied));
     List<Row> rows = applied.position().isAfter(position) ? readRows(position, 0) : List.of();
-    return rows.isEmpty() ? applied.getQueueEnd() : rows.getFirst().start();
+    QueueCursor cursor = rows.isEmpty() ? applied.getQueueEnd() : rows.getFirst().start();
+    // The boundary at which the epoch was raised has a position in each epoch.
+    return cursor.position().sequence() == position.sequence()
+        ? new QueueCursor(Version.min(position, cursor.position()), cursor.byteOffset())
+        : cursor;
   }
 
   private static Row decodeRow(byte[] key, byte[] value) {

@@ -157,7 +157,9 @@ final class InboundHandshake {
         || hello == null
         || start.nonce() != hello.nonce()
         || hello.position().isAfter(start.position())
-        || start.position().epoch() != state.epoch) {
+        || (start.position().epoch() != state.epoch
+            && !(start.position().equals(hello.position())
+                && hello.isCompleteIn(open.history())))) {
       throw new MalformedDataException(
           "Start at position=" + start.position() + " does not answer this session's Hello");
     }

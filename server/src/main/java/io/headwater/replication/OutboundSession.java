@@ -139,7 +139,7 @@ final class OutboundSession {
     if (stream != null) {
       return stream.getGaps().getCoverage().hasGap();
     }
-    return hello == null || hello.coverage().hasGap() || !isInQueue(hello.position());
+    return hello == null || hello.coverage().hasGap() || !isInQueue(hello);
   }
 
   double getRepairedFraction() {
@@ -363,7 +363,7 @@ final class OutboundSession {
         .commitState(
             () -> {
               boolean replays =
-                  isInQueue(received.position()) && CatchUpPolicy.shouldReplay(context, received);
+                  isInQueue(received) && CatchUpPolicy.shouldReplay(context, received);
               Version start = replays ? received.position() : context.getAppliedState().position();
               sink.countOverflow();
 
@@ -385,8 +385,11 @@ final class OutboundSession {
     }
   }
 
-  private boolean isInQueue(Version position) {
-    return !context.leader().getState().queueStart().position().isAfter(position);
+  private boolean isInQueue(SinkMessage.Hello received) {
+    Version position = received.position();
+    return !context.leader().getState().queueStart().position().isAfter(position)
+        && (position.epoch() == context.state().epoch
+            || received.isCompleteIn(context.state().history));
   }
 
   private void receiveAck(SinkMessage.Ack ack) {

@@ -1,13 +1,13 @@
 package io.headwater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.headwater.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A reset of sink b while sink c has a backlog that it must replay in order. */
 class SinkResetTest {
@@ -32,21 +32,43 @@ class SinkResetTest {
   }
 
   @Test
-  void resetThatWouldDiscardTheBacklogIsRefused() {
+  void resetOfAPausedSinkKeepsTheBacklog() {
     deployment.awaitResult(deployment.getOperations("a-1").setSinkPaused("b", true));
     deployment.simulator.runFor(Duration.ofSeconds(1));
-
-    assertThatThrownBy(this::resetSink).hasMessageContaining("discard the backlog of c");
-
+    resetSink();
     deployment.awaitResult(deployment.getOperations("a-1").setSinkPaused("b", false));
+    deployment.simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(deployment.getStatus("a-1").epoch()).isEqualTo(2);
+    assertBacklogIsReplayed();
+  }
+
+  /** {@code writeCount} keys are written in each of two raised epochs. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "3, false", "1500, false", "3, true"})
+  void forcedResetKeepsTheBacklog(int writeCount, boolean restartsSource) {
+    for (int round = 0; round < 2; round++) {
+      deployment.awaitResult(deployment.getOperations("a-1").resetSink("b", true, true));
+      deployment.simulator.runFor(Duration.ofSeconds(10));
+      SitePair.createKeys("", writeCount, 8 + round)
+          .forEach(key -> deployment.writeKey("a-1", key));
+    }
+    if (restartsSource) {
+      deployment.crashNode("a-1");
+      deployment.startNode("a-1");
+      deployment.simulator.runFor(Duration.ofSeconds(10));
+    }
+
+    assertThat(deployment.getStatus("a-1").epoch()).isEqualTo(3);
     assertBacklogIsReplayed();
   }
 
   @Test
-  void forcedResetKeepsTheBacklog() {
-    deployment.awaitResult(deployment.getOperations("a-1").resetSink("b", true, true));
+  void replaysFromTheLastPositionOfTheEarlierEpoch() {
+    assertBacklogIsReplayed();
+    deployment.cutSite("c");
 
-    ExpectedFailure.assertStillFails(110, "keys sent by fullsync", this::assertBacklogIsReplayed);
+    forcedResetKeepsTheBacklog(3, /* restartsSource= */ false);
   }
 
   private void resetSink() {

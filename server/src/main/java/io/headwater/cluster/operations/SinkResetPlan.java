@@ -9,8 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a reset of {@code sink} affects. A reset may raise the source's epoch, which empties the
- * queue for all sinks.
+ * What a reset of {@code sink} affects.
  *
  * @param sinkKeyCount see {@link SinkResetReport}
  * @param partitions the status of each partition of the source
@@ -39,23 +38,6 @@ record SinkResetPlan(
           REFUSED,
           "the source is still adopting changes that only %s may hold; wait until it has finished, or add --force to discard them"
               .formatted(sink));
-    }
-  }
-
-  /** Throws if the queue holds changes that another sink has not confirmed. */
-  void requireNoOtherBacklog() {
-    List<String> names =
-        partitions.stream()
-            .flatMap(partition -> partition.sinks().stream())
-            .filter(other -> !other.name().equals(sink) && other.queueBytes() > 0)
-            .map(ReplicationStatus.Sink::name)
-            .distinct()
-            .toList();
-    if (!names.isEmpty()) {
-      throw new OperationException(
-          REFUSED,
-          "the reset may discard the backlog of %s, which replication.catch_up = \"replay\" sends in order; wait until it is sent, or add --force to repair it by fullsync"
-              .formatted(String.join(", ", names)));
     }
   }
 

@@ -17,7 +17,6 @@ import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.CallResults;
 import io.headwater.cluster.status.RemoteKeyCounts;
 import io.headwater.cluster.status.StatusCollector;
-import io.headwater.config.CatchUp;
 import io.headwater.replication.fullsync.FullsyncResult;
 import io.headwater.replication.fullsync.VerifyResult;
 import io.headwater.replication.state.ReplicationStatus.State;
@@ -202,8 +201,7 @@ public final class SiteOperations {
    * Permits one overwrite of the data of {@code sink}, whatever its history.
    *
    * @param confirmed if false, the operation fails with both sides' key counts
-   * @param force whether the sink may hold more keys than this source, and another sink may lose a
-   *     backlog that it would replay
+   * @param force whether the sink may hold more keys than this source
    */
   public CompletableFuture<SinkResetReport> resetSink(
       String sink, boolean confirmed, boolean force) {
@@ -242,9 +240,6 @@ public final class SiteOperations {
               }
               if (!force && plan.isSinkFollowing()) {
                 return startFullsync(sink).thenApply(_ -> report);
-              }
-              if (!force && context.config().replication().catchUp() == CatchUp.REPLAY) {
-                plan.requireNoOtherBacklog();
               }
               // The revision orders this site's resets; the random bits tell them from other
               // sites'.

@@ -47,6 +47,11 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
       throw new RequestRefusedException(
           "its data is incomplete until a fullsync has finished; wait, or back up another site");
     }
+    if (partition.position().epoch() != state.history.getLastEpoch()) {
+      export.exporter().close();
+      throw new RequestRefusedException(
+          "it is replaying a backlog of an earlier epoch; wait, or back up another site");
+    }
     return new BackupSnapshot(
         new BackupDescriptor(
             state.sourceSite,

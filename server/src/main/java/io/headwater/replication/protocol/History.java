@@ -7,6 +7,7 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The epochs that led to a partition's data, oldest first.
@@ -118,6 +119,19 @@ public record History(long createdMillis, List<Branch> branches) {
     return sharedCount == 0
         ? Version.ZERO
         : Version.min(getEnd(sharedCount - 1), other.getEnd(sharedCount - 1));
+  }
+
+  /**
+   * Returns {@code position} in the epoch that forks there, or null if none does. A source that
+   * raises its epoch continues at that position.
+   */
+  public @Nullable Version findContinuation(Version position) {
+    for (Branch branch : branches) {
+      if (branch.fork.equals(position)) {
+        return new Version(branch.epoch, position.sequence());
+      }
+    }
+    return null;
   }
 
   public boolean containsEpoch(long epoch) {

@@ -130,6 +130,11 @@ public sealed interface SinkMessage extends Message {
       }
     }
 
+    /** Returns whether the sink holds exactly a prefix of {@code sourceHistory}. */
+    public boolean isCompleteIn(History sourceHistory) {
+      return !coverage.hasGap() && sourceHistory.containsVersion(position);
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeEnum(Type.HELLO).writeLong(nonce);

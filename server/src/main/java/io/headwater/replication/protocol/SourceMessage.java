@@ -204,7 +204,10 @@ public sealed interface SourceMessage extends Message {
     }
   }
 
-  /** Moves the stream to {@code position} without its changes, which opens a gap in every leaf. */
+  /**
+   * Moves the stream to {@code position} without its changes, which opens a gap in every leaf. A
+   * move to the result of {@link History#findContinuation} omits no change, and opens none.
+   */
   record Skip(Version position) implements SourceMessage {
     @Override
     public void writeTo(ByteWriter writer) {

@@ -65,6 +65,15 @@ public final class QueueBuffer {
     return rows.isEmpty();
   }
 
+  boolean hasRowAt(Version position) {
+    return !rows.isEmpty() && rows.element().start().position().equals(position);
+  }
+
+  /** Notes that the stream has entered a raised epoch at {@code position}. */
+  void enterEpoch(Version position) {
+    readPosition = Version.max(readPosition, position);
+  }
+
   boolean isReading() {
     return reading || waitingForMemory;
   }
@@ -139,7 +148,7 @@ public final class QueueBuffer {
   private boolean needsRows() {
     PartitionState applied = context.getAppliedState();
     return byteCount < MAX_BUFFER_BYTES / 2
-        && applied.position().isAfter(readPosition)
+        && countChangesAfter(readPosition) > 0
         && !applied.queueStart().position().isAfter(readPosition);
   }
 
@@ -181,7 +190,7 @@ public final class QueueBuffer {
       throw new DamagedDataException("the queue has no row at position=" + readPosition);
     }
     for (ChangeQueue.Row row : newRows) {
-      if (!row.start().position().equals(readPosition)) {
+      if (row.start().position().sequence() != readPosition.sequence()) {
         throw new DamagedDataException(
             "the queue has a row at position=%s; expected %s"
                 .formatted(row.start().position(), readPosition));

@@ -98,11 +98,15 @@ public final class StreamReceiver {
 
   public void evaluateSkip(Version position) {
     PartitionState partition = context.leader().getState();
-    if (position.epoch() != state.epoch || partition.position().isAfter(position)) {
+    boolean skipsChanges = !position.equals(state.history.findContinuation(partition.position()));
+    if ((skipsChanges && position.epoch() != state.epoch)
+        || partition.position().isAfter(position)) {
       throw new MalformedDataException(
           "Skip to position=%s from %s".formatted(position, partition.position()));
     }
-    state.coverage.openGap(LeafRange.ALL, partition.position());
+    if (skipsChanges) {
+      state.coverage.openGap(LeafRange.ALL, partition.position());
+    }
     context.leader().setState(partition.withPosition(position));
     batches.requireEntry();
   }

@@ -232,6 +232,9 @@ public final class StreamSender {
       insertion.action.run();
       return true;
     }
+    if (sentPosition.epoch() != limit.epoch() && tryEnterNextEpoch()) {
+      return true;
+    }
     buffer.requestRows();
     if (buffer.isEmpty() && !buffer.isReading()) {
       skipStream(limit);
@@ -241,6 +244,18 @@ public final class StreamSender {
       blocked = true;
     }
     return !blocked;
+  }
+
+  /** Returns whether the stream was at the end of an epoch that the source has raised. */
+  private boolean tryEnterNextEpoch() {
+    Version continuation = context.state().history.findContinuation(sentPosition);
+    if (continuation == null) {
+      return false;
+    }
+    window.sendMessage(new SourceMessage.Skip(continuation));
+    sentPosition = continuation;
+    buffer.enterEpoch(continuation);
+    return true;
   }
 
   private void skipStream(Version position) {
@@ -262,7 +277,7 @@ public final class StreamSender {
     int checksum = 0;
     long recordBytes = 0;
     long rowBytes = 0;
-    while (!buffer.isEmpty()
+    while (buffer.hasRowAt(sentPosition)
         && limit.isAfter(sentPosition)
         && Math.max(statements.size(), attachments.size()) < MAX_PACKET_CHANGES
         && recordBytes < MAX_PACKET_RECORD_BYTES) {

@@ -1,5 +1,6 @@
 package io.headwater.replication.takeover;
 
+import io.headwater.config.CatchUp;
 import io.headwater.partition.PartitionState;
 import io.headwater.partition.Role;
 import io.headwater.record.Epochs;
@@ -111,6 +112,7 @@ public final class EpochTransitions {
     // An epoch that keeps its identifier is a raised one, and no sink has followed another since.
     boolean raisesEpoch =
         partition.role() == Role.SOURCE && Epochs.hasSameIdentifier(epoch, state.epoch);
+    boolean keepsQueue = raisesEpoch && context.getConfig().catchUp() == CatchUp.REPLAY;
     if (!raisesEpoch) {
       state.source.activeMillis = nowMillis;
     }
@@ -168,7 +170,7 @@ public final class EpochTransitions {
       // followed.
       record.awaitingAdoption = true;
       record.adoptionSilence = Duration.ZERO;
-      record.backlogDropped = true;
+      record.backlogDropped |= !keepsQueue;
       record.closeRuns(partition.position());
       if (state.takeover.lacksAdoptedChange(record)) {
         record.completeThroughMillis =
@@ -176,7 +178,14 @@ public final class EpochTransitions {
       }
     }
     PartitionState promoted = partition.withRole(Role.SOURCE, new Version(epoch, startSequence));
-    context.leader().setState(promoted.withRetention(promoted.queueStart(), Version.ZERO));
+    context
+        .leader()
+        .setState(
+            promoted.withRetention((keepsQueue ? partition : promoted).queueStart(), Version.ZERO));
+    if (keepsQueue) {
+      // The index does not span epochs.
+      ChangeIndex.restartIndex(context, promoted.getQueueEnd());
+    }
   }
 
   private static void fenceSource(LeaderContext context, String newSource) {
