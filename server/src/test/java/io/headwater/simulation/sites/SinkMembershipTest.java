@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.config.Address;
+import io.headwater.testing.ExpectedFailure;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -248,6 +249,23 @@ final class SinkMembershipTest {
     var report = sites.getStatus(sites.siteA).promotion();
     assertThat(report.lossless()).isFalse();
     assertThat(writeTime).isBetween(report.lossWindow().start(), report.lossWindow().end());
+  }
+
+  @Test
+  void windowCoversARemovedSinkWhosePromotionNoSiteHasSeen() {
+    sites.isolateSite(sites.siteC);
+    sites.promoteSite(sites.siteC, 0);
+    sites.writeKey(sites.siteC, sites.getKey(0));
+    Instant writeTime = sites.getWallTime(sites.siteB);
+    removeSink(sites.siteA, sites.siteC);
+    sites.runForSeconds(8);
+
+    var window = switchSource(sites.siteA, sites.siteB);
+
+    ExpectedFailure.assertStillFails(
+        155,
+        "loss_window.start",
+        () -> assertThat(window.start()).as("loss_window.start").isBefore(writeTime));
   }
 
   private PromotionReport.LossWindow switchSource(Site source, Site target) {
