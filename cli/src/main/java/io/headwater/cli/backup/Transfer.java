@@ -55,6 +55,9 @@ public final class Transfer {
   /** Runs {@code task} for each of {@code items}, and stops all of them at the first failure. */
   static <T> void runInParallel(List<T> items, int threadCount, Task<T> task)
       throws IOException, InterruptedException {
+    if (items.isEmpty()) {
+      return;
+    }
     try (var threads = Executors.newFixedThreadPool(threadCount, Thread.ofVirtual().factory())) {
       var completions = new ExecutorCompletionService<T>(threads);
       for (T item : items) {

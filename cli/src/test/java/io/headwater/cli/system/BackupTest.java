@@ -9,13 +9,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpServer;
 import io.headwater.cli.backup.BackupDirectory;
+import io.headwater.cli.backup.BackupLoader;
 import io.headwater.cli.backup.Manifest;
+import io.headwater.cli.backup.ProgressReporter;
+import io.headwater.cli.backup.Transfer;
 import io.headwater.client.AdminClient;
 import io.headwater.cluster.model.Json;
 import io.headwater.cluster.operations.DataOperations;
 import io.headwater.local.LocalNode;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -218,6 +223,19 @@ class BackupTest {
     runTransfer(SOURCE, "backup").assertError(1, "adopting newer records");
     assertThat(deployment.getSiteStatus(SOURCE).at("/sinks/0/cause").asText())
         .contains("`sink pause site-b`");
+    // A repeated command has nothing to load before it waits again.
+    try (var directory =
+        BackupDirectory.openDirectory(getBackupDirectory(), BackupDirectory.Access.READ)) {
+      var transfer =
+          new Transfer(null, 1 << 30, new ProgressReporter(new PrintWriter(Writer.nullWriter())));
+      var loader =
+          new BackupLoader(
+              new AdminClient(getAdminAddress(SOURCE)),
+              transfer,
+              directory,
+              directory.readManifest(1));
+      assertThat(loader.restoreSite(true, 0, List.of()).copiedBytes()).isZero();
+    }
     deployment.runLocal("link", "heal");
     deployment.assertConvergence(data);
   }
