@@ -12,8 +12,10 @@ import io.headwater.record.Version;
 import io.headwater.replication.state.EvidenceState;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.simulation.SimulatedBottleneck;
+import io.headwater.storage.Table;
 import java.math.BigInteger;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -101,6 +103,27 @@ class AdoptionEvidenceTest {
 
     assertThat(runCommands("c", "GET early;GET late;SMEMBERS set"))
         .containsExactly("2", "2", "*2 a c");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "FAILOVER"})
+  void stopsRecordingForARemovedSinkAtTheBound(SourceChange change) {
+    promoteLaggingSite(
+        "tombstone_max_bytes = \"16KiB\"", "SET k 1;SADD set a", "SET k 2;SADD set b");
+    sites.healLinksExcept("c");
+    removeSiteC();
+    runCommands("b", "EXPIRE k 9000;" + repeatCommand("SREM key%d a") + ";SREM set b");
+    sites.runForSeconds(5);
+    assertThat(List.of("a", "b")).allSatisfy(site -> assertThat(countRows(site)).isZero());
+
+    String source = changeSource(change);
+    addSiteC(source);
+    sites.deployment.network.healAll();
+    sites.runForSeconds(20);
+
+    assertThat(runCommands("c", "GET k")).containsExactly("2");
+    assertThat(runCommands(source, "SMEMBERS set")).containsExactly("*1 a");
+    assertThat(sites.listGroups(source, CONFLICT)).containsExactly("k", "set");
   }
 
   @ParameterizedTest
@@ -411,6 +434,15 @@ class AdoptionEvidenceTest {
     sites.healLinks(changeSource(SourceChange.FAILOVER));
 
     assertThat(sites.getReplica("c").getStore().getKeyCount()).isOne();
+  }
+
+  private int countRows(String site) {
+    List<byte[]> rowKeys = new ArrayList<>();
+    sites
+        .getReplica(site)
+        .getStore()
+        .scanTable(Table.REPLAYABLE_WRITES, new byte[0], (rowKey, _) -> rowKeys.add(rowKey));
+    return rowKeys.size();
   }
 
   private long getEvidenceSequence(String site) {

@@ -31,7 +31,7 @@ public final class MissedRemovals {
     }
     EvidenceState evidence = context.state().evidence;
     if (evidence.bounds.removedSinks().values().stream()
-            .anyMatch(horizon -> horizon.epoch() != context.state().epoch)
+            .anyMatch(horizon -> horizon.epoch() < context.state().epoch)
         && context.leader().getRecordBytes(key) == 0) {
       evidence.bounds = evidence.bounds.withUnrecordedDelete(context.state().epoch);
       // The bounds precede the stream, so a sink that confirms this position has them.

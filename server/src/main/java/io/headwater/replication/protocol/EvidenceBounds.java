@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param unrecordedWriteEpoch the last epoch in which a replayable write of an absent key got no
  *     row
  * @param removedSinks for each sink that was removed before its offer was adopted, a tombstone
- *     horizon for the deletes that have left no tombstone since
+ *     horizon for the deletes that have left no tombstone since, or {@link #DISCARDED}
  */
 @JsonInclude(JsonInclude.Include.ALWAYS) // The body of an admin request may omit no field.
 public record EvidenceBounds(
@@ -28,6 +28,8 @@ public record EvidenceBounds(
     SortedMap<String, Version> removedSinks) {
   public static final EvidenceBounds NONE =
       new EvidenceBounds(null, Epochs.NONE, Collections.emptySortedMap());
+
+  private static final Version DISCARDED = new Version(Long.MAX_VALUE, 0);
 
   public static EvidenceBounds readFrom(ByteReader reader) {
     SortedMap<String, Version> removedSinks = new TreeMap<>();
@@ -47,6 +49,23 @@ public record EvidenceBounds(
 
   public boolean isRecording() {
     return purgedKeysStart != null;
+  }
+
+  /** Returns whether the tables are kept for the return of a removed sink. */
+  public boolean isAwaitingRemovedSink() {
+    return !removedSinks.values().stream().allMatch(DISCARDED::equals);
+  }
+
+  /** Returns whether the tables were emptied although {@code sinkName} had made no offer. */
+  public boolean isDiscardedFor(String sinkName) {
+    return DISCARDED.equals(removedSinks.get(sinkName));
+  }
+
+  /** Returns these bounds once the tables are no longer kept. */
+  public EvidenceBounds endRecording() {
+    SortedMap<String, Version> sinks = new TreeMap<>(removedSinks);
+    sinks.replaceAll((_, _) -> DISCARDED);
+    return new EvidenceBounds(null, Epochs.NONE, sinks);
   }
 
   public EvidenceBounds withPurgedKeysStart(Version start) {
@@ -74,7 +93,7 @@ public record EvidenceBounds(
   /** Returns these bounds after a delete in {@code epoch} that has left no tombstone. */
   public EvidenceBounds withUnrecordedDelete(long epoch) {
     SortedMap<String, Version> sinks = new TreeMap<>(removedSinks);
-    sinks.replaceAll((_, _) -> new Version(epoch, 0));
+    sinks.replaceAll((_, horizon) -> Version.max(horizon, new Version(epoch, 0)));
     return new EvidenceBounds(purgedKeysStart, unrecordedWriteEpoch, sinks);
   }
 }

@@ -17,6 +17,9 @@ public final class EvidenceState {
   /** The size of the rows that were written for absent keys, which nothing else bounds. */
   public long absentKeyBytes;
 
+  /** The size of the rows of replayable writes, apart from restored ones. */
+  public long writeRowBytes;
+
   /** At a sink, the source of {@link #receivedEpoch} has sent its rows through this cursor. */
   public EvidenceCursor receivedCursor = EvidenceCursor.ZERO;
 
@@ -34,13 +37,14 @@ public final class EvidenceState {
     bounds = EvidenceBounds.readFrom(reader);
     lastSequence = reader.readVarint();
     absentKeyBytes = reader.readVarint();
+    writeRowBytes = reader.readVarint();
     receivedCursor = EvidenceCursor.readFrom(reader);
     receivedEpoch = reader.readVarint();
   }
 
   void writeTo(ByteWriter writer) {
     bounds.writeTo(writer);
-    writer.writeVarint(lastSequence).writeVarint(absentKeyBytes);
+    writer.writeVarint(lastSequence).writeVarint(absentKeyBytes).writeVarint(writeRowBytes);
     receivedCursor.writeTo(writer);
     writer.writeVarint(receivedEpoch);
   }

@@ -221,10 +221,14 @@ public final class ReplicationState {
     takeover.receivedOffers.put(sinkName, offer);
   }
 
-  /** Returns whether some sink may yet offer changes of another epoch to this source. */
-  public boolean isAwaitingOffer() {
+  /**
+   * Returns whether some sink may yet offer changes of another epoch to this source. A removed sink
+   * counts until the rows of replayable writes exceed {@code maxRowBytes}.
+   */
+  public boolean isAwaitingOffer(long maxRowBytes) {
     return history.branches().size() > 1
-        && (source.isAwaitingOffer() || !evidence.bounds.removedSinks().isEmpty());
+        && (source.isAwaitingOffer()
+            || (evidence.bounds.isAwaitingRemovedSink() && evidence.writeRowBytes <= maxRowBytes));
   }
 
   /**

@@ -209,6 +209,13 @@ public final class Adoption {
   }
 
   private void refuseSink(Key key) {
+    if (context.state().evidence.bounds.isDiscardedFor(sink.getName())) {
+      sink.refuseSession(
+          "the writes to repeat on its records exceeded replication.tombstone_max_bytes after `sink remove`, so its state of key "
+              + key
+              + " cannot be adopted; its changes are saved as conflicts in `lost-writes list`; run `sink reset`");
+      return;
+    }
     sink.refuseSession(
         "tombstones were purged beyond replication.tombstone_max_bytes or by a reset, or were not kept before `sink add`, so it may have shown a newer state of key "
             + key

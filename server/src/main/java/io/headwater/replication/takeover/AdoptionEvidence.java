@@ -67,12 +67,16 @@ public final class AdoptionEvidence {
     if (!context.isSourceSite()) {
       return bounds.isRecording();
     }
-    if (state.isAwaitingOffer()) {
+    if (isAwaitingOffer(context)) {
       setBounds(context, bounds.withPurgedKeysStart(getUnlistedHorizon(context)));
     } else if (bounds.isRecording() && !hasUnrepairedSink(state)) {
-      setBounds(context, EvidenceBounds.NONE);
+      setBounds(context, bounds.endRecording());
     }
     return state.evidence.bounds.isRecording();
+  }
+
+  static boolean isAwaitingOffer(LeaderContext context) {
+    return context.state().isAwaitingOffer(context.getConfig().tombstoneMaxBytes());
   }
 
   /** Such a sink may hold a value from before an adoption, and may take over with it. */
@@ -133,6 +137,7 @@ public final class AdoptionEvidence {
         ALL_ROWS.deleteRows(context.leader(), table);
       }
       evidence.absentKeyBytes = 0;
+      evidence.writeRowBytes = 0;
     }
     evidence.bounds = bounds;
     context.addStateToEntry();
@@ -161,13 +166,14 @@ public final class AdoptionEvidence {
     Leader leader = context.leader();
     EvidenceState evidence = context.state().evidence;
     EvidenceCursor retained = null;
-    IndexEntries previous = findIndexEntries(leader, table, key);
+    IndexEntries previous = releaseRow(context, table, key);
     if (previous != null) {
       boolean pinned =
           table == Table.REPLAYABLE_WRITES && previous.latest.sequence() <= evidence.pinnedSequence;
       retained = pinned ? previous.latest : previous.retained;
       deleteIndexEntry(leader, pinned ? previous.retained : previous.latest);
     }
+    evidence.writeRowBytes += table == Table.REPLAYABLE_WRITES ? key.length + value.length : 0;
     var latest = new EvidenceCursor(leader.getState().position(), ++evidence.lastSequence);
     var stored = new ByteWriter();
     new IndexEntries(latest, retained).writeTo(stored);
@@ -182,7 +188,7 @@ public final class AdoptionEvidence {
 
   /** The deletion is not sent to sinks, each of which repeats it when it purges the key. */
   static void deleteRow(LeaderContext context, Table table, byte[] key) {
-    IndexEntries entries = findIndexEntries(context.leader(), table, key);
+    IndexEntries entries = releaseRow(context, table, key);
     if (entries != null) {
       deleteIndexEntry(context.leader(), entries.latest);
       deleteIndexEntry(context.leader(), entries.retained);
@@ -255,9 +261,20 @@ public final class AdoptionEvidence {
             reader.readBytes(reader.getRemaining()));
   }
 
-  private static @Nullable IndexEntries findIndexEntries(Leader leader, Table table, byte[] key) {
-    byte[] stored = leader.findRow(table, encodeRowKey(key));
-    return stored == null ? null : IndexEntries.readFrom(new ByteReader(stored));
+  /** Subtracts the size of a row that is about to change, and returns its index entries. */
+  private static @Nullable IndexEntries releaseRow(LeaderContext context, Table table, byte[] key) {
+    byte[] stored = context.leader().findRow(table, encodeRowKey(key));
+    if (stored == null) {
+      return null;
+    }
+    var reader = new ByteReader(stored);
+    IndexEntries entries = IndexEntries.readFrom(reader);
+    if (table == Table.REPLAYABLE_WRITES) {
+      EvidenceState evidence = context.state().evidence;
+      int rowBytes = reader.readSizedBytes().length + reader.getRemaining();
+      evidence.writeRowBytes = Math.max(0, evidence.writeRowBytes - rowBytes);
+    }
+    return entries;
   }
 
   private static void deleteIndexEntry(Leader leader, @Nullable EvidenceCursor cursor) {

@@ -54,6 +54,16 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
   }
 
   Decision decideChange(LeaderContext context, OfferedChange change) {
+    Decision decision = compareChange(context, change);
+    // Without the rows, any key may have had replayable writes that would change the decision.
+    return context.state().evidence.bounds.isDiscardedFor(sinkName)
+            && !change.lost()
+            && (decision.outcome() == Outcome.ADOPTED || decision.outcome() == Outcome.SUPERSEDED)
+        ? Decision.UNDECIDABLE
+        : decision;
+  }
+
+  private Decision compareChange(LeaderContext context, OfferedChange change) {
     if (ReplayableWrites.hasRepeatedChange(context, change)) {
       return Decision.KNOWN;
     }

@@ -97,7 +97,7 @@ public final class EvidenceSender implements StreamSender.EvidenceSource {
 
   /** Once every offer is adopted, repairs carry the results of all writes. */
   private boolean needsRows() {
-    return context.state().isAwaitingOffer();
+    return AdoptionEvidence.isAwaitingOffer(context);
   }
 
   private EvidenceBounds computeBounds(ReplicationState state) {

@@ -94,7 +94,7 @@ public final class PurgedKeys {
     }
     ReplayableWrites.deleteOutdatedRow(context, key, tombstone);
     ReplicationState state = context.state();
-    if (!state.evidence.bounds.removedSinks().isEmpty()
+    if (state.evidence.bounds.isAwaitingRemovedSink()
         && context.getStore().getTombstoneBytes() <= context.getConfig().tombstoneMaxBytes()) {
       // Every current sink has this delete, and a removed one may never return.
       AdoptionEvidence.setBounds(context, state.evidence.bounds.raiseHorizon(tombstone.version()));

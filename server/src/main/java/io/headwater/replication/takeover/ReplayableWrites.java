@@ -89,7 +89,8 @@ public final class ReplayableWrites {
 
   /** Returns the bytes that {@link #recordWrite} adds to a log entry for {@code writes}. */
   public static long estimateEntryBytes(LeaderContext context, Map<Key, ReplayableWrite> writes) {
-    if (!context.state().evidence.bounds.isRecording() && !context.state().isAwaitingOffer()) {
+    if (!context.state().evidence.bounds.isRecording()
+        && !AdoptionEvidence.isAwaitingOffer(context)) {
       return 0;
     }
     long byteCount = 0;
