@@ -244,6 +244,9 @@ class SiteManagementTest {
   @Test
   void nodeThatMissedAnOverrideDropsTheDiscardedMetadata() {
     var deployment = CoreDeployment.startThreeSites(10);
+    // A sink that saw a discarded entry of a partition would stop the source.
+    deployment.cutSite("a");
+    deployment.simulator.runFor(Duration.ofSeconds(5));
     deployment.crashNode("a-1");
     CoreDeployment.Host olderCopy = deployment.hosts.get("a-2").createCopy();
     deployment.simulator.runFor(Duration.ofSeconds(5));
@@ -253,6 +256,7 @@ class SiteManagementTest {
     deployment.simulator.runFor(Duration.ofSeconds(5));
     List.of("a-2", "a-3").forEach(deployment::crashNode);
     deployment.hosts.put("a-2", olderCopy);
+    deployment.network.healAll();
     List.of("a-1", "a-2").forEach(deployment::startNode);
     deployment.simulator.runFor(Duration.ofSeconds(10));
     deployment.awaitResult(deployment.getOperations("a-2").overrideRecovery("a-2"));
