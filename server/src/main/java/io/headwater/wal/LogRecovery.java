@@ -20,7 +20,7 @@ final class LogRecovery {
 
   final SortedMap<Integer, EntryIndex> groups = new TreeMap<>();
   final TreeMap<Integer, Long> segmentSizes = new TreeMap<>();
-  private final HighWaterMark.@Nullable Mark mark;
+  private HighWaterMark.@Nullable Mark mark;
   private boolean markReached;
   private boolean tailDamaged;
 
@@ -99,6 +99,10 @@ final class LogRecovery {
         && SegmentFormat.getSegment(mark.location()) == segment) {
       syncedOffset = SegmentFormat.getOffset(mark.location());
       markReached = offset >= syncedOffset;
+    } else if (markReached && syncedOffset > 0) {
+      // A sync that did not move the mark ran on another host, which may hold a copy and a mark.
+      markReached = false;
+      mark = null;
     }
     // A segment gets its name only after its checkpoint and its initial size are synced.
     tailDamaged =

@@ -159,6 +159,21 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void markProvesNothingAfterARunOnAnotherHost() {
+    appendEntries(group, 1);
+    HighWaterMark formerMark = mark;
+    reboot();
+    group.saveState(group.getTerm(), group.getVotedFor(), Integrity.CURRENT);
+    appendEntries(group, 1);
+    appendEntries(group, 1);
+
+    mark = formerMark;
+    restartProcess();
+
+    assertEquals(Integrity.UNPROVEN, group.getIntegrity());
+  }
+
+  @Test
   void detectsCorruptionOfSyncedDataWithoutMark() {
     appendEntries(group, 20);
     disk.corruptByte(SegmentFormat.toFileName(1), 1000);
