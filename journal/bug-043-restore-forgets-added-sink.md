@@ -10,7 +10,7 @@
 ## An unreachable sink that was added after the backup
 
 - **Symptom.** The restored site served the backup's values, although its hosts had survived or another sink knew of that sink.
-- **Cause.** Nothing outside the data directory named the sinks. And the adoption from a sink that returned during the restore ended the wait before its gossip was merged.
+- **Cause.** Nothing outside the data directory named the sinks. And the adoption from a sink that returned during the restore ended the wait if a restart had lost its first gossip message.
 - **Fix.** Each node lists the other sites in its marker directory, and the restore checks those lists too. A `Hello` names the sites that operators have added or removed,
   and a restored source answers it only once it knows them. A site that is added during the wait keeps the loss window provisional until it has answered.
 - **Tests.** `RestoreMembershipTest.hostRemembersItsSinksAfterTheLossOfItsDisk` and `restoreWaitsForASinkThatOnlyAReturningSinkKnows`; both failed before.

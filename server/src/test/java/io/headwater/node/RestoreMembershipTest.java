@@ -102,8 +102,10 @@ final class RestoreMembershipTest {
         43, "[\"old\"]", () -> assertThat(sites.readKeys("a", "key")).isEmpty());
   }
 
-  @Test
-  void restoreWaitsForASinkThatOnlyAReturningSinkKnows() {
+  /** A restart soon after the sink's return loses its first gossip message; 0 omits the restart. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 40, 60, 80, 100, 120, 140, 160, 200, 260, 320})
+  void restoreWaitsForASinkThatOnlyAReturningSinkKnows(int restartDelayMillis) {
     removeSink("c");
     sites.writeKeys("a", "key=old");
     Backup backup = sites.createBackup("a");
@@ -116,6 +118,10 @@ final class RestoreMembershipTest {
     sites.restoreSource("a", backup, 0);
 
     deployment.startNode("b-1");
+    if (restartDelayMillis > 0) {
+      deployment.simulator.runFor(Duration.ofMillis(restartDelayMillis));
+      sites.restartSite("a");
+    }
 
     for (int step = 0; step < 4000; step++) {
       assertThat(sites.readKeys("a", "key")).isEmpty();
