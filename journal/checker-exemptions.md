@@ -10,6 +10,20 @@ in which an exemption alone prevented a violation: 4,000 ordinary seeds and 300 
 | `FollowedSourceWins` after any `sink reset` | 0 | Deleted. A reset within one deployment passes `ClaimGate` like any other claim. |
 | A window omits a wiped source two promotions back | – | Narrowed: it must cover that epoch until the site is refilled. 1,200 seeds and 60 takeover seeds passed. |
 
+A second review found the following ones wider than their arguments. They were narrowed without a count.
+
+| Exemption | Now applies only |
+|---|---|
+| The source's figures ignore a sink's wipe | Until the first reply to the leader's current session or probe |
+| A refilled sink goes back | If neither the source nor a sink that it awaits holds the write. That found [bug 251](bug-251-refill-before-adoption.md). A second wipe no longer clears the lost epoch. |
+| A payload is lost after a wipe | If the wiped site could have listed it: its writer, or a later source |
+| An undone write's key is listed | If the listed payload is that write's |
+| A payload returns after `lost-writes apply` | Once per repetition and site |
+| Tombstones are missing after a change of sinks | For a reset, if one was purged while either site was no member; for a lost delete, if its source had no sink |
+| A window omits a removed site | If it was no sink at the promotion, until it streams in that epoch |
+| Lag shifts by a clock jump | At sites with several nodes or boots |
+| Failures labelled as bug 40 or 160 | Never |
+
 Those for a wiped rival, source and sink went with bugs 1 to 3, and the retry in `LosslessHandover` with bug 27.
 
 ## Kept in the simulation
@@ -25,9 +39,9 @@ Those for a wiped rival, source and sink went with bugs 1 to 3, and the retry in
 | A lost delete is not listed after its tombstone was purged | 189 | A cut-off source must accept any number of deletes in bounded space. The window covers them. |
 | A wiped site lists no lost write | 4 | The list was on its disks. |
 | A delete that its site repeated and replicated is not listed | 0 | Its effect is not lost. |
-| The source's figures ignore a sink's wipe | 396 | No message has reached it ([bug 12](bug-012-wiped-sink-reported-complete.md)). The checker is wider than this argument: it waits for the fullsync or three probe replies, not for the first message. |
+| The source's figures ignore a sink's wipe | 396 | No message has reached it ([bug 12](bug-012-wiped-sink-reported-complete.md)). |
 | Such a time advances past the wipe, but past no write | 0 | A paused source reads acknowledgements from before the wipe. |
-| Lag shifts by a clock jump of the reporter, or of an earlier source | 24, 1 | Stored times are wall-clock times ([bug 13](bug-013-clock-step-and-missing-partition.md)). Windows start at the same times, although no seed needed that. |
+| Lag shifts by a clock jump of the reporter, or of an earlier source | 24, 1 | Two boots share no monotonic clock ([bug 13](bug-013-clock-step-and-missing-partition.md)). Windows start at the same times, although no seed needed that. |
 | The source is unavailable just after a fault in its site or a takeover | 1,002 | Elections and drains take time, and so does the [wait for offers](availability-after-promotion.md). |
 | An adoption splits a transaction and lists a conflict | – | Bug 4: the new source must accept writes, the sink must not go back, and both must converge. |
 | `--overwrite` replaces newer writes and splits their transactions | – | The operator orders it. |
@@ -47,9 +61,3 @@ These were read, not counted. It sees only requests and replies, so some exempti
 | An increment with an unknown outcome may explain a count that is also a lost write | Both produce that count. |
 | `verify` may differ in a partition with a known gap under `--small-bounds` | One root hash cannot separate a gap from a divergence. The last `verify` has no exemption. |
 | Admin commands are repeated until a timeout | They run during faults. This would also hide a failure on healthy sites, which only the simulation checks. |
-
-An independent review found these exemptions wider than their arguments:
-
-- The one for a refilled sink applies even if a copy survives, and a second wipe before the refill clears `lostEpoch`.
-- `NoSilentLoss` excuses a payload after a later wipe of any site, and all undone writes of a listed key.
-- `NoReplacedValueReturns` exempts a repeated payload for good, and attributes every reversion by an expiry or a replay to bug 40.

@@ -15,7 +15,7 @@ Each row removed one piece of the product. The runs preceded the replication of 
 | Nothing | 100 from 300,000,000 | 3 show the remainder of bug 40 to `NoReplacedValueReturns` only; 2 understate a lag |
 
 With that replication, 1 of 200 seeds from 299,999,900 failed: 300,000,070 still shows bug 40.
-`NoSilentLoss` and `SingleWritableSite` have not been seen to fail. Changes of sinks found [bug 160](bug-160-progress-of-added-sink.md).
+Changes of sinks found [bug 160](bug-160-progress-of-added-sink.md).
 
 Limits are inlined constants, so a class loader replaces their uses; the server has no switch for them.
 Reducing `MAX_REJOINING_ENTRY_BYTES` kept 7 of 200 seeds from converging, because a rejoining site then drops streamed
@@ -23,6 +23,20 @@ changes in every round. That limit must exceed a packet, so it is not reduced. C
 
 Without the exemptions for changed sinks, 4 of 160 seeds failed: two loss windows omitted the writes of a site that had been removed
 and was then promoted, one sink needed a reset, and one lost delete was not exported. The manual says that a removal
-releases tombstones and gives up that site's writes. In one of the windows the site had been added again, which may be a bug.
+releases tombstones and gives up that site's writes. In one of the windows the site had been added again: a removed sink had been promoted unseen, which belongs to [bug 155](bug-155-removed-source-in-no-window.md).
 
-Still missing: restore as a fault, a sink that stays paused, and a check that refused commands never act.
+## Restores, paused sinks and ended commands
+
+Seeds from 400,000,000 add backups, restores and sinks that stay paused. `EndedCommandNeverActs` only observes, so it runs in all seeds.
+`InjectedBugTest` removes one method for each addition, and for the two checkers that had never failed:
+
+| Removed | Found by |
+|---|---|
+| A restored source's wait for its sinks (bug 44) | `NoAnswerWithoutData` |
+| The probes of a paused sink (bug 79) | `SingleWritableSite` |
+| The expiry of leases (bug 87) | `EndedCommandNeverActs` |
+| The listing of conflicts (bug 67) | `NoSilentLoss` |
+
+The first 900 seeds found bugs [251](bug-251-refill-before-adoption.md), [252](bug-252-backup-time-in-future.md) and [253](bug-253-seeded-sink-lists-foreign-delete.md), and a restored source that split a transaction which only its backup held.
+Two checkers were wrong. `FollowedSourceWins` assumed three sites, but a fourth can follow the rival before it has a stream from the other promoted site.
+`LossWithinReportedWindow` missed an applied expiry time that equalled one which a client had set.

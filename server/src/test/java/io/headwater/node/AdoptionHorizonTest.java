@@ -15,6 +15,7 @@ import io.headwater.record.Version;
 import io.headwater.replication.backup.BackupDescriptor;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
+import io.headwater.simulation.PartitionBackup;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -293,12 +294,11 @@ class AdoptionHorizonTest {
   }
 
   private static TakeoverScript.Backup removeEvidence(TakeoverScript.Backup backup) {
-    TakeoverScript.PartitionBackup partition = backup.partitions().getFirst();
+    PartitionBackup partition = backup.partitions().getFirst();
     ObjectNode fields = Json.MAPPER.valueToTree(partition.descriptor());
     fields.remove("evidence");
     var descriptor = Json.MAPPER.convertValue(fields, BackupDescriptor.class);
-    return new TakeoverScript.Backup(
-        List.of(new TakeoverScript.PartitionBackup(descriptor, partition.chunks())));
+    return new TakeoverScript.Backup(List.of(new PartitionBackup(descriptor, partition.chunks())));
   }
 
   private List<String> listConflicts(String site) {

@@ -15,14 +15,12 @@ import io.headwater.keyspace.Keyspace;
 import io.headwater.partition.Replica;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
-import io.headwater.replication.backup.BackupDescriptor;
 import io.headwater.replication.backup.BackupSnapshot;
 import io.headwater.replication.backup.RestoreStep;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
-import io.headwater.storage.Exporter;
-import io.headwater.storage.Importer;
+import io.headwater.simulation.PartitionBackup;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,8 +38,6 @@ final class TakeoverScript {
   static final String ABSENT = "(absent)";
 
   private static final CommandTable COMMANDS = new CommandTable(List.of());
-
-  record PartitionBackup(BackupDescriptor descriptor, List<byte[]> chunks) {}
 
   record Backup(List<PartitionBackup> partitions) {}
 
@@ -171,15 +167,8 @@ final class TakeoverScript {
   }
 
   private PartitionBackup createBackup(Replica replica) {
-    BackupSnapshot snapshot = deployment.awaitResult(BackupSnapshot.openSnapshot(replica));
-    List<byte[]> chunks = new ArrayList<>();
-    try (Exporter exporter = snapshot.exporter()) {
-      exporter.resumeFrom(new byte[0]);
-      for (byte[] chunk = exporter.readChunk(); chunk != null; chunk = exporter.readChunk()) {
-        chunks.add(chunk);
-      }
-    }
-    return new PartitionBackup(snapshot.descriptor(), chunks);
+    return PartitionBackup.readSnapshot(
+        deployment.awaitResult(BackupSnapshot.openSnapshot(replica)));
   }
 
   /** Replaces the disk of {@code site}, and restores {@code backup} there as the source. */
@@ -194,16 +183,14 @@ final class TakeoverScript {
   void restoreEmptySource(String site, Backup backup, int aboveEpoch) {
     DataOperations operations = deployment.getOperations(getNode(site)).getDataOperations();
     List<PartitionBackup> partitions = backup.partitions;
-    long backupEpoch = partitions.getFirst().descriptor.position().epoch();
+    long backupEpoch = partitions.getFirst().descriptor().position().epoch();
     DataOperations.RestorePlan plan =
         deployment.awaitResult(
             operations.beginRestore(
                 new DataOperations.BeginRequest(
                     1, partitions.size(), true, backupEpoch, aboveEpoch)));
     for (int partition = 0; partition < partitions.size(); partition++) {
-      Importer importer = getReplica(site, partition).getStore().openRestoreImporter(1);
-      partitions.get(partition).chunks.forEach(importer::writeChunk);
-      importer.finishImport();
+      partitions.get(partition).copyTo(getReplica(site, partition), 1);
       deployment.awaitResult(
           operations.installRestore(
               new DataOperations.InstallRequest(partition, new RestoreStep.Install(1, 1))));
@@ -212,7 +199,7 @@ final class TakeoverScript {
     runForSeconds(10);
     for (int partition = 0; partition < partitions.size(); partition++) {
       var finish =
-          new RestoreStep.Finish(1, partitions.get(partition).descriptor, true, plan.ownEpoch());
+          new RestoreStep.Finish(1, partitions.get(partition).descriptor(), true, plan.ownEpoch());
       deployment.awaitResult(
           operations.finishRestore(new DataOperations.FinishRequest(partition, finish)));
     }

@@ -15,6 +15,7 @@ import io.headwater.replication.state.BarrierCause;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.RequestRefusedException;
+import io.headwater.replication.state.Watermark;
 import io.headwater.replication.takeover.EpochTransitions;
 import java.util.List;
 import java.util.SortedMap;
@@ -141,12 +142,17 @@ public final class PartitionRestore {
     setPosition(backup.position());
     if (finish.asSource()) {
       String site = context.getConfig().siteName();
-      state.sink.completeThroughMillis = backup.completeThroughMillis();
+      state.sink.completeThroughMillis = discardFutureTime(backup.completeThroughMillis());
       state.source.barrier = BarrierCause.RESTORE;
       state.takeover.restoredEpoch = finish.ownEpoch();
       EpochTransitions.changeEpoch(context, finish.ownEpoch(), site, /* clockStepMillis= */ 0);
-      state.takeover.earliestRivalMillis = backup.agreementMillis();
+      state.takeover.earliestRivalMillis = discardFutureTime(backup.agreementMillis());
     }
+  }
+
+  /** A backup's times are from another clock, which may be ahead of this one. */
+  private long discardFutureTime(long wallMillis) {
+    return Watermark.isInFuture(wallMillis, context.getClock()) ? 0 : wallMillis;
   }
 
   private void requireLoading(long restoreId) {

@@ -116,6 +116,7 @@ public final class LostWriteExporter {
         exportWrite(context, progress, key, held, replacement.metadata());
       }
     } else if (state.seeded
+        && !state.restorePending
         && isRevival(metadata, replacement)
         && (progress == null || !isAfterCompletePosition(context, key, metadata))
         && !isMarked(metadata, state.history)) {

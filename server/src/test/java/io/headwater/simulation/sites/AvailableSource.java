@@ -46,7 +46,9 @@ final class AvailableSource {
 
   void checkAttempt(PartitionLog log) {
     long nowNanos = deployment.simulator.getNanoTime();
+    // A restored source has its data only once it has adopted from every sink.
     if (log.role != Role.SOURCE
+        || !log.hasData
         || mayAwaitOffers(log, nowNanos)
         || log.site.activeFaultCount > 0
         || nowNanos

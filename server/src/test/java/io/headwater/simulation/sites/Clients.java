@@ -193,7 +193,10 @@ final class Clients {
     }
     operation.completedNanos = deployment.simulator.getNanoTime();
     if (operation.succeeded) {
-      NoAnswerWithoutData.checkAnswer(operation, deployment.log);
+      // A restored source can acknowledge a write before the end of its wait is applied.
+      if (!operation.partitionLog.storedState.isAdoptingOverBackup()) {
+        NoAnswerWithoutData.checkAnswer(operation, deployment.log);
+      }
       operation.partitionLog.unappliedWrites.runWhenApplied(
           operation, () -> checkAgainstHistory(operation));
     } else {
@@ -204,6 +207,7 @@ final class Clients {
   private void checkAgainstHistory(ClientOperation operation) {
     history.durability.checkResult(operation, operation.completedNanos);
     if (operation.succeeded) {
+      NoAnswerWithoutData.checkAnswer(operation, deployment.log);
       history.transactions.checkRead(operation);
       deployment.log.countEvent(operation.kind == Kind.READ ? "reads" : "writes");
       if (operation.kind != Kind.READ) {

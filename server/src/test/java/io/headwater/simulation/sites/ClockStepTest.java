@@ -73,6 +73,19 @@ final class ClockStepTest {
   }
 
   @Test
+  void backupFromTheFutureHasAnUnknownTime() {
+    sites = ScriptedSites.startSites(1);
+    sites.findLeader(sites.siteA).jumpClock(-10 * STEP_MILLIS);
+    Backups.Backup backup = sites.createBackup(sites.siteA);
+    sites.isolateSite(sites.siteA);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+
+    sites.restoreSource(sites.siteA, backup);
+
+    assertThat(sites.getStatus(sites.siteA).promotion().completeThrough()).isEqualTo(Instant.EPOCH);
+  }
+
+  @Test
   void leaderWithASlowerClockHidesNoLag() {
     writeDuringOutage(3);
     sites.findLeader(sites.siteB).losePower();

@@ -8,6 +8,8 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
+import io.headwater.replication.protocol.CoveredSite;
+import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.StoredReplicationState;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,8 +51,18 @@ final class CommitHistory {
     /** Whether some site has carried out a {@code sink reset}, which discards tombstones. */
     boolean resetStarted;
 
-    boolean mayLackTombstones() {
-      return tombstoneBoundExceeded || logs.stream().anyMatch(log -> log.site.membershipChanged);
+    /** A site keeps tombstones only for the sinks of its source. */
+    void recordPurge(PartitionLog purging) {
+      List<CoveredSite> members =
+          purging.role == Role.SOURCE
+              ? purging.storedState.source.listCoveredSites(purging.site.name)
+              : purging.storedState.sink.coveredSites;
+      purging.purgedWithoutSinks |= members.size() == 1;
+      for (PartitionLog log : logs) {
+        log.omittedFromPurge |=
+            log.site.membershipChanged
+                && members.stream().noneMatch(member -> member.name().equals(log.site.name));
+      }
     }
 
     /**
@@ -128,6 +140,13 @@ final class CommitHistory {
         .orElse(null);
   }
 
+  int getHighestEpochNumber() {
+    return partitions.getFirst().epochs.keySet().stream()
+        .mapToInt(Epochs::getNumber)
+        .max()
+        .orElse(0);
+  }
+
   boolean hasData(Site site) {
     return partitions.stream().allMatch(partition -> partition.logs.get(site.index).hasData);
   }
@@ -144,8 +163,10 @@ final class CommitHistory {
           .epochs
           .values()
           .forEach(epoch -> epoch.sourceDataLost |= epoch.source.equals(partitionLog));
-      partitionLog.lostEpoch =
-          partitionLog.isHidden() ? Epochs.NONE : partitionLog.position.epoch();
+      if (partitionLog.hasData) {
+        partitionLog.lostEpoch =
+            partitionLog.isHidden() ? Epochs.NONE : partitionLog.position.epoch();
+      }
       // One element of the log stands for the removal of all keys.
       partitionLog.changeHashes.add(0);
       partitionLog.clearState();
@@ -194,7 +215,8 @@ final class CommitHistory {
     boolean wasAdopting = partitionLog.adoptingExclusively;
     partitionLog.adoptingExclusively =
         StoredReplicationState.hasExclusiveAdoption(header.replicationState());
-    if (!wasAdopting) {
+    // A restored source shows all its adoptions at once.
+    if (!wasAdopting && !partitionLog.storedState.isAdoptingOverBackup()) {
       adoptedWrites.clear();
       partitionLog.writesBeforeAdoption.clear();
     }
@@ -219,12 +241,18 @@ final class CommitHistory {
             && header.state().position().sequence() - partitionLog.position.sequence()
                 == changedKeys.size();
     recordHeader(partitionLog, header, replication);
+    if (newChanges.stream().anyMatch(KeyChange::isPurge)) {
+      partition.recordPurge(partitionLog);
+    }
     partitionLog.hasData |=
         equalledSource || (claimsData && NoAnswerWithoutData.equalsSource(partitionLog, partition));
     if (wasHidden && !partitionLog.isHidden()) {
       log.countEvent(hadData ? "rejoins" : "first fullsyncs");
       monotonicReads.checkRejoinedPartition(partitionLog, !hadData);
       partitionLog.resetInProgress = false;
+      if (role == Role.SINK && isOwnEpoch(partitionLog, partitionLog.position.epoch())) {
+        partitionLog.offeredThrough = partitionLog.position;
+      }
       Site source = partition.epochs.get(partitionLog.position.epoch()).source.site;
       partition.keys.forEach(key -> key.getTimeline(partitionLog.site).recordRejoin(source));
     }
@@ -248,6 +276,7 @@ final class CommitHistory {
   private void recordHeader(
       PartitionLog partitionLog, AppliedHeader header, StoredReplicationState replication) {
     PartitionState state = header.state();
+    partitionLog.storedState = ReplicationState.decodeState(header.replicationState());
     if (state.role() == Role.SOURCE) {
       partitionLog.sourcePeriod += partitionLog.role == Role.SINK ? 1 : 0;
       partitions
@@ -280,11 +309,15 @@ final class CommitHistory {
     if (replication.epoch() != partitionLog.replication.epoch()) {
       promotions.checkEpochChange(partitionLog, replication.epoch(), replication.sourceSite());
     }
+    Optional.ofNullable(partitions.get(partitionLog.partition).epochs.get(state.position().epoch()))
+        .ifPresent(epoch -> epoch.memberNames.add(partitionLog.site.name));
     partitionLog.appliedIndex = header.index();
     partitionLog.role = state.role();
     partitionLog.position = state.position();
+    promotions.recordPosition(partitionLog);
     partitionLog.replication = replication;
-    partitionLog.hasData |= partitionLog.isStreaming();
+
+    partitionLog.hasData |= partitionLog.isStreaming() || partitionLog.isRestoredSource();
   }
 
   private void recordChange(
@@ -350,7 +383,9 @@ final class CommitHistory {
     } else if (!sourceChange && !Objects.equals(write, previous.write)) {
       previous.tombstoneReplaced = true;
     }
-    state.hidden = hidden && !sourceChange;
+    boolean clientWrite = write != null && !write.replayed && write.version.equals(version);
+    // A restored source shows nothing while it adopts.
+    state.hidden = hidden && !(sourceChange && (partitionLog.hasData || clientWrite));
     if (!state.hidden) {
       monotonicReads.checkShownState(partitionLog, key, previous.record != null, state);
       replacedValues.checkShownState(partitionLog.site, key, state);

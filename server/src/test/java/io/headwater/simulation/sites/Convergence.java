@@ -81,7 +81,6 @@ final class Convergence {
     history.silentLoss.checkFinalState(source, deployment.sites);
     BoundedResources.checkIdleSnapshots(deployment);
     deployment.log.throwIfViolated();
-    deployment.log.throwIfOpenBugShown();
   }
 
   /** Gives {@code lost-writes apply} deletes to preserve that change nothing at the source. */
@@ -124,6 +123,12 @@ final class Convergence {
         || status.draining()
         || status.sinks().size() < deployment.sites.size() - 1) {
       obstacle = source + " accepts no writes: " + status;
+      if (status != null
+          && !history.hasData(source)
+          && status.sinks().size() == deployment.sites.size() - 1) {
+        // A restored source waits even for a refused sink.
+        repairSinks(source, status);
+      }
       return false;
     }
     for (SiteStatus.Sink report : status.sinks()) {
@@ -254,7 +259,9 @@ final class Convergence {
                           .anyMatch(key -> cause.contains("key " + key.key + ";")))
               .anyMatch(
                   partition ->
-                      partition.mayLackTombstones()
+                      partition.tombstoneBoundExceeded
+                          || partition.logs.get(sink.index).omittedFromPurge
+                          || partition.logs.get(source.index).omittedFromPurge
                           || (earlierResetRequested && partition.resetStarted));
       if (!cause.contains("tombstone_max_bytes") || !tombstonesDiscarded) {
         deployment.log.reportViolation(

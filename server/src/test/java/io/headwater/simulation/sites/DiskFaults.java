@@ -38,6 +38,24 @@ final class DiskFaults {
   }
 
   /**
+   * Like {@link #loseSite}, and then restores {@code backup} at {@code site} as the manual
+   * describes.
+   */
+  void restoreSite(Site site, Site source, Backups.Backup backup) {
+    if (!mayLoseData(site)) {
+      return;
+    }
+    boolean asSource = site.equals(source);
+    if (!asSource) {
+      deployment.operator.pauseSink(source, site);
+    }
+    reinstallSite(site);
+    site.backupClockOffsetMillis = backup.site().maxClockOffsetMillis;
+    new SiteRestore(deployment, site, backup.partitions(), asSource, () -> reinstallSite(site))
+        .startRestore(asSource ? () -> {} : () -> deployment.operator.resumeSink(source, site));
+  }
+
+  /**
    * Stops a minority of {@code site}, empties the other nodes later, and starts all of them. The
    * survivors are stale, so the checkers reject any answer from their data. In the end the operator
    * empties them too.

@@ -5,8 +5,10 @@ import io.headwater.record.Epochs;
 import io.headwater.record.Version;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What the source of one epoch did in one partition. */
 final class EpochHistory {
@@ -18,6 +20,9 @@ final class EpochHistory {
 
   /** Whether the source has lost its disks since it started this epoch. */
   boolean sourceDataLost;
+
+  /** The sinks at the start of this epoch, and those that were added and have started a stream. */
+  final Set<String> memberNames;
 
   /** The highest epoch that the source knew before, and the epoch of its data. */
   private final List<Long> previousEpochs;
@@ -43,6 +48,7 @@ final class EpochHistory {
     logs.stream().filter(log -> !log.hasData).forEach(log -> wipedEpochs.put(log, log.lostEpoch));
     this.source = source;
     this.start = start;
+    this.memberNames = new HashSet<>(source.storedState.source.sinks.keySet());
     this.sourcePeriod = source.sourcePeriod;
     this.previousEpochs = List.of(source.replication.epoch(), source.position.epoch());
     long knownEpoch = source.replication.epoch();

@@ -29,6 +29,15 @@ final class ExtendedSimulationTest {
         "exclusive adoptions");
   }
 
+  @Test
+  void keepsAllPromisesWithRestoresAndPausedSinks() {
+    runUntilReached(
+        SimulationRun.FIRST_RESTORE_SEED,
+        "sources restored",
+        "sinks restored",
+        "runs with sinks left paused");
+  }
+
   private static void runUntilReached(long firstSeed, String... eventNames) {
     Set<String> missingEvents = new ConcurrentSkipListSet<>(List.of(eventNames));
     for (long start = firstSeed;
@@ -41,15 +50,11 @@ final class ExtendedSimulationTest {
     assertThat(missingEvents).isEmpty();
   }
 
-  /**
-   * Returns the names of the seed's events. Any change of timing changes which seeds show an open
-   * bug.
-   */
+  /** Returns the names of the seed's events. */
   private static Set<String> runSeed(long seed) {
     Map<String, Long> counts = new HashMap<>();
     Throwable failure = catchThrowable(() -> SimulationRun.runSeed(seed, false, counts));
-    if (failure != null
-        && !String.valueOf(failure.getMessage()).startsWith(RunLog.OPEN_BUG_PREFIX)) {
+    if (failure != null) {
       throw new AssertionError("replay with: scripts/simulate --trace " + seed, failure);
     }
     return counts.keySet();

@@ -1,6 +1,5 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.record.Epochs;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.simulation.SimulatedBottleneck;
 import io.headwater.simulation.SimulatedDisk;
@@ -57,9 +56,13 @@ final class FaultInjector {
     UNORDERED_PROMOTIONS,
     SOURCE_LOSS,
     LOST_WRITES_APPLY,
-    // Only extended seeds have the remaining faults.
+    // Only extended seeds have these.
     SINK_REMOVE,
-    SINK_ADD
+    SINK_ADD,
+    // Only restore seeds have these.
+    BACKUP,
+    RESTORE,
+    PERMANENT_SINK_PAUSE
   }
 
   private static final int BACKLOG_WRITE_COUNT = 4300;
@@ -70,6 +73,7 @@ final class FaultInjector {
   private final RepairSchedule repairs;
   private final DiskFaults disks;
   private final MembershipChanges membership;
+  private final Backups backups;
   private boolean backlogWritten;
 
   FaultInjector(Deployment deployment, List<Fault> enabledFaults) {
@@ -79,6 +83,10 @@ final class FaultInjector {
     repairs = new RepairSchedule(deployment);
     disks = new DiskFaults(deployment, repairs);
     membership = new MembershipChanges(deployment);
+    backups = new Backups(deployment);
+    if (enabledFaults.contains(Fault.BACKUP)) {
+      backups.startBackup(findSource());
+    }
     for (Site site : deployment.sites) {
       if (!site.configured) {
         repairs.scheduleRepair(() -> deployment.operator.addSink(findSource(), site));
@@ -127,9 +135,20 @@ final class FaultInjector {
 
   /** Returns a random subset of the faults that only extended seeds have. */
   static List<Fault> drawExtendedFaults(RandomGenerator random) {
-    return EnumSet.complementOf(EnumSet.range(Fault.KILL, Fault.LOST_WRITES_APPLY)).stream()
+    return EnumSet.range(Fault.SINK_REMOVE, Fault.SINK_ADD).stream()
         .filter(_ -> random.nextInt(3) == 0)
         .toList();
+  }
+
+  /** Returns the faults that only restore seeds have; repetitions raise their probability. */
+  static List<Fault> drawRestoreFaults(RandomGenerator random) {
+    return RunParameters.pickElement(
+        random,
+        List.of(
+            List.of(Fault.BACKUP, Fault.RESTORE, Fault.RESTORE),
+            List.of(Fault.BACKUP, Fault.RESTORE, Fault.RESTORE, Fault.PERMANENT_SINK_PAUSE),
+            List.of(
+                Fault.PERMANENT_SINK_PAUSE, Fault.PERMANENT_SINK_PAUSE, Fault.FORCED_PROMOTION)));
   }
 
   /** Stalls other sessions than before, and then promotes a sink or injects a fault. */
@@ -198,9 +217,7 @@ final class FaultInjector {
         repairs.scheduleSiteRepair(site, () -> node.disk.setFull(false));
       }
       case SINK_PAUSE -> {
-        var _ =
-            deployment.operator.submitCommand(
-                source, operations -> operations.setSinkPaused(sink.name, true));
+        deployment.operator.pauseSink(source, sink);
         repairs.scheduleRepair(() -> deployment.operator.resumeSink(source, sink));
       }
       case WIPE, ROLLBACK, LOG_DAMAGE, RECORD_DAMAGE -> disks.damageMinority(site, fault);
@@ -274,6 +291,16 @@ final class FaultInjector {
         repairs.scheduleRepair(() -> deployment.operator.addSink(findSource(), sink));
       }
       case SINK_ADD -> deployment.operator.addSink(source, sink);
+      case BACKUP -> backups.startBackup(site);
+      case RESTORE -> {
+        if (backups.completeBackups.isEmpty()) {
+          backups.startBackup(site);
+        } else {
+          disks.restoreSite(
+              site, source, RunParameters.pickElement(random, backups.completeBackups));
+        }
+      }
+      case PERMANENT_SINK_PAUSE -> deployment.operator.pauseSink(source, sink);
       case SOURCE_LOSS -> {
         repairs.stopNodes(source.nodes, SiteNode::losePower);
         promoteSite(sink);
@@ -377,11 +404,6 @@ final class FaultInjector {
   }
 
   private int pickAboveEpoch() {
-    int highestNumber =
-        deployment.history.partitions.getFirst().epochs.keySet().stream()
-            .mapToInt(Epochs::getNumber)
-            .max()
-            .orElse(0);
-    return random.nextInt(3) == 0 ? highestNumber : 0;
+    return random.nextInt(3) == 0 ? deployment.history.getHighestEpochNumber() : 0;
   }
 }

@@ -20,11 +20,20 @@ final class FollowedSourceWins {
     final long firstEpoch;
     final Set<Site> acceptingSites = new HashSet<>();
 
+    /** The source, and the sinks that have started a stream from it. */
+    final Set<Site> streamingSites = new HashSet<>();
+
     /** The promotions that two sites had accepted when this one first reported a streaming sink. */
     List<Promotion> acceptedRivals;
 
     Promotion(long firstEpoch) {
       this.firstEpoch = firstEpoch;
+    }
+
+    /** A fourth site can follow this promotion without knowing that {@code rival} has a sink. */
+    boolean hasIndependentSink(Promotion rival) {
+      return acceptingSites.stream().filter(site -> !rival.streamingSites.contains(site)).count()
+          > 1;
     }
   }
 
@@ -50,6 +59,10 @@ final class FollowedSourceWins {
     }
   }
 
+  void recordPosition(PartitionLog log) {
+    getPromotion(log.position.epoch()).streamingSites.add(log.site);
+  }
+
   /** {@code log} is about to accept {@code epoch} in place of its current one. */
   void checkEpochChange(PartitionLog log, long epoch, String sourceSite) {
     Promotion previous = getPromotion(log.replication.epoch());
@@ -62,7 +75,8 @@ final class FollowedSourceWins {
     history.log.countEvent("changes between unordered promotions");
     if (previous.acceptedRivals != null
         && Epochs.hasSameIdentifier(log.position.epoch(), previous.firstEpoch)
-        && !previous.acceptedRivals.contains(next)) {
+        && !previous.acceptedRivals.contains(next)
+        && !next.hasIndependentSink(previous)) {
       history.log.reportViolation(
           FollowedSourceWins.class,
           "%s left epoch=%s, which had a streaming sink, for epoch=%s, which no sink had accepted"

@@ -38,6 +38,47 @@ final class InjectedBugTest {
   }
 
   @Test
+  void catchesARestoredSourceThatServesItsBackup() throws ReflectiveOperationException {
+    assertCaught(
+        NoAnswerWithoutData.class,
+        OperatorScripts.class,
+        "readDuringRestore",
+        new MethodReplacingLoader(
+            "replication.state.ReplicationState",
+            "isAdoptingOverBackup",
+            code -> code.iconst_0().ireturn()));
+  }
+
+  @Test
+  void catchesADroppedWriteThatIsNotListed() throws ReflectiveOperationException {
+    assertCaught(
+        NoSilentLoss.class,
+        OperatorScripts.class,
+        "overwriteUnknownWrite",
+        new MethodReplacingLoader(
+            "replication.takeover.AdoptionConflicts", "addRow", CodeBuilder::return_));
+  }
+
+  @Test
+  void catchesASourceThatItsPausedSinkDoesNotFence() throws ReflectiveOperationException {
+    assertCaught(
+        SingleWritableSite.class,
+        OperatorScripts.class,
+        "promoteBesidePausedSink",
+        new MethodReplacingLoader("replication.SinkTracker", "sendProbe", CodeBuilder::return_));
+  }
+
+  @Test
+  void catchesAHandoverForARefusedPromotion() throws ReflectiveOperationException {
+    assertCaught(
+        EndedCommandNeverActs.class,
+        OperatorScripts.class,
+        "resumeNodeAfterRefusedPromotion",
+        new MethodReplacingLoader(
+            "cluster.rpc.RequestLeases", "isValid", code -> code.iconst_1().ireturn()));
+  }
+
+  @Test
   void catchesAnOlderFullsyncValueOverANewerWrite() {
     repairAfterOverflow(UnaryOperator.identity());
     assertThatThrownBy(() -> repairAfterOverflow(InjectedBugTest::repairWithFirstValues))

@@ -31,20 +31,20 @@ final class LagNeverUnderstated {
     this.deployment = deployment;
     this.requestNanos = deployment.simulator.getNanoTime();
     for (CommitHistory.Partition partition : deployment.history.partitions) {
-      partition.logs.forEach(log -> epochsAtRequest.put(log, log.position.epoch()));
+      partition.logs.forEach(log -> epochsAtRequest.put(log, log.getStreamEpoch()));
     }
   }
 
   void checkStatus(Site reporter, SiteStatus status) {
     if (status.upstream() != null) {
-      checkProgress(reporter, reporter, status.epochId(), status.upstream());
+      checkProgress(reporter, reporter, status.epochId(), status.upstream(), null);
     }
     for (SiteStatus.Sink sink : status.sinks()) {
       deployment.sites.stream()
           .filter(site -> site.name.equals(sink.name()))
           .forEach(
               site -> {
-                checkProgress(reporter, site, status.epochId(), sink.progress());
+                checkProgress(reporter, site, status.epochId(), sink.progress(), sink);
                 checkPendingWrites(reporter, site, status.epochId(), sink);
               });
     }
@@ -62,8 +62,7 @@ final class LagNeverUnderstated {
         if (!Epochs.formatEpoch(epoch.start.epoch()).equals(epochId)) {
           continue;
         }
-        boolean lossKnown =
-            !mayPrecedeContact(partition, epoch, sink, report.progress().state(), 0);
+        boolean lossKnown = !mayPrecedeContact(partition, epoch, sink, report, 0);
         for (KeyHistory key : partition.keys) {
           Stream.concat(
                   Stream.ofNullable(epoch.findAcknowledgedWrite(key, requestNanos)),
@@ -98,15 +97,21 @@ final class LagNeverUnderstated {
       CommitHistory.Partition partition,
       EpochHistory epoch,
       Site sink,
-      ReplicationStatus.State state,
+      SiteStatus.Sink report,
       long timeNanos) {
-    if (sink.dataLossNanos < 0 || hasProbedEmptySink(epoch, sink)) {
+    if (sink.dataLossNanos < 0) {
       return false;
     }
     PartitionLog sinkLog = partition.logs.get(sink.index);
     boolean restarted =
-        sinkLog.position.epoch() == epoch.start.epoch()
+        sinkLog.getStreamEpoch() == epoch.start.epoch()
             && epochsAtRequest.get(sinkLog) == epoch.start.epoch();
+    // Without pending_writes, the report may repeat an earlier one of a leaderless partition.
+    if (report.pendingWrites() != null
+        && (restarted || deployment.packets.emptySinks.isLossKnown(epoch, sink, requestNanos))) {
+      return false;
+    }
+    ReplicationStatus.State state = report.progress().state();
     if (timeNanos < sink.dataLossNanos) {
       return !restarted || state != ReplicationStatus.State.FULLSYNC;
     }
@@ -116,19 +121,13 @@ final class LagNeverUnderstated {
             .allMatch(write -> write == null || write.acknowledgedNanos < sink.dataLossNanos);
   }
 
-  /** The first reply may have gone to a former leader, and the second needs a commit. */
-  private boolean hasProbedEmptySink(EpochHistory epoch, Site sink) {
-    Site source = epoch.source.site;
-    long startNanos = Math.max(sink.dataLossNanos, source.lastFaultEndNanos);
-    return source.activeFaultCount == 0
-        && deployment.packets.getEmptyReplyTimes(epoch, sink).stream()
-                .filter(replyNanos -> replyNanos > startNanos && replyNanos < requestNanos)
-                .count()
-            > 2;
-  }
-
+  /** {@code report} is null if {@code sink} reports on itself. */
   private void checkProgress(
-      Site reporter, Site sink, String epochId, SiteStatus.Progress progress) {
+      Site reporter,
+      Site sink,
+      String epochId,
+      SiteStatus.Progress progress,
+      SiteStatus.Sink report) {
     long completeMillis =
         progress.completeThrough().toEpochMilli()
             - deployment.wallTimeOriginMillis
@@ -146,9 +145,8 @@ final class LagNeverUnderstated {
           continue;
         }
         long toleranceNanos = partition.getClockToleranceNanos(reporter, epoch.start.epoch());
-        if (!reporter.equals(sink)
-            && mayPrecedeContact(
-                partition, epoch, sink, progress.state(), timeNanos - toleranceNanos)) {
+        if (report != null
+            && mayPrecedeContact(partition, epoch, sink, report, timeNanos - toleranceNanos)) {
           continue;
         }
 

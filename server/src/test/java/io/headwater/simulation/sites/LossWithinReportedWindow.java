@@ -32,7 +32,9 @@ final class LossWithinReportedWindow {
       PromotionReport.LossWindow window = getWindow(report, index);
       long startNanos =
           TimeUnit.MILLISECONDS.toNanos(
-              window.start().toEpochMilli() - wallTimeOriginMillis - site.maxClockOffsetMillis);
+              window.start().toEpochMilli()
+                  - wallTimeOriginMillis
+                  - Math.max(site.maxClockOffsetMillis, site.backupClockOffsetMillis));
       long endNanos =
           TimeUnit.MILLISECONDS.toNanos(
               window.end().toEpochMilli() + 1 - wallTimeOriginMillis - site.minClockOffsetMillis);
@@ -44,7 +46,8 @@ final class LossWithinReportedWindow {
         }
         partition.epochs.forEach(
             (epoch, previous) -> {
-              if (!previous.source.site.removalRequested && promoted.coversEpoch(previous)) {
+              if (promoted.coversEpoch(previous)
+                  && !isRemovedFrom(promoted, previous.source.site)) {
                 checkWindow(
                     site,
                     previous,
@@ -54,6 +57,11 @@ final class LossWithinReportedWindow {
             });
       }
     }
+  }
+
+  /** A removal gives up the writes of {@code site} until it has returned and answered. */
+  private static boolean isRemovedFrom(EpochHistory promoted, Site site) {
+    return site.membershipChanged && !promoted.memberNames.contains(site.name);
   }
 
   private static PromotionReport.LossWindow getWindow(PromotionReport report, int partition) {
@@ -97,6 +105,10 @@ final class LossWithinReportedWindow {
     SourceWrite write = previous.write;
     if (write == null
         || !write.site.equals(log.site)
+        // Only a backup can have kept such a write, and it still does.
+        || write.committedNanos <= log.site.dataLossNanos
+        // An offered write is adopted or is a conflict, which NoSilentLoss checks.
+        || !write.version.isAfter(log.offeredThrough)
         || write.isReplicated()
         || (write.record == null && isRepeatedByReplicatedDelete(write))
         || write.equals(next.write)) {
@@ -106,7 +118,8 @@ final class LossWithinReportedWindow {
     if (write.record != null
         || (next.record != null
             && write.version.isAfter(next.write.version)
-            && !history.partitions.get(log.partition).mayLackTombstones())) {
+            && !history.partitions.get(log.partition).tombstoneBoundExceeded
+            && !log.purgedWithoutSinks)) {
       overwrittenWrites.add(write);
     }
   }
@@ -124,12 +137,19 @@ final class LossWithinReportedWindow {
     overwrittenWrites.removeIf(write -> write.site.equals(site));
   }
 
-  /** An applied write leaves the list. A delete of a key that is absent needs no new write. */
+  /**
+   * An applied write leaves the list. A delete of a key that is absent needs no new write, and
+   * neither does an expiry time that a client has set again.
+   */
   private boolean mayHaveBeenApplied(SourceWrite lost) {
     return history.lostWrites.wasRequested(lost)
         && (lost.record == null
             || lost.key.writes.stream()
-                .anyMatch(write -> write.repeated && Arrays.equals(write.record, lost.record)));
+                .filter(write -> write.version.epoch() > lost.version.epoch())
+                .anyMatch(
+                    write ->
+                        (write.repeated || lost.expiryOnly)
+                            && Arrays.equals(write.record, lost.record)));
   }
 
   /** Checks the complete output of {@code lost-writes list} at {@code site}. */

@@ -9,7 +9,8 @@ import io.headwater.record.Version;
  *
  * <p>The exemptions apply only at the moment when a site finishes rejoining: a key whose last shown
  * write is the site's own as a source, any key if a {@code sink reset} caused that rejoining, and
- * any key if the site has lost all its disks and is refilled in another epoch.
+ * any key if the site has lost all its disks and is refilled by a source that lacks the shown write
+ * and awaits no sink that has it.
  */
 final class MonotonicSinkReads {
   private final CommitHistory history;
@@ -56,11 +57,14 @@ final class MonotonicSinkReads {
    * become readable.
    */
   void checkRejoinedPartition(PartitionLog log, boolean refilled) {
-    boolean discarded = log.resetInProgress || (refilled && log.position.epoch() != log.lostEpoch);
+    boolean refilledInAnotherEpoch = refilled && log.position.epoch() != log.lostEpoch;
     for (KeyHistory key : history.partitions.get(log.partition).keys) {
       KeyHistory.Timeline timeline = key.getTimeline(log.site);
       KeyHistory.State state = timeline.states.getLast();
-      boolean exempt = discarded || history.isOwnEpoch(log, timeline.shownVersion.epoch());
+      boolean exempt =
+          log.resetInProgress
+              || (refilledInAnotherEpoch && !hasAvailableCopy(log, key))
+              || history.isOwnEpoch(log, timeline.shownVersion.epoch());
       if (exempt) {
         timeline.shownVersion = state.record == null ? Version.ZERO : state.write.version;
       } else if (state.hidden) {
@@ -69,6 +73,23 @@ final class MonotonicSinkReads {
       state.hidden = false;
       history.replacedValues.checkRejoinedKey(log.site, key, exempt);
     }
+  }
+
+  /**
+   * Returns whether the source of {@code log} has, or waits for, the last shown write of {@code
+   * key}.
+   */
+  private boolean hasAvailableCopy(PartitionLog log, KeyHistory key) {
+    CommitHistory.Partition partition = history.partitions.get(log.partition);
+    PartitionLog source = partition.epochs.get(log.position.epoch()).source;
+    SourceWrite shown = partition.writes.get(key.getTimeline(log.site).shownVersion);
+    return shown != null
+        && partition.logs.stream()
+            .filter(holder -> shown.equals(key.getTimeline(holder.site).currentWrite))
+            .anyMatch(
+                holder ->
+                    holder.equals(source)
+                        || (!holder.isHidden() && source.isAwaitingOffer(holder.site)));
   }
 
   private static KeyHistory.State findLastShownState(KeyHistory.Timeline timeline) {

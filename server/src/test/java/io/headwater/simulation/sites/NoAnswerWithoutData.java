@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import java.time.Duration;
 import java.util.Arrays;
 
 /**
@@ -7,6 +8,8 @@ import java.util.Arrays;
  * partition has its data from its creation at the first source, or once it has equalled a source.
  */
 final class NoAnswerWithoutData {
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(2);
+
   private NoAnswerWithoutData() {}
 
   /** Returns whether {@code log} holds the records that a source had at its position. */
@@ -29,7 +32,11 @@ final class NoAnswerWithoutData {
   }
 
   static void checkReadiness(SiteNode node, CommitHistory history) {
-    if (!history.hasData(node.site) && node.core.isReady()) {
+    // A node that has outlived the site's last disk must first notice that its leader has stopped.
+    boolean mayTrustStoppedLeader =
+        node.processStartNanos < node.site.dataLossNanos
+            && history.log.getNanoTime() - node.site.dataLossNanos < LEADER_TIMEOUT.toNanos();
+    if (!history.hasData(node.site) && !mayTrustStoppedLeader && node.core.isReady()) {
       history.log.reportViolation(
           NoAnswerWithoutData.class, node + " is ready before its site has its data");
     }

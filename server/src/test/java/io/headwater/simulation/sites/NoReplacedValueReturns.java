@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Promise 3, without the order of the product's versions. Once a site has shown a payload and then
@@ -19,6 +18,7 @@ final class NoReplacedValueReturns {
     boolean ownChange;
 
     final Set<Integer> replacedIds = new HashSet<>();
+    final Set<SourceWrite> repetitions = new HashSet<>();
   }
 
   private final CommitHistory history;
@@ -41,15 +41,10 @@ final class NoReplacedValueReturns {
       ClientOperation operation = history.durability.operations.get(replacedId);
       replacedId = Values.getWriteId(operation.readRecords[operation.keys.indexOf(key)]);
     }
-    if (shown.replacedIds.contains(writeId)
-        && listWrites(key, writeId).noneMatch(write -> write.repeated)) {
-      String description =
-          "%s went back to the replaced payload of %s".formatted(site, state.write);
-      if (state.write.expiryOnly || state.write.replayed) {
-        history.log.reportOpenBug(40, description);
-      } else {
-        history.log.reportViolation(NoReplacedValueReturns.class, description);
-      }
+    if (shown.replacedIds.contains(writeId) && !consumeRepetition(shown, state.write)) {
+      history.log.reportViolation(
+          NoReplacedValueReturns.class,
+          "%s went back to the replaced payload of %s".formatted(site, state.write));
     }
     shown.currentId = writeId;
     shown.ownChange = state.write != null && state.write.site.equals(site);
@@ -63,7 +58,13 @@ final class NoReplacedValueReturns {
     checkShownState(site, key, timeline.states.getLast());
   }
 
-  private static Stream<SourceWrite> listWrites(KeyHistory key, int writeId) {
-    return key.writes.stream().filter(write -> Values.getWriteId(write.record) == writeId);
+  /** Each repetition by {@code lost-writes apply} permits one return of its payload at a site. */
+  private static boolean consumeRepetition(ShownPayloads shown, SourceWrite shownWrite) {
+    int writeId = Values.getWriteId(shownWrite.record);
+    return shown.repetitions.addAll(
+        shownWrite.key.writes.stream()
+            .filter(write -> write.repeated && Values.getWriteId(write.record) == writeId)
+            .filter(write -> !write.version.isAfter(shownWrite.version))
+            .toList());
   }
 }

@@ -72,22 +72,40 @@ final class NoSilentLoss {
     for (UnresolvedWrite write : listed) {
       KeyHistory key = history.getKey(new Key(write.key()));
       unaccountedPayloads.remove(new Payload(key, Values.getWriteId(write.record())));
-      undoneWrites.removeIf(undone -> undone.keys.contains(key));
+      undoneWrites.removeIf(
+          undone ->
+              undone.keys.contains(key)
+                  && Values.getWriteId(undone.writtenRecords[0])
+                      == Values.getWriteId(write.record()));
     }
+  }
+
+  /** A write is listed by its own source, as lost, or by a later one, as a conflict. */
+  private boolean mayHaveLostList(SourceWrite write) {
+    return history
+        .partitions
+        .get(write.key.partition)
+        .epochs
+        .tailMap(write.version.epoch())
+        .values()
+        .stream()
+        .anyMatch(
+            epoch ->
+                epoch.sourceDataLost
+                    && (epoch.source.site.equals(write.site) || write.isReplicated()));
   }
 
   /** Call this once the sites have converged on {@code source} and all lists are recorded. */
   void checkFinalState(Site source, List<Site> sites) {
     unaccountedPayloads.forEach(
         (payload, write) -> {
-          // Lost disks may have held the only copy of the payload, or the list with it.
           boolean destroyed =
-              sites.stream()
-                  .anyMatch(
-                      site ->
-                          site.dataLossNanos >= write.committedNanos
-                              || (site.resetRequested
-                                  && write.getReceivedNanos(site) != Long.MAX_VALUE));
+              mayHaveLostList(write)
+                  || sites.stream()
+                      .anyMatch(
+                          site ->
+                              site.resetRequested
+                                  && write.getReceivedNanos(site) != Long.MAX_VALUE);
           if (!destroyed && payload.writeId != Values.getWriteId(payload.key.getRecord(source))) {
             history.log.reportViolation(
                 NoSilentLoss.class, write + " is not present, listed or overwritten");

@@ -3,6 +3,10 @@ package io.headwater.simulation.sites;
 import static io.headwater.simulation.sites.DurableLinearizableSource.hashChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.binary.ByteReader;
+import io.headwater.cluster.model.Json;
+import io.headwater.cluster.model.SiteLayout;
+import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.partition.AppliedHeader;
 import io.headwater.partition.StagedChange;
 import io.headwater.record.Key;
@@ -23,6 +27,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -49,8 +54,42 @@ final class ObservedStores {
                 deployment.history.getLog(site, (int) arguments[0]),
                 deployment);
           }
-          return result;
+          return result instanceof PartitionStore opened
+                  && (int) arguments[0] == SiteLayout.METADATA_GROUP_ID
+              ? observeMetadata(opened, site, deployment.operator.endedCommands)
+              : result;
         });
+  }
+
+  private static PartitionStore observeMetadata(
+      PartitionStore store, Site site, EndedCommandNeverActs checker) {
+    Interceptor commitObserver =
+        (methodName, arguments, proceed) -> {
+          if (methodName.equals("commit") && checker.enabled) {
+            decodeDocument((byte[]) arguments[0])
+                .ifPresent(document -> checker.checkDocument(site, document));
+          }
+          return proceed.get();
+        };
+    return decorate(
+        PartitionStore.class,
+        store,
+        (_, _, proceed) -> {
+          Object result = proceed.get();
+          return result instanceof StoreBatch batch
+              ? decorate(StoreBatch.class, batch, commitObserver)
+              : result;
+        });
+  }
+
+  /** The document follows a version byte, a term and an index. */
+  private static Optional<SiteMetadata> decodeDocument(byte[] header) {
+    var reader = new ByteReader(header);
+    var _ = reader.readByte();
+    var _ = reader.readVarint();
+    var _ = reader.readVarint();
+    return Optional.ofNullable(
+        reader.readNullable(input -> Json.decodeValue(input.readSizedBytes(), SiteMetadata.class)));
   }
 
   /** Returns a {@code type} whose calls {@code interceptor} may pass on to {@code target}. */
@@ -70,6 +109,12 @@ final class ObservedStores {
         PartitionStore.class,
         store,
         (methodName, _, proceed) -> {
+          if (methodName.equals("installRestoredCopy")) {
+            long startIndex = AppliedHeader.loadHeader(store).index();
+            Object result = proceed.get();
+            recordRestoredKeys(store, log, startIndex, deployment.history);
+            return result;
+          }
           if (methodName.equals("finishImport")) {
             deployment.log.countEvent("Raft snapshots installed");
           }
@@ -78,6 +123,17 @@ final class ObservedStores {
               ? observeBatch(batch, store, log, deployment)
               : result;
         });
+  }
+
+  private static void recordRestoredKeys(
+      PartitionStore store, PartitionLog log, long startIndex, CommitHistory history) {
+    List<CommitHistory.KeyChange> changes =
+        history.partitions.get(log.partition).keys.stream()
+            .map(key -> new CommitHistory.KeyChange(key.key, store.getState(key.key)))
+            .filter(change -> change.next() != null)
+            .toList();
+    history.recordBatch(
+        log, startIndex, changes, AppliedHeader.loadHeader(store), store.getTombstoneBytes());
   }
 
   private static StoreBatch observeBatch(

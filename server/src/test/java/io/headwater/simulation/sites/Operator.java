@@ -11,6 +11,7 @@ import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
 import io.headwater.simulation.SimulatedProcess;
+import io.headwater.simulation.sites.EndedCommandNeverActs.Action;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,7 @@ final class Operator {
   /** A source that has a promotion's request waits 3 s for the sink to stream before it drains. */
   private static final Duration DRAIN_START_TIMEOUT = Duration.ofSeconds(5);
 
+  final EndedCommandNeverActs endedCommands;
   private final Deployment deployment;
 
   /** For each command, whether it has ended. */
@@ -40,6 +42,7 @@ final class Operator {
 
   Operator(Deployment deployment) {
     this.deployment = deployment;
+    endedCommands = new EndedCommandNeverActs(deployment.log);
   }
 
   /** Returns the time until which a promotion or a switchover may have held writes back. */
@@ -59,18 +62,46 @@ final class Operator {
   /** The result never completes if the node crashes. */
   <T> CompletableFuture<T> submitCommand(
       Site site, Function<SiteOperations, CompletableFuture<T>> command) {
-    return submitCommand(site, command, Duration.ZERO);
+    return submitCommand(site.pickActiveNode(deployment.random), command, Duration.ZERO);
+  }
+
+  /**
+   * Submits a {@code command} that {@link EndedCommandNeverActs} permits to apply {@code action}.
+   */
+  <T> CompletableFuture<T> submitAction(
+      SiteNode node,
+      Action action,
+      Site target,
+      Function<SiteOperations, CompletableFuture<T>> command) {
+    return submitCommand(node, recordAction(node, action, target, command), Duration.ZERO);
+  }
+
+  private <T> Function<SiteOperations, CompletableFuture<T>> recordAction(
+      SiteNode node,
+      Action action,
+      Site target,
+      Function<SiteOperations, CompletableFuture<T>> command) {
+    return operations -> {
+      EndedCommandNeverActs.Command record =
+          endedCommands.recordSubmission(node.site, action, target);
+      node.process.addCrashListener(record::recordCrash);
+      return command.apply(operations).whenComplete((_, failure) -> record.recordResult(failure));
+    };
+  }
+
+  /** Makes {@link #isIdle} wait for a procedure of several commands until it has {@code ended}. */
+  void trackProcedure(BooleanSupplier ended) {
+    commands.add(ended);
   }
 
   /** After a crash of its node, {@code command} can still act for {@code remoteEffectTimeout}. */
   private <T> CompletableFuture<T> submitCommand(
-      Site site,
+      SiteNode node,
       Function<SiteOperations, CompletableFuture<T>> command,
       Duration remoteEffectTimeout) {
-    SiteNode node = site.pickActiveNode(deployment.random);
     if (node == null) {
       return CompletableFuture.failedFuture(
-          new OperationException(OperationException.Kind.UNAVAILABLE, site + " is down"));
+          new OperationException(OperationException.Kind.UNAVAILABLE, "the site is down"));
     }
     CompletableFuture<T> result = command.apply(node.core.getOperations());
     SimulatedProcess process = node.process;
@@ -150,8 +181,11 @@ final class Operator {
 
   private CompletableFuture<PromotionReport> submitPromotion(
       Site site, Function<SiteOperations, CompletableFuture<PromotionReport>> command) {
+    SiteNode node = site.pickActiveNode(deployment.random);
     return checkResult(
-        trackTakeover(submitCommand(site, command, DRAIN_START_TIMEOUT)),
+        trackTakeover(
+            submitCommand(
+                node, recordAction(node, Action.PROMOTE, site, command), DRAIN_START_TIMEOUT)),
         report -> {
           deployment.log.countEvent("promotions");
           deployment.log.traceEvent(() -> site + " reports " + report);
@@ -163,8 +197,11 @@ final class Operator {
     deployment.log.traceEvent(() -> "switchover from " + source + " to " + target);
     return checkResult(
         trackTakeover(
-            submitCommand(
-                source, operations -> operations.switchSource(target.name, DRAIN_TIMEOUT))),
+            submitAction(
+                source.pickActiveNode(deployment.random),
+                Action.PROMOTE,
+                target,
+                operations -> operations.switchSource(target.name, DRAIN_TIMEOUT))),
         _ -> deployment.log.countEvent("switchovers"));
   }
 
@@ -173,7 +210,11 @@ final class Operator {
     deployment.log.countEvent("sink resets");
     sink.resetRequested = true;
     return trackTakeover(
-        submitCommand(source, operations -> operations.resetSink(sink.name, true, true)));
+        submitAction(
+            source.pickActiveNode(deployment.random),
+            Action.RESET,
+            sink,
+            operations -> operations.resetSink(sink.name, true, true)));
   }
 
   CompletableFuture<ApplyResult> applyLostWrites(Site site, boolean overwrite) {
@@ -199,7 +240,7 @@ final class Operator {
 
   void removeSink(Site source, Site sink) {
     deployment.log.traceEvent(() -> source + " removes " + sink);
-    sink.removalRequested = true;
+
     sink.membershipChanged = true;
     var _ =
         submitCommand(source, operations -> operations.getMembership().removeSink(sink.name))
@@ -207,7 +248,20 @@ final class Operator {
   }
 
   void resumeSink(Site source, Site sink) {
-    var _ = submitCommand(source, operations -> operations.setSinkPaused(sink.name, false));
+    var _ = setSinkPaused(source.pickActiveNode(deployment.random), sink, /* paused= */ false);
+  }
+
+  void pauseSink(Site source, Site sink) {
+    var _ = setSinkPaused(source.pickActiveNode(deployment.random), sink, /* paused= */ true);
+  }
+
+  CompletableFuture<SiteOperations.SinkReport> setSinkPaused(
+      SiteNode node, Site sink, boolean paused) {
+    return submitAction(
+        node,
+        paused ? Action.PAUSE : Action.RESUME,
+        sink,
+        operations -> operations.setSinkPaused(sink.name, paused));
   }
 
   List<UnresolvedWrite> listLostWrites(Site site) {

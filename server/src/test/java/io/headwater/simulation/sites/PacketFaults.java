@@ -6,10 +6,6 @@ import io.headwater.record.Version;
 import io.headwater.replication.protocol.Message;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
 /** Loses, duplicates, delays and so reorders the packets that reach a site's partition leaders. */
@@ -19,8 +15,6 @@ final class PacketFaults {
     boolean isDropped(String fromSite, Site toSite, int partition, Message message);
   }
 
-  private record Stream(PartitionLog source, long epoch, String sinkName) {}
-
   private static final long MAX_DELAY_NANOS = 4_000_000_000L;
 
   /** The probability that a packet is lost, duplicated or delayed. */
@@ -28,10 +22,11 @@ final class PacketFaults {
 
   Filter filter = (_, _, _, _) -> false;
   private final Deployment deployment;
-  private final Map<Stream, NavigableSet<Long>> emptyReplyTimes = new HashMap<>();
+  final EmptySinkContacts emptySinks;
 
   PacketFaults(Deployment deployment) {
     this.deployment = deployment;
+    emptySinks = new EmptySinkContacts(deployment);
   }
 
   SiteLink.Receiver interceptPackets(SiteNode node, SiteLink.Receiver receiver) {
@@ -45,7 +40,7 @@ final class PacketFaults {
       boolean faulty = faultProbability > 0 && random.nextDouble() < faultProbability;
       if (!faulty || random.nextBoolean()) {
         receiver.onPacket(remoteSite, packet);
-        recordEmptySink(remoteSite, node, packet, message);
+        emptySinks.recordDelivery(remoteSite, node, packet, message);
       }
       if (faulty && random.nextInt(4) > 0) {
         deployment.simulator.scheduleAfterNanos(
@@ -93,23 +88,6 @@ final class PacketFaults {
                     packet.offset(),
                     message,
                     packet.statements().size()));
-  }
-
-  private void recordEmptySink(String remoteSite, SiteNode node, Packet packet, Message message) {
-    if (message instanceof SinkMessage.ProbeReply reply
-        && reply.completePosition().equals(Version.ZERO)) {
-      PartitionLog sourceLog = deployment.history.getLog(node.site, packet.partition());
-      emptyReplyTimes
-          .computeIfAbsent(
-              new Stream(sourceLog, sourceLog.position.epoch(), remoteSite), _ -> new TreeSet<>())
-          .add(deployment.simulator.getNanoTime());
-    }
-  }
-
-  /** Returns when the source of {@code epoch} got a probe reply in which {@code sink} was empty. */
-  NavigableSet<Long> getEmptyReplyTimes(EpochHistory epoch, Site sink) {
-    return emptyReplyTimes.getOrDefault(
-        new Stream(epoch.source, epoch.start.epoch(), sink.name), new TreeSet<>());
   }
 
   private void countSkippedBacklog(Site sink, int partition, SourceMessage.Start start) {

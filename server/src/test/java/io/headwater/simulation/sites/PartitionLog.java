@@ -4,6 +4,9 @@ import io.headwater.partition.Role;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
+import io.headwater.replication.state.BarrierCause;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.SinkRecord;
 import io.headwater.replication.state.StoredReplicationState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -36,6 +39,7 @@ final class PartitionLog {
   Role role;
   Version position;
   StoredReplicationState replication;
+  ReplicationState storedState;
 
   /**
    * Whether the partition was created here, or has equalled a source since its disks were empty.
@@ -53,7 +57,16 @@ final class PartitionLog {
   /** The values of {@link #sourcePeriod} at which an operator has run {@code lost-writes apply}. */
   final BitSet appliedPeriods = new BitSet();
 
+  /** The position through which this former source has offered its writes to a restored one. */
+  Version offeredThrough = Version.ZERO;
+
   long maxQueueRowBytes;
+
+  /** Whether the partition has purged a tombstone as a source without any sink. */
+  boolean purgedWithoutSinks;
+
+  /** Whether a site has purged a tombstone while this one was not a sink of its source. */
+  boolean omittedFromPurge;
 
   /** The keys that the batch which is being recorded lists as adopted. */
   Set<Key> adoptedKeys = Set.of();
@@ -88,6 +101,7 @@ final class PartitionLog {
     role = Role.SINK;
     position = Version.ZERO;
     replication = new StoredReplicationState(Epochs.NONE, true, false, 0, "", false);
+    storedState = new ReplicationState();
     hasData = false;
     adoptingExclusively = false;
   }
@@ -95,6 +109,26 @@ final class PartitionLog {
   /** Returns whether the partition may hold states that no client is allowed to see. */
   boolean isHidden() {
     return role == Role.REJOINING || !hasData;
+  }
+
+  /** Returns whether this source holds its writes back and has not adopted from {@code sink}. */
+  boolean isAwaitingOffer(Site sink) {
+    SinkRecord record = storedState.source.sinks.get(sink.name);
+    return storedState.source.barrier != BarrierCause.NONE
+        && record != null
+        && record.awaitingAdoption;
+  }
+
+  /** Returns whether this source was restored from a backup and waits for no sink any more. */
+  boolean isRestoredSource() {
+    return role == Role.SOURCE
+        && storedState.restoreId != 0
+        && storedState.source.barrier == BarrierCause.NONE;
+  }
+
+  /** Returns the epoch of the last stream, which a position from a backup does not imply. */
+  long getStreamEpoch() {
+    return storedState.sink.runId == 0 ? Epochs.NONE : position.epoch();
   }
 
   boolean isStreaming() {

@@ -7,13 +7,11 @@ import java.util.function.Supplier;
 
 /** The first violation of a run, its counts of rare paths, and its optional trace. */
 final class RunLog {
-  static final String OPEN_BUG_PREFIX = "open bug ";
 
   final SortedMap<String, Long> counts = new TreeMap<>();
   final boolean traced;
   private final Simulator simulator;
   private Violation violation;
-  private Violation openBug;
 
   RunLog(Simulator simulator, boolean traced) {
     this.simulator = simulator;
@@ -47,21 +45,6 @@ final class RunLog {
     if (violation == null) {
       violation = new Violation(checkerName, description + " (" + simulator + ")", cause);
       traceEvent(violation::getMessage);
-    }
-  }
-
-  /** Records a violation by a bug in the README's known issues. The run's other checks continue. */
-  void reportOpenBug(int bugNumber, String description) {
-    if (openBug == null) {
-      openBug =
-          new Violation(OPEN_BUG_PREFIX + bugNumber, description + " (" + simulator + ")", null);
-      traceEvent(openBug::getMessage);
-    }
-  }
-
-  void throwIfOpenBugShown() {
-    if (openBug != null) {
-      throw openBug;
     }
   }
 

@@ -200,6 +200,25 @@ final class ScriptedSites {
     source.nodes.forEach(node -> node.restoreData(olderData.get(node.nodeId)));
   }
 
+  Backups.Backup createBackup(Site site) {
+    var backups = new Backups(deployment);
+    backups.startBackup(site);
+    waitUntil(() -> !backups.completeBackups.isEmpty());
+    return backups.completeBackups.getFirst();
+  }
+
+  /** Empties {@code site}, and returns once it is a source with the data of {@code backup}. */
+  void restoreSource(Site site, Backups.Backup backup) {
+    wipeSite(site);
+    startRestore(site, backup, /* asSource= */ true);
+    waitUntil(() -> getLog(site).role == Role.SOURCE);
+  }
+
+  void startRestore(Site site, Backups.Backup backup, boolean asSource) {
+    new SiteRestore(deployment, site, backup.partitions(), asSource, () -> {})
+        .startRestore(() -> {});
+  }
+
   /** Restarts all nodes of {@code site} with empty disks. */
   void wipeSite(Site site) {
     site.nodes.forEach(SiteNode::losePower);

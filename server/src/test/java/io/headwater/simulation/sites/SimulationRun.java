@@ -18,6 +18,11 @@ final class SimulationRun {
   /** Extended seeds from this one on have {@link ReducedLimits}. */
   static final long FIRST_REDUCED_LIMITS_SEED = 300_000_000;
 
+  /**
+   * Extended seeds from this one on have the usual limits, restores and permanently paused sinks.
+   */
+  static final long FIRST_RESTORE_SEED = 400_000_000;
+
   final Deployment deployment;
   private final boolean takeoversOnly;
   private final List<FaultInjector.Fault> faults;
@@ -46,11 +51,15 @@ final class SimulationRun {
       deployment.sites.getLast().configured =
           deployment.sites.size() < RunParameters.MAX_SITE_COUNT || random.nextBoolean();
     }
+    if (seed >= FIRST_RESTORE_SEED) {
+      faults.addAll(FaultInjector.drawRestoreFaults(random));
+    }
+    deployment.operator.endedCommands.enabled = true;
   }
 
   /** Runs a seed of any range, and puts its event counts into {@code counts} even if it fails. */
   static void runSeed(long seed, boolean traced, Map<String, Long> counts) {
-    if (seed >= FIRST_REDUCED_LIMITS_SEED) {
+    if (seed >= FIRST_REDUCED_LIMITS_SEED && seed < FIRST_RESTORE_SEED) {
       ReducedLimits.runSeed(seed, traced, counts);
     } else {
       new SimulationRun(seed, traced).runAndCountEvents(counts);
@@ -108,6 +117,9 @@ final class SimulationRun {
     deployment.log.traceEvent(() -> "all faults have ended");
     if (deployment.simulator.getSeed() >= FIRST_EXTENDED_SEED && random.nextBoolean()) {
       SingleWritableSite.checkWithCutLink(deployment);
+    }
+    if (faults.contains(FaultInjector.Fault.PERMANENT_SINK_PAUSE)) {
+      SingleWritableSite.checkWithPausedSinks(deployment);
     }
     var convergence = new Convergence(deployment);
     if (random.nextInt(5) == 0) {

@@ -5,7 +5,8 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * While one link stays cut, the sites agree through the others on exactly one that accepts writes.
+ * While one link stays cut or sinks stay paused, the sites agree on exactly one that accepts
+ * writes.
  */
 final class SingleWritableSite {
   private static final int MAX_POLL_COUNT = 60;
@@ -15,19 +16,36 @@ final class SingleWritableSite {
 
   /** Call this when all other faults end. It heals the link before it returns. */
   static void checkWithCutLink(Deployment deployment) {
-    // Empty and removed sites accept no promotion, and so pass none on.
-    if (deployment.sites.stream()
-        .anyMatch(
-            site ->
-                site.dataLossNanos >= 0
-                    || site.membershipChanged
-                    || !deployment.history.hasData(site))) {
+    if (hasEmptyOrRemovedSite(deployment)) {
       return;
     }
     Site first = RunParameters.pickElement(deployment.random, deployment.sites);
     Site second = RunParameters.pickElement(deployment.random, deployment.getOtherSites(first));
     deployment.cutLink(first, second);
     deployment.log.countEvent("links left cut");
+    waitForSingleSource(deployment, first + " is cut from " + second);
+    deployment.healLink(first, second);
+  }
+
+  /** Call this when all faults have ended, before any sink is resumed. */
+  static void checkWithPausedSinks(Deployment deployment) {
+    if (!hasEmptyOrRemovedSite(deployment)) {
+      deployment.log.countEvent("runs with sinks left paused");
+      waitForSingleSource(deployment, "sinks stay paused");
+    }
+  }
+
+  /** Such sites accept no promotion, and so pass none on. */
+  private static boolean hasEmptyOrRemovedSite(Deployment deployment) {
+    return deployment.sites.stream()
+        .anyMatch(
+            site ->
+                site.dataLossNanos >= 0
+                    || site.membershipChanged
+                    || !deployment.history.hasData(site));
+  }
+
+  private static void waitForSingleSource(Deployment deployment, String condition) {
     List<Site> writableSites = List.of();
     for (int pollCount = 0; pollCount < MAX_POLL_COUNT; pollCount++) {
       deployment.runFor(POLL_INTERVAL);
@@ -35,14 +53,13 @@ final class SingleWritableSite {
       writableSites =
           deployment.sites.stream().filter(site -> isWritable(deployment.operator, site)).toList();
       if (idle && writableSites.size() == 1) {
-        deployment.healLink(first, second);
         return;
       }
     }
     deployment.log.reportViolation(
         SingleWritableSite.class,
-        "while %s is cut from %s, the writable sites are %s; expected one, and no running command"
-            .formatted(first, second, writableSites));
+        "while %s, the writable sites are %s; expected one, and no running command"
+            .formatted(condition, writableSites));
   }
 
   private static boolean isWritable(Operator operator, Site site) {

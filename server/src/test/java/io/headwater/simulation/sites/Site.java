@@ -37,6 +37,9 @@ final class Site {
   /** How many monotonic clocks the site has had: one for each boot of each node. */
   int bootCount;
 
+  /** The highest offset of the clock that dated the backup which this site has restored. */
+  long backupClockOffsetMillis = Long.MIN_VALUE;
+
   /** Whether an operator has discarded this site's data with {@code sink reset}. */
   boolean resetRequested;
 
@@ -45,9 +48,6 @@ final class Site {
 
   /** Whether an operator has run {@code sink add} or {@code sink remove} for this site. */
   boolean membershipChanged;
-
-  /** Whether an operator has run {@code sink remove}, which releases the tombstones kept for it. */
-  boolean removalRequested;
 
   /** The faults inside the site that have not ended, and when the last one ended. */
   int activeFaultCount;

@@ -50,6 +50,8 @@ final class SiteNode {
   /** Whether an operator has asked to remove or replace this node. */
   boolean leaving;
 
+  long processStartNanos;
+
   private final Deployment deployment;
   private final ServedIncarnations served = new ServedIncarnations(() -> {});
   private MemoryEngineProvider.Image image = MemoryEngineProvider.Image.EMPTY;
@@ -76,6 +78,7 @@ final class SiteNode {
       return;
     }
     deployment.log.traceEvent(() -> "start " + name);
+    processStartNanos = deployment.simulator.getNanoTime();
     SimulatedProcess previous = process;
     process = new SimulatedProcess(deployment.simulator, name);
     if (poweredOn) {

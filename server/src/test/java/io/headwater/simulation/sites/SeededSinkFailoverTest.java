@@ -1,0 +1,41 @@
+package io.headwater.simulation.sites;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.replication.protocol.SinkMessage;
+import org.junit.jupiter.api.Test;
+
+/** The source changes while a sink that was seeded from a backup is in its first fullsync. */
+final class SeededSinkFailoverTest {
+  @Test
+  void listsNoDeleteOfTheFormerSource() {
+    var sites = ScriptedSites.startSites(1);
+    KeyHistory key = sites.getKey(0);
+    sites.writeKey(sites.siteA, key);
+    Backups.Backup backup = sites.createBackup(sites.siteA);
+    sites.writeKey(sites.siteA, sites.getKey(1));
+    sites.runForSeconds(3);
+    sites.deployment.operator.pauseSink(sites.siteA, sites.siteC);
+    sites.runForSeconds(1);
+    sites.wipeSite(sites.siteC);
+    sites.startRestore(sites.siteC, backup, /* asSource= */ false);
+    sites.waitUntil(sites.deployment.operator::isIdle);
+    sites.isolateSite(sites.siteB);
+    sites.deployment.packets.filter =
+        (_, _, _, message) -> message instanceof SinkMessage.CheckReply;
+    sites.deployment.operator.resumeSink(sites.siteA, sites.siteC);
+    sites.waitUntil(() -> sites.getLog(sites.siteC).storedState.sink.runId != 0);
+    sites.deleteKey(sites.siteA, key);
+    sites.waitUntil(() -> key.getRecord(sites.siteC) == null);
+    assertThat(sites.deployment.history.hasData(sites.siteC)).isFalse();
+
+    sites.connectOnly(sites.siteB, sites.siteC);
+    sites.deployment.packets.filter = (_, _, _, _) -> false;
+    sites.forcePromotion(sites.siteB, 0);
+    sites.waitUntil(() -> sites.deployment.history.hasData(sites.siteC));
+
+    assertThat(sites.listLostWrites(sites.siteC)).isEmpty();
+    sites.checkConvergence();
+    assertThat(sites.listLostWrites(sites.siteA)).containsExactly(-1);
+  }
+}

@@ -1,0 +1,148 @@
+package io.headwater.simulation.sites;
+
+import io.headwater.cluster.model.OperationException;
+import io.headwater.cluster.operations.DataOperations;
+import io.headwater.replication.ReplicatedPartition;
+import io.headwater.replication.backup.RestoreStep;
+import io.headwater.simulation.PartitionBackup;
+import io.headwater.simulation.SimulatedProcess;
+import io.headwater.simulation.sites.EndedCommandNeverActs.Action;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Repeats {@code restore} at an emptied site until it succeeds or is refused, while faults
+ * continue.
+ */
+final class SiteRestore {
+  private static final long RESTORE_ID = 1;
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(300);
+
+  private final Deployment deployment;
+  private final Site site;
+  private final List<PartitionBackup> backup;
+  private final boolean asSource;
+  private final long dataLossNanos;
+  private final Runnable reinstallSite;
+  private boolean ended;
+  private SimulatedProcess process;
+  private CompletableFuture<?> attempt;
+
+  /** {@code reinstallSite} empties {@code site} again if its restore cannot be finished. */
+  SiteRestore(
+      Deployment deployment,
+      Site site,
+      List<PartitionBackup> backup,
+      boolean asSource,
+      Runnable reinstallSite) {
+    this.deployment = deployment;
+    this.site = site;
+    this.backup = backup;
+    this.asSource = asSource;
+    this.dataLossNanos = site.dataLossNanos;
+    this.reinstallSite = reinstallSite;
+  }
+
+  void startRestore(Runnable onEnded) {
+    deployment.operator.trackProcedure(() -> ended);
+    pollAttempt(onEnded);
+  }
+
+  private void pollAttempt(Runnable onEnded) {
+    if (site.dataLossNanos != dataLossNanos) {
+      ended = true;
+    } else if (attempt != null && attempt.isDone() && !attempt.isCompletedExceptionally()) {
+      deployment.log.countEvent(asSource ? "sources restored" : "sinks restored");
+      ended = true;
+    } else if (isRefused()) {
+      deployment.log.countEvent("restores refused");
+      ended = true;
+      if (IntStream.range(0, backup.size())
+          .mapToObj(partition -> deployment.history.getLog(site, partition).storedState)
+          .anyMatch(state -> state.restorePending && !state.seeded)) {
+        reinstallSite.run();
+      }
+    } else if (attempt == null || attempt.isDone() || process.isCrashed()) {
+      startAttempt();
+    }
+    if (ended) {
+      onEnded.run();
+    } else {
+      deployment.simulator.schedule(RETRY_INTERVAL, () -> pollAttempt(onEnded));
+    }
+  }
+
+  /** A restart loses the copied files, and a repetition copies them again. */
+  private boolean isRefused() {
+    return attempt != null
+        && attempt.isCompletedExceptionally()
+        && attempt.exceptionNow() instanceof OperationException failure
+        && failure.getKind() == OperationException.Kind.REFUSED
+        && !failure.getMessage().contains("has not received the files");
+  }
+
+  private void startAttempt() {
+    SiteNode node = site.pickActiveNode(deployment.random);
+    if (node != null) {
+      process = node.process;
+      attempt =
+          deployment.operator.submitAction(
+              node, Action.PROMOTE, site, operations -> runSteps(operations.getDataOperations()));
+    }
+  }
+
+  private CompletableFuture<Void> runSteps(DataOperations operations) {
+    var request =
+        new DataOperations.BeginRequest(
+            RESTORE_ID,
+            backup.size(),
+            asSource,
+            backup.getFirst().descriptor().position().epoch(),
+            asSource ? deployment.history.getHighestEpochNumber() : 0);
+    return operations
+        .beginRestore(request)
+        .thenCompose(
+            plan ->
+                installFiles(operations, plan)
+                    .thenCompose(_ -> finishPartitions(operations, plan)));
+  }
+
+  private CompletableFuture<Void> installFiles(
+      DataOperations operations, DataOperations.RestorePlan plan) {
+    var step = new RestoreStep.Install(RESTORE_ID, RESTORE_ID);
+    return runForPartitions(
+        plan,
+        partition -> {
+          site.nodes.forEach(node -> copyFiles(node, partition));
+          return operations.installRestore(new DataOperations.InstallRequest(partition, step));
+        });
+  }
+
+  private void copyFiles(SiteNode node, int partition) {
+    ReplicatedPartition hosted = node.isRunning() ? node.core.findPartition(partition) : null;
+    if (hosted != null && !hosted.getReplica().hasHeldData()) {
+      backup.get(partition).copyTo(hosted.getReplica(), RESTORE_ID);
+    }
+  }
+
+  private CompletableFuture<Void> finishPartitions(
+      DataOperations operations, DataOperations.RestorePlan plan) {
+    return runForPartitions(
+        plan,
+        partition -> {
+          var step =
+              new RestoreStep.Finish(
+                  RESTORE_ID, backup.get(partition).descriptor(), asSource, plan.ownEpoch());
+          return operations.finishRestore(new DataOperations.FinishRequest(partition, step));
+        });
+  }
+
+  private static CompletableFuture<Void> runForPartitions(
+      DataOperations.RestorePlan plan, IntFunction<CompletableFuture<?>> step) {
+    return CompletableFuture.allOf(
+        plan.partitions().stream().map(step::apply).toArray(CompletableFuture<?>[]::new));
+  }
+}
