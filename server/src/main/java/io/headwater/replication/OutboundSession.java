@@ -11,6 +11,7 @@ import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
 import io.headwater.replication.session.SendWindow;
 import io.headwater.replication.session.StreamLiveness;
+import io.headwater.replication.state.BarrierCause;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.SiteDirective;
@@ -165,7 +166,7 @@ final class OutboundSession {
       answerHello(hello);
     } else if (adoptionDeferred && !sink.hasPrecedingSink()) {
       beginAdoption(hello);
-    } else if (streamDeferred && !context.state().isAdoptingOverBackup()) {
+    } else if (streamDeferred && !mustDeferStream(hello)) {
       streamDeferred = false;
       beginStream(hello);
     } else if (window.isIdleFor(HEARTBEAT_INTERVAL)) {
@@ -339,10 +340,19 @@ final class OutboundSession {
         || (directive.changedSites().contains(site) && directive.findRemoteSite(site) == null);
   }
 
-  /** A stream would let the sink serve a backup's values that another sink has yet to replace. */
+  /**
+   * Returns whether a stream could take the sink back to a value that another sink's offer will
+   * replace: one from a backup, or one that is older than what the sink showed before it lost its
+   * data.
+   */
+  private boolean mustDeferStream(SinkMessage.Hello received) {
+    return context.state().isAdoptingOverBackup()
+        || (!received.continuous() && context.state().source.barrier != BarrierCause.NONE);
+  }
+
   private void finishAdoption(SinkMessage.Hello received) {
     sink.finishAdoption();
-    streamDeferred = context.state().isAdoptingOverBackup();
+    streamDeferred = mustDeferStream(received);
     if (!streamDeferred) {
       beginStream(received);
     }

@@ -50,6 +50,16 @@ final class InjectedBugTest {
   }
 
   @Test
+  void catchesARefillBeforeTheAdoption() throws ReflectiveOperationException {
+    assertCaught(
+        MonotonicSinkReads.class,
+        OperatorScripts.class,
+        "refillDuringAdoption",
+        new MethodReplacingLoader(
+            "replication.OutboundSession", "mustDeferStream", code -> code.iconst_0().ireturn()));
+  }
+
+  @Test
   void catchesADroppedWriteThatIsNotListed() throws ReflectiveOperationException {
     assertCaught(
         NoSilentLoss.class,
