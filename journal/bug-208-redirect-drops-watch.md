@@ -8,5 +8,6 @@
 - **Regression.** An independent model showed that a follower read overtook a pipelined write that had got `MOVED`. Reads are now redirected after such a write (`redirectsAReadBehindARedirectedWriteOfAMovedWatch`).
 - **Not fixable at the node.** A library can learn of the change on another connection. The new leader then sees an ordinary transaction without `WATCH`.
   Refusing those on a slot with a moved watch would fail other clients without end, because the library never ends that watch.
+  `known-issues/clients/ioredis_refresh_drops_watch.py` is the expected failure.
 - **Test.** `WatchFailureTest.servesReadsAsAFollowerUntilTheTransactionOfAMovedWatchEnds` and `reportsAMovedWatchOnceInPlaceOfAnErrorThatRefreshesTheTopology`
 - **Cost.** A connection that has left a watch open can get one error at a leader change.
