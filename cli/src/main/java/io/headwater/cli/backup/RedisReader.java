@@ -324,7 +324,7 @@ final class RedisReader {
     if (!fits) {
       report.skipKey(
           entry.key,
-          "low memory: reading about %d bytes could make %s evict keys; raise its maxmemory or set maxmemory-policy noeviction"
+          "low memory: reading about %d bytes could make %s evict keys; raise its maxmemory or set maxmemory-policy noeviction. For a list, this is the worst case unless DUMP is permitted"
               .formatted(entry.estimatedBytes, node));
     }
     return fits;

@@ -269,7 +269,8 @@ class ImportTest {
 
       // Above maxmemory, the next command of any client would evict keys.
       assertThat(readPeakMemoryBytes(valkey)).as(rule).isLessThan(12 << 20);
-      assertThat(report.required("skipped_keys").toString()).contains("low memory");
+      assertThat(report.required("skipped_keys").toString())
+          .contains("low memory", rule.equals("-memory") ? "MEMORY USAGE" : "DUMP");
       assertThat(report.required("imported_count").asInt())
           .isEqualTo(rule.equals("-memory") ? 0 : 1);
     }
