@@ -30,7 +30,7 @@ final class DataDirectory implements AutoCloseable {
       int partitionCount,
       int replicationFactor) {}
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   /** Closing any descriptor of a file drops the process's lock on it, so none is opened twice. */
   private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
@@ -66,7 +66,10 @@ final class DataDirectory implements AutoCloseable {
     }
   }
 
-  /** Call this once the store is migrated: release 0.1.0 would mistake it for an empty one. */
+  /**
+   * Excludes earlier releases. Call it before any migration: 0.1.0 would mistake a migrated store
+   * for an empty one.
+   */
   void upgradeIdentity() {
     Path file = path.resolve("identity.json");
     try {

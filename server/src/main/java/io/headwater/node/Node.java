@@ -75,9 +75,9 @@ public final class Node implements AutoCloseable {
             ? null
             : new NodeSecurity(config.security(), config.cluster().site());
 
+    directory.upgradeIdentity();
     NodeStore store = openStore(config, directory.getStoreDirectory());
     stopSteps.push(store::close);
-    directory.upgradeIdentity();
     var metrics = new ClientMetrics();
     var threads = new NodeThreads(config, metrics, security, Node::haltProcess);
     stopSteps.push(threads::close);

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.headwater.cluster.model.Json;
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
 import io.headwater.runtime.Release;
 import io.headwater.transport.LoopbackAddresses;
 import io.headwater.wal.MappedHighWaterMark;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -43,6 +46,23 @@ class NodeTest {
   @AfterEach
   void stopNodes() {
     nodes.forEach(Node::close);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void excludesEarlierReleasesBeforeItOpensTheStore(int releasedVersion) throws IOException {
+    startNode("a-1").close();
+    File identityFile = directory.resolve("a-1/identity.json").toFile();
+    var identity = (ObjectNode) Json.MAPPER.readTree(identityFile);
+    Json.MAPPER.writeValue(identityFile, identity.put("format_version", releasedVersion));
+    Path store = directory.resolve("a-1/store");
+    Files.move(store, directory.resolve("moved-store"));
+    Files.createFile(store);
+
+    assertThatThrownBy(() -> startNode("a-1")).hasMessageContaining("store");
+
+    assertThat(Json.MAPPER.readTree(identityFile).required("format_version").asInt())
+        .isGreaterThan(2);
   }
 
   @Test
