@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record ReplayableWrite(
     boolean changesRecord, ExpiryChange expiry, @Nullable List<TimedCommand> commands) {
+  public static final ReplayableWrite NONE = createExpiryWrite(ExpiryChange.NONE, false);
+
   private static final int MAX_COMMAND_COUNT = 32;
   private static final int MAX_COMMAND_BYTES = 4 << 10;
 
@@ -96,6 +98,17 @@ public record ReplayableWrite(
     }
     return new ReplayableWrite(
         changesRecord || next.changesRecord, expiry.appendChange(next.expiry), merged);
+  }
+
+  /** Returns these writes without the commands that {@code appendWrite(later)} would drop. */
+  public ReplayableWrite trimCommands(ReplayableWrite later) {
+    List<TimedCommand> merged = appendWrite(later).commands;
+    return new ReplayableWrite(
+        changesRecord,
+        expiry,
+        merged == null || later.commands == null
+            ? null
+            : merged.subList(0, merged.size() - later.commands.size()));
   }
 
   /** Returns the size of {@link #commands}. */

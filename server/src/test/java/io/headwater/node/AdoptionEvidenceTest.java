@@ -353,6 +353,42 @@ class AdoptionEvidenceTest {
   }
 
   @Test
+  void repeatsTheSharedWritesOfTwoBranchesOnce() {
+    startFourSites("");
+    runCommands("a", "HSET k field 1");
+    sites.runForSeconds(5);
+    sites.cutSites("a");
+    promoteSite("b");
+    runCommands("b", "EXPIRE k 9000");
+    sites.runForSeconds(10);
+    sites.cutSites("d");
+    runCommands("b", "PERSIST k");
+    sites.promoteIsolatedSite("d");
+    sites.deployment.crashNode("b-1");
+    runCommands("d", "HDEL k absent");
+
+    sites.healLinksExcept("a");
+
+    assertThat(runCommands("d", "TTL k")).containsExactly(":-1");
+  }
+
+  @Test
+  void repeatsOnlyTheWritesThatFollowTheAdoptedValue() {
+    promoteLaggingSite("", "SADD k a", "SET other 1");
+    sites.healLinksExcept("c");
+    runCommands("b", "EXPIRE k 9000;SREM k early");
+    sites.runForSeconds(5);
+    sites.healLinksExcept("a");
+    runCommands("b", "SADD k early late");
+    sites.promoteIsolatedSite("a");
+    runCommands("a", "PERSIST k;SREM k late");
+
+    sites.healLinksExcept("b");
+
+    assertThat(runCommands("c", "TTL k;SMEMBERS k")).containsExactly(":-1", "*2 a early");
+  }
+
+  @Test
   void unchangedWriteCostsTheLinkOnlyItsOwnCommand() {
     var random = new Random(1);
     String commands =

@@ -4,6 +4,7 @@ import static io.headwater.replication.takeover.ReplayableRow.isAbsent;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.command.CommandReplay;
+import io.headwater.keyspace.ReplayableWrite;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -87,12 +88,17 @@ public record EvidenceAdoption(
     // In the other cases, the sink's record includes the writes and is adopted next.
     boolean repeats =
         order > 0 || (order == 0 && current != null && current.origin().isAfter(offered.end()));
-    if (!repeats || !repeatWrites(key, row, offered, order > 0)) {
+    if (!repeats
+        || !repeatWrites(
+            key,
+            row.getWritesAfter(base == null ? Version.ZERO : base.origin()),
+            offered,
+            order > 0)) {
       context.leader().advancePosition();
     }
     Version position = context.leader().getState().position();
     ReplayableWrites.writeRow(
-        context, key, row.addSpans(List.of(new Span(position, position, base)), current), null);
+        context, key, row.addSpans(List.of(new Span(position, base)), current), null);
   }
 
   /** Returns whether the value {@code base} of {@code key} may be newer than {@code position}. */
@@ -107,26 +113,27 @@ public record EvidenceAdoption(
   }
 
   /**
-   * Repeats the writes of {@code row} on the source's record, and returns whether it got a version.
+   * Repeats {@code write} on the source's record, and returns whether it got a version.
    *
    * @param newerValue whether the {@code offered} writes were made without that record's value
    */
   private boolean repeatWrites(
-      Key key, ReplayableRow row, ReplayableRow offered, boolean newerValue) {
+      Key key, ReplayableWrite write, ReplayableRow offered, boolean newerValue) {
+    ReplayableWrite offeredWrite = offered.getWritesAfter(Version.ZERO);
     KeyState state = context.leader().getKeyState(key);
     byte[] record = state == null ? null : state.record();
-    byte[] result = CommandReplay.replayWrite(key, record, row.write());
+    byte[] result = CommandReplay.replayWrite(key, record, write);
     if (newerValue
         && state != null
         && record != null
-        && (offered.write().commands() == null
-            || !Arrays.equals(result, CommandReplay.replayExpiry(record, row.write())))) {
+        && (offeredWrite.commands() == null
+            || !Arrays.equals(result, CommandReplay.replayExpiry(record, write)))) {
       AdoptionConflicts.addSingleKey(
           context, hello.history(), key, state.metadata().origin(), record);
     }
     // The result must not have a lower origin than the state that the sink has shown.
     boolean needsOrigin =
-        offered.write().changesRecord()
+        offeredWrite.changesRecord()
             && (state == null || offered.getLastChange().isAfter(state.metadata().origin()));
     if (!needsOrigin && Arrays.equals(result, record)) {
       return false;

@@ -22,29 +22,42 @@ import org.jspecify.annotations.Nullable;
  * @param end the position of the last one
  * @param spans in ascending order; not empty
  */
-record ReplayableRow(Version start, Version end, List<Span> spans, ReplayableWrite write) {
-  private static final int MAX_SPAN_COUNT = 8;
+record ReplayableRow(Version start, Version end, List<Span> spans) {
+  static final int MAX_SPAN_COUNT = 8;
 
   /**
    * Positions of one epoch at which no client wrote the key's value. A range over several epochs
    * would also contain the versions of abandoned branches.
    *
    * @param base the key's metadata without the replayable writes; see {@link #createBase}
+   * @param write the writes at these positions
    */
-  record Span(Version first, Version last, @Nullable KeyMetadata base) {
+  record Span(Version first, Version last, @Nullable KeyMetadata base, ReplayableWrite write) {
+    /** Creates the span of an adoption. */
+    Span(Version position, @Nullable KeyMetadata base) {
+      this(position, position, base, ReplayableWrite.NONE);
+    }
+
+    Span withWrite(ReplayableWrite newWrite) {
+      return new Span(first, last, base, newWrite);
+    }
+
     private static Span readFrom(ByteReader reader, long epoch) {
       Version first = Version.readRelative(reader, epoch);
       return new Span(
           first,
           new Version(first.epoch(), first.sequence() + reader.readVarint()),
-          reader.readNullable(ReplayableRow::readBase));
+          reader.readNullable(ReplayableRow::readBase),
+          reader.readBoolean() ? ReplayableWrite.readFrom(reader) : ReplayableWrite.NONE);
     }
 
     private void writeTo(ByteWriter writer, long epoch) {
       first.writeRelative(writer, epoch);
       writer
           .writeVarint(last.sequence() - first.sequence())
-          .writeNullable(base, ReplayableRow::writeBase);
+          .writeNullable(base, ReplayableRow::writeBase)
+          .writeNullable(
+              write.equals(ReplayableWrite.NONE) ? null : write, ReplayableWrite::writeTo);
     }
 
     boolean containsVersion(Version version) {
@@ -108,14 +121,14 @@ record ReplayableRow(Version start, Version end, List<Span> spans, ReplayableWri
       throw new MalformedDataException(
           "the replayable writes from start=" + start + " lack a span");
     }
-    return new ReplayableRow(start, end, spans, ReplayableWrite.readFrom(reader));
+    return new ReplayableRow(start, end, spans);
   }
 
   byte[] encodeRow() {
     var writer = new ByteWriter();
     start.writeTo(writer);
     end.writeRelative(writer, start.epoch());
-    write.writeTo(writer.writeList(spans, (span, output) -> span.writeTo(output, end.epoch())));
+    writer.writeList(spans, (span, output) -> span.writeTo(output, end.epoch()));
     return writer.toByteArray();
   }
 
@@ -160,9 +173,23 @@ record ReplayableRow(Version start, Version end, List<Span> spans, ReplayableWri
     return null;
   }
 
-  /** Returns whether the change from {@code origin} is older than all of the writes. */
-  boolean followsChange(Version origin) {
-    return origin.epoch() < start.epoch();
+  /** Returns the writes that a value from {@code origin} lacks. */
+  ReplayableWrite getWritesAfter(Version origin) {
+    return spans.stream()
+        .filter(span -> span.first.isAfter(origin))
+        .map(Span::write)
+        .reduce(ReplayableWrite::appendWrite)
+        .orElse(ReplayableWrite.NONE);
+  }
+
+  /** Returns whether the value from {@code origin} may have been written without an older write. */
+  boolean hasConcurrentWrite(Version origin) {
+    for (Span span : spans.reversed()) {
+      if (!span.first.isAfter(origin) && !span.write.equals(ReplayableWrite.NONE)) {
+        return span.first.epoch() != origin.epoch();
+      }
+    }
+    return false;
   }
 
   /** Returns whether this row includes the last change of {@code other}. */
@@ -172,23 +199,42 @@ record ReplayableRow(Version start, Version end, List<Span> spans, ReplayableWri
 
   /** Returns the writes of this row and of {@code other}, which is from another branch. */
   ReplayableRow mergeRow(ReplayableRow other, @Nullable KeyMetadata current) {
-    ReplayableRow older = end.isAfter(other.end) ? other : this;
-    ReplayableRow newer = end.isAfter(other.end) ? this : other;
     return new ReplayableRow(
-            Version.min(start, other.start),
-            newer.end,
-            spans,
-            newer.containsChanges(older) ? newer.write : older.write.appendWrite(newer.write))
-        .addSpans(other.spans, current);
+            Version.min(start, other.start), Version.max(end, other.end), other.spans)
+        .addSpans(spans, current);
   }
 
-  ReplayableRow withWrite(ReplayableWrite newWrite) {
-    return new ReplayableRow(start, end, spans, newWrite);
+  /** Returns this row with no write but {@code addedWrite}, which is in its last span. */
+  ReplayableRow withOnlyWrite(ReplayableWrite addedWrite) {
+    List<Span> result = new ArrayList<>(spans);
+    result.replaceAll(
+        span ->
+            span.withWrite(span.last.equals(getLastChange()) ? addedWrite : ReplayableWrite.NONE));
+    return new ReplayableRow(start, end, result);
+  }
+
+  /** Returns {@code newer}, with spans that also describe the versions of this row. */
+  ReplayableRow replaceBy(ReplayableRow newer, @Nullable KeyMetadata current) {
+    return newer.addSpans(withOnlyWrite(ReplayableWrite.NONE).prependWrites(newer).spans, current);
+  }
+
+  /** Completes a result of {@link #withOnlyWrite} with the writes of the {@code previous} row. */
+  ReplayableRow prependWrites(ReplayableRow previous) {
+    List<Span> result = new ArrayList<>(spans);
+    for (Span earlier : previous.spans) {
+      result.replaceAll(
+          span ->
+              span.first.equals(earlier.first)
+                  ? span.withWrite(earlier.write.appendWrite(span.write))
+                  : span);
+    }
+    return new ReplayableRow(start, end, result);
   }
 
   /**
    * Adds or extends spans. Above the limit, drops the oldest that have not produced {@code
-   * current}.
+   * current}, and moves their writes to the next span. The limits on commands apply to all spans
+   * together.
    */
   ReplayableRow addSpans(List<Span> added, @Nullable KeyMetadata current) {
     SortedMap<Version, Span> spansByFirst = new TreeMap<>();
@@ -198,8 +244,18 @@ record ReplayableRow(Version start, Version end, List<Span> spans, ReplayableWri
     }
     List<Span> merged = new ArrayList<>(spansByFirst.values());
     while (merged.size() > MAX_SPAN_COUNT) {
-      merged.remove(merged.getFirst().hasProduced(current) ? 1 : 0);
+      int index = merged.getFirst().hasProduced(current) ? 1 : 0;
+      ReplayableWrite dropped = merged.remove(index).write;
+      merged.set(index, merged.get(index).withWrite(dropped.appendWrite(merged.get(index).write)));
     }
-    return new ReplayableRow(start, end, merged, write);
+    ReplayableWrite later = merged.getLast().write;
+    for (int index = merged.size() - 2; index >= 0; index--) {
+      Span span = merged.get(index);
+      if (span.write.countBytes() > 0) {
+        merged.set(index, span.withWrite(span.write.trimCommands(later)));
+      }
+      later = span.write.appendWrite(later);
+    }
+    return new ReplayableRow(start, end, merged);
   }
 }

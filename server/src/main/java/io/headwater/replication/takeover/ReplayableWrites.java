@@ -4,7 +4,6 @@ import static io.headwater.replication.takeover.ReplayableRow.isAbsent;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.command.CommandReplay;
-import io.headwater.keyspace.ExpiryChange;
 import io.headwater.keyspace.ReplayableWrite;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
@@ -39,9 +38,6 @@ public final class ReplayableWrites {
   /** Up to this many rows are estimated without reading them. */
   private static final int MAX_UNREAD_ROWS = 16;
 
-  private static final ReplayableWrite NO_WRITE =
-      ReplayableWrite.createExpiryWrite(ExpiryChange.NONE, false);
-
   private ReplayableWrites() {}
 
   /** Call this once {@code write} is evaluated. {@code previous} is the metadata before it. */
@@ -63,16 +59,15 @@ public final class ReplayableWrites {
     if (row == null) {
       next =
           new ReplayableRow(
-              position, position, List.of(new Span(position, position, previous)), write);
+              position, position, List.of(new Span(position, position, previous, write)));
     } else {
       Span last = row.spans().getLast();
       Span span =
           last.first().epoch() == epoch
-              ? new Span(last.first(), position, last.base())
-              : new Span(position, position, row.findBase(previous));
+              ? new Span(last.first(), position, last.base(), last.write().appendWrite(write))
+              : new Span(position, position, row.findBase(previous), write);
       next =
-          new ReplayableRow(row.start(), position, row.spans(), row.write().appendWrite(write))
-              .addSpans(List.of(span), previous);
+          new ReplayableRow(row.start(), position, row.spans()).addSpans(List.of(span), previous);
     }
     if (isAbsent(previous)) {
       EvidenceState evidence = context.state().evidence;
@@ -103,7 +98,10 @@ public final class ReplayableWrites {
       } else {
         ReplayableRow row = findRow(context, key);
         // The attachment repeats all but the commands.
-        byteCount += row == null ? 0 : 2L * row.encodeRow().length - row.write().countBytes();
+        byteCount +=
+            row == null
+                ? 0
+                : 2L * row.encodeRow().length - row.getWritesAfter(Version.ZERO).countBytes();
       }
     }
     return byteCount;
@@ -121,10 +119,8 @@ public final class ReplayableWrites {
       boolean known =
           context.state().history.containsVersion(local.getLastChange())
               && local.getLastChange().compareTo(row.getLastChange()) >= (partial ? 0 : 1);
-      if (partial && local.start().equals(row.start())) {
-        row = row.withWrite(local.write().appendWrite(row.write()));
-      }
-      row = known ? local.addSpans(row.spans(), current) : row.addSpans(local.spans(), current);
+      ReplayableRow newer = known ? local : partial ? row.prependWrites(local) : row;
+      row = (known ? row : local).replaceBy(newer, current);
     }
     AdoptionEvidence.putRow(context, Table.REPLAYABLE_WRITES, received.key(), row.encodeRow());
   }
@@ -173,9 +169,8 @@ public final class ReplayableWrites {
     }
     KeyMetadata offered = row.findOfferedBase(change);
     Version valueOrigin = offered == null ? origin : offered.origin();
-    boolean followsWrites =
-        valueOrigin.epoch() == row.end().epoch() && valueOrigin.isAfter(row.end());
-    return !followsWrites && (row.write().commands() == null || !row.followsChange(valueOrigin));
+    return row.getWritesAfter(valueOrigin).commands() == null
+        || row.hasConcurrentWrite(valueOrigin);
   }
 
   /**
@@ -199,15 +194,16 @@ public final class ReplayableWrites {
           ReplayableRow.createBase(
               version, origin, transactional ? version : Version.ZERO, record == null);
     }
-    boolean repeats = row.followsChange(base.origin());
-    byte[] renewed = repeats ? CommandReplay.replayExpiry(record, row.write()) : record;
-    byte[] result = repeats ? CommandReplay.replayWrite(key, record, row.write()) : record;
+    ReplayableWrite write = row.getWritesAfter(base.origin());
+    byte[] renewed = CommandReplay.replayExpiry(record, write);
+    byte[] result = CommandReplay.replayWrite(key, record, write);
     // The result must not get a lower origin than a state that this source has shown.
     KeyMetadata current = context.leader().getKeyMetadata(key);
     boolean ownWrite =
         !Arrays.equals(result, record) || (current != null && current.origin().isAfter(origin));
     context.leader().writeRecord(key, result, ownWrite ? null : origin, transactional);
-    writeRow(context, key, row.addSpans(List.of(new Span(version, version, base)), null), NO_WRITE);
+    writeRow(
+        context, key, row.addSpans(List.of(new Span(version, base)), null), ReplayableWrite.NONE);
     return !Arrays.equals(result, renewed);
   }
 
@@ -237,14 +233,18 @@ public final class ReplayableWrites {
       LeaderContext context, Key key, ReplayableRow row, @Nullable ReplayableWrite addedWrite) {
     byte[] value = row.encodeRow();
     AdoptionEvidence.putRow(context, Table.REPLAYABLE_WRITES, key.getBytes(), value);
+    // A new span at the limit can have moved the writes of another one.
+    boolean writesMoved =
+        row.spans().size() == ReplayableRow.MAX_SPAN_COUNT
+            && row.spans().getLast().first().equals(row.getLastChange());
     AdoptionEvidence.queueRow(
         context,
-        addedWrite == null
+        addedWrite == null || writesMoved
             ? new EvidenceRow(EvidenceRow.Kind.ALL_WRITES, key.getBytes(), value)
             : new EvidenceRow(
                 EvidenceRow.Kind.ADDED_WRITES,
                 key.getBytes(),
-                row.withWrite(addedWrite).encodeRow()));
+                row.withOnlyWrite(addedWrite).encodeRow()));
   }
 
   /** Returns the row of the key of {@code change}, unless its value was written after that row. */

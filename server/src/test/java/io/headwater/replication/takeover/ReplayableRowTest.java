@@ -3,8 +3,6 @@ package io.headwater.replication.takeover;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.binary.ByteReader;
-import io.headwater.keyspace.ExpiryChange;
-import io.headwater.keyspace.ReplayableWrite;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.replication.takeover.ReplayableRow.Span;
@@ -15,11 +13,7 @@ class ReplayableRowTest {
   private static final KeyMetadata BASE = createMetadata(1, 17);
   private static final KeyMetadata RENEWED = createMetadata(2, 36);
   private static final ReplayableRow ROW =
-      new ReplayableRow(
-          RENEWED.version(),
-          RENEWED.version(),
-          List.of(createSpan(2, 36)),
-          ReplayableWrite.createExpiryWrite(ExpiryChange.createUnconditional(9000), true));
+      new ReplayableRow(RENEWED.version(), RENEWED.version(), List.of(createSpan(2, 36)));
 
   @Test
   void coversNoVersionOfAnAbandonedBranch() {
@@ -43,8 +37,7 @@ class ReplayableRowTest {
   }
 
   private static Span createSpan(long epoch, long sequence) {
-    var version = new Version(epoch, sequence);
-    return new Span(version, version, BASE);
+    return new Span(new Version(epoch, sequence), BASE);
   }
 
   private static KeyMetadata createMetadata(long epoch, long sequence) {

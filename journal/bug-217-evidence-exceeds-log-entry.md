@@ -1,4 +1,4 @@
-# A transaction of `EXPIRE`s halted a promoted source
+# Bug 217: a transaction of `EXPIRE`s halted a promoted source
 
 - **Found by** an independent model that tested the fix of bug 190.
 - **Symptom.** While an offer was awaited, `EXPIRE` on 20,000 keys of 1,000 bytes made a log entry of 85 MB, and the leader's node exited. So did short keys whose rows held 4 KiB.
