@@ -15,4 +15,4 @@
 | The same with a factor of 1.5, which failed two pacing tests | 4 | 0.9 to 1.35 | 49 to 51 |
 | **All three** | 6 | 0.9 to 1.95 | 51 to 55 |
 
-The margin is thin, and the cost on a fast link was not measured. A write still waits behind a backlog that is replayed in order, and until its key is repaired.
+The margin is thin, and the rate limit at first [delayed bursts](bug-219-bursts-paced-at-idle-rate.md). A write still waits behind a backlog that is replayed in order, and until its key is repaired.

@@ -16,14 +16,14 @@ neither the journal nor the commits record an attempt.
 | 18: without `[security]`, any loopback client is `admin` | Allowed: the documented trust model. |
 | 19: Lua lacks security patches | Not reproduced: each patch was compared with the sandbox, and most guards have tests ([bug 19](bug-019-lua-security-fixes.md)). |
 | 20: writes stall when a node returns | Open; not tried. |
-| 22: TLS handshakes fill a slow link | Open; not tried. |
+| 22: TLS handshakes fill a slow link | [Fixed](bug-022-tls-on-slow-link.md). |
 | 24: unlimited waits in overload | Fixed, except for blocking commands, `WATCH`, scans and scripts without keys in a stall ([bug 24](bug-024-unlimited-waits.md)). |
 | 25: a small node exceeds its memory | Fixed, except for concurrent large writes at the smallest sizes ([bug 25](bug-025-node-memory.md)). |
 | 26: a lossy relay is not detected | Fixed ([bug 26](bug-026-lossy-relay.md)). |
 | 27: commands fail on healthy sites or act late | Fixed; a crashed `promote` can still act for 5 s ([bug 27](bug-027-commands-fail-or-act-late.md)). |
 | 28: steady lag of 16 s | Not reproduced on an idle machine: p99 was 0.23 s in [six runs](cost-of-fixes.md). Not tried with steal time. |
-| 29: read p99 above 10 ms in a rebuild with a catch-up | Open. The worst window had 9.7 to 14.7 ms in [three such runs](cost-of-fixes.md); no fix was tried. |
-| 30 to 32: lag above 2 s with a hung node, a changed delay or a fullsync | Open; not tried. |
+| 29: read p99 above 10 ms in a rebuild with a catch-up | [Not reproduced without steal time](bug-029-read-latency-in-rebuild.md). |
+| 30 to 32: lag above 2 s with a hung node, a changed delay or a fullsync | 30 was [not reproduced](bug-030-hung-sink-node.md); [31](bug-031-change-of-delay.md) and [32](bug-032-live-writes-in-fullsync.md) are fixed. |
 | 33: incompressible values exceed the link | Impossible: a physical limit. |
 | 34: unexplained failures of early builds | Not tried. |
 | **Leads** | |

@@ -95,6 +95,35 @@ class LinkPacingTest {
     assertThat(maxLagSeconds).isLessThan(2);
   }
 
+  /** Neither a pause of the sink nor idle time after a burst tells the link's capacity. */
+  @ParameterizedTest
+  @CsvSource({"1000, 0.5", "50, 0"})
+  void deliversEachBurstWithinTwoSeconds(double linkMbps, double pauseSeconds) {
+    var sites = new SimulatedSites(1, linkMbps, 1, 1, 1).startAll();
+    var load = new LinkLoad(sites, 10_000);
+    Sender sender = load.startSender("a0", "c", Traffic.STREAM);
+    double burstBytes = 8e6;
+    for (int burst = 0; burst < 6; burst++) {
+      sender.bytesPerSecond = 10_000;
+      sites.getNode("c0").process().pause();
+      load.runSeconds(pauseSeconds);
+      sites.getNode("c0").process().resume();
+      load.runSeconds(1);
+
+      sender.deliveredBytes = 0;
+      sender.bytesPerSecond = burstBytes / 0.1;
+      load.runSeconds(0.1);
+      sender.bytesPerSecond = 10_000;
+      double elapsedSeconds = 0.1;
+      for (; sender.deliveredBytes < burstBytes && elapsedSeconds < 4; elapsedSeconds += 0.05) {
+        load.runSeconds(0.05);
+      }
+      load.runSeconds(4.1 - elapsedSeconds);
+      // The first burst starts with the initial window.
+      assertThat(elapsedSeconds).isLessThan(burst == 0 ? 2.5 : 2);
+    }
+  }
+
   @Test
   void nodeThatStartsBehindStandingQueueGetsEqualShare() {
     var sites = startSites(MBPS);

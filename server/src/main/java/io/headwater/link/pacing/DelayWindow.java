@@ -66,10 +66,16 @@ public final class DelayWindow {
   /** The time over which the delivery rate is averaged. */
   private static final double DELIVERY_AVERAGE_NANOS = 1e9;
 
-  /** For this long after a standing queue, the delivery rate tells the link's capacity. */
+  /** A measured capacity limits the rate for this long. */
   private static final long CAPACITY_LIFETIME_NANOS = 4_000_000_000L;
 
   private static final double CAPACITY_GAIN = 2;
+
+  /** The link must have been full for this share of the time of the average delivery rate. */
+  private static final double MIN_SATURATED_SHARE = 0.5;
+
+  /** A longer interval between acknowledgements is a stall or idle time, not a full link. */
+  private static final long MAX_SATURATED_INTERVAL_NANOS = 100_000_000;
 
   private record SentChunk(long sendNanos, int byteCount, long inFlightBytes) {}
 
@@ -104,6 +110,8 @@ public final class DelayWindow {
   private long assumedRoundTripNanos;
 
   private double deliveryBytesPerSecond;
+  private double saturatedShare;
+  private double capacityBytesPerSecond;
   private long lastAcknowledgementNanos;
   private long capacityExpiryNanos;
 
@@ -165,7 +173,7 @@ public final class DelayWindow {
     double bytesPerSecond = windowBytes * 1e9 / roundTripNanos;
     return lastAcknowledgementNanos < capacityExpiryNanos
         ? Math.clamp(
-            CAPACITY_GAIN * deliveryBytesPerSecond,
+            CAPACITY_GAIN * Math.max(capacityBytesPerSecond, deliveryBytesPerSecond),
             MIN_BYTES * 1e9 / roundTripNanos,
             bytesPerSecond)
         : bytesPerSecond;
@@ -216,7 +224,7 @@ public final class DelayWindow {
     previousBaseNanos =
         Math.max(previousBaseNanos, delayNanos - Math.max(0, sampleNanos - assumedRoundTripNanos));
     detectLongerPath(chunk, delayNanos);
-    recordDelivery(chunk, nowNanos);
+    recordDelivery(chunk, delayNanos, nowNanos);
     history.recordSample(site, sampleNanos, delayNanos - getBaseNanos(), nowNanos);
     // After a stall, roundTripNanos is seconds too high. Without this limit, one drain would last
     // until the next, and no sample would correct it.
@@ -280,13 +288,20 @@ public final class DelayWindow {
     }
   }
 
-  private void recordDelivery(SentChunk chunk, long nowNanos) {
-    deliveryBytesPerSecond =
-        deliveryBytesPerSecond
-                * StrictMath.exp((lastAcknowledgementNanos - nowNanos) / DELIVERY_AVERAGE_NANOS)
-            + chunk.byteCount * 1e9 / DELIVERY_AVERAGE_NANOS;
+  /** The delivery rate tells the capacity only while this connection keeps a queue standing. */
+  private void recordDelivery(SentChunk chunk, long delayNanos, long nowNanos) {
+    long elapsedNanos = nowNanos - lastAcknowledgementNanos;
     lastAcknowledgementNanos = nowNanos;
-    if (isCongested()) {
+    double decay = StrictMath.exp(-elapsedNanos / DELIVERY_AVERAGE_NANOS);
+    deliveryBytesPerSecond =
+        deliveryBytesPerSecond * decay + chunk.byteCount * 1e9 / DELIVERY_AVERAGE_NANOS;
+    boolean saturated =
+        delayNanos - getBaseNanos() > targetNanos / 2
+            && chunk.inFlightBytes >= windowBytes / 2
+            && elapsedNanos <= MAX_SATURATED_INTERVAL_NANOS;
+    saturatedShare = saturatedShare * decay + (saturated ? 1 - decay : 0);
+    if (saturated && saturatedShare >= MIN_SATURATED_SHARE) {
+      capacityBytesPerSecond = deliveryBytesPerSecond;
       capacityExpiryNanos = nowNanos + CAPACITY_LIFETIME_NANOS;
     }
   }

@@ -28,7 +28,7 @@ final class PartialLinkFailureTest {
     assertCurrent(sites, sites.siteB, 20);
 
     sites.deployment.network.healAll();
-    sites.waitUntil(() -> sites.findLeader(site).equals(leader));
+    sites.waitUntil(() -> leader.equals(sites.findLeader(site)));
     sites.checkConvergence();
   }
 
