@@ -38,5 +38,6 @@ Seeds from 400,000,000 add backups, restores and sinks that stay paused. `EndedC
 | The listing of conflicts (bug 67) | `NoSilentLoss` |
 
 The first 900 seeds found bugs [251](bug-251-refill-before-adoption.md), [252](bug-252-backup-time-in-future.md) and [253](bug-253-seeded-sink-lists-foreign-delete.md), and a restored source that split a transaction which only its backup held.
+A later run found [bug 254](bug-254-apply-after-purged-delete.md). At `5e6361e`, seed 200,000,229 still showed bug 40: a promoted site that had purged a delete adopted a later expiry time with the old value. Three scripts did not reproduce it.
 Two checkers were wrong. `FollowedSourceWins` assumed three sites, but a fourth can follow the rival before it has a stream from the other promoted site.
 `LossWithinReportedWindow` missed an applied expiry time that equalled one which a client had set.

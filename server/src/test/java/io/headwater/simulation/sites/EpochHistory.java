@@ -21,6 +21,9 @@ final class EpochHistory {
   /** Whether the source has lost its disks since it started this epoch. */
   boolean sourceDataLost;
 
+  /** Whether the epoch started with the data of a backup. */
+  final boolean restored;
+
   /** The sinks at the start of this epoch, and those that were added and have started a stream. */
   final Set<String> memberNames;
 
@@ -48,6 +51,7 @@ final class EpochHistory {
     logs.stream().filter(log -> !log.hasData).forEach(log -> wipedEpochs.put(log, log.lostEpoch));
     this.source = source;
     this.start = start;
+    this.restored = source.storedState.restorePending;
     this.memberNames = new HashSet<>(source.storedState.source.sinks.keySet());
     this.sourcePeriod = source.sourcePeriod;
     this.previousEpochs = List.of(source.replication.epoch(), source.position.epoch());

@@ -76,6 +76,10 @@ final class LossWithinReportedWindow {
     history.log.countEvent("loss windows checked");
     for (KeyHistory key : history.partitions.get(previous.source.partition).keys) {
       SourceWrite before = previous.findAcknowledgedWrite(key, startNanos);
+      if (before != null && previous.restored && before.version.epoch() != previous.start.epoch()) {
+        // A backup can hold a write that an earlier takeover lost; its own epoch's check covers it.
+        before = null;
+      }
       SourceWrite last = previous.findAcknowledgedWrite(key, Long.MAX_VALUE);
       for (SourceWrite write :
           Arrays.asList(

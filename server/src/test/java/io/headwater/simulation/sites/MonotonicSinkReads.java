@@ -1,6 +1,7 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.record.Version;
+import java.util.Arrays;
 
 /**
  * Promise 3. The readable states of a key at one site follow the order in which sources wrote them,
@@ -76,20 +77,20 @@ final class MonotonicSinkReads {
   }
 
   /**
-   * Returns whether the source of {@code log} has, or waits for, the last shown write of {@code
-   * key}.
+   * Returns whether the source of {@code log} had at its position, or waits for, the last shown
+   * write of {@code key}.
    */
   private boolean hasAvailableCopy(PartitionLog log, KeyHistory key) {
     CommitHistory.Partition partition = history.partitions.get(log.partition);
-    PartitionLog source = partition.epochs.get(log.position.epoch()).source;
+    EpochHistory epoch = partition.epochs.get(log.position.epoch());
     SourceWrite shown = partition.writes.get(key.getTimeline(log.site).shownVersion);
     return shown != null
-        && partition.logs.stream()
-            .filter(holder -> shown.equals(key.getTimeline(holder.site).currentWrite))
-            .anyMatch(
-                holder ->
-                    holder.equals(source)
-                        || (!holder.isHidden() && source.isAwaitingOffer(holder.site)));
+        && ((shown.record != null
+                && Arrays.equals(shown.record, epoch.findRecord(key, log.position)))
+            || partition.logs.stream()
+                .filter(holder -> shown.equals(key.getTimeline(holder.site).currentWrite))
+                .anyMatch(
+                    holder -> !holder.isHidden() && epoch.source.isAwaitingOffer(holder.site)));
   }
 
   private static KeyHistory.State findLastShownState(KeyHistory.Timeline timeline) {

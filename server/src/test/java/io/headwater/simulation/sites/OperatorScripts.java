@@ -3,8 +3,6 @@ package io.headwater.simulation.sites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.replication.protocol.SinkMessage;
-import java.time.Duration;
-import java.util.List;
 
 /** Operators' procedures that {@link InjectedBugTest} runs with and without a bug. */
 final class OperatorScripts {
@@ -25,17 +23,7 @@ final class OperatorScripts {
   }
 
   void refillDuringAdoption() {
-    var sites =
-        ScriptedSites.startSites(
-            new RunParameters(
-                List.of(1, 1, 1, 1),
-                1,
-                12,
-                100,
-                RunParameters.LARGE_BOUND,
-                RunParameters.LARGE_BOUND,
-                Duration.ofDays(1),
-                false));
+    var sites = ScriptedSites.startSites(RunParameters.createDefault(1, 1, 12).withFourthSite());
     sites.isolateSite(sites.siteB);
     sites.writeKey(sites.siteA, sites.getKey(0));
     sites.runForSeconds(1);

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The configuration of one run.
@@ -84,6 +85,19 @@ record RunParameters(
         pickElement(random, List.of(1, 2, 4, 6)),
         2 * KeyLayout.BANK_SIZE,
         100,
+        queueMaxBytes,
+        tombstoneMaxBytes,
+        fullsyncInterval,
+        tinyLog);
+  }
+
+  /** Returns these parameters with another single-node site. */
+  RunParameters withFourthSite() {
+    return new RunParameters(
+        Stream.concat(nodeCounts.stream(), Stream.of(1)).toList(),
+        partitionCount,
+        keyCount,
+        bodyBytes,
         queueMaxBytes,
         tombstoneMaxBytes,
         fullsyncInterval,
