@@ -80,6 +80,7 @@ final class OutboundSession {
         new SourceMessage.Open(
             claim,
             context.state().history,
+            context.state().takeover.flushEpoch,
             resetId,
             restored,
             context.state().isAdoptingOverBackup()));

@@ -112,7 +112,8 @@ class AdoptionEvidenceTest {
         "tombstone_max_bytes = \"16KiB\"", "SET k 1;SADD set a", "SET k 2;SADD set b");
     sites.healLinksExcept("c");
     removeSiteC();
-    runCommands("b", "EXPIRE k 9000;" + repeatCommand("SREM key%d a") + ";SREM set b");
+    runCommands(
+        "b", "EXPIRE k 9000;" + repeatCommand("SREM key%d " + "x".repeat(1000)) + ";SREM set b");
     sites.runForSeconds(5);
     assertThat(List.of("a", "b")).allSatisfy(site -> assertThat(countRows(site)).isZero());
 

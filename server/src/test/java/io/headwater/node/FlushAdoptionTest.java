@@ -12,6 +12,26 @@ import org.junit.jupiter.api.Test;
 /** A {@code FLUSHALL} in the second epoch reaches only some sites before the next takeover. */
 class FlushAdoptionTest {
   @Test
+  void promotedSiteAdoptsAFlushThatOnlyASinkHas() {
+    var sites = new TakeoverScript("");
+    sites.cutSites("b");
+    sites.writeKeys("a", "flushed=1");
+    sites.promoteIsolatedSite("b");
+    sites.healLinksExcept("c");
+    UnchangedWriteTest.flushSite(sites, "b");
+    sites.writeKeys("b", "later=1");
+    sites.runForSeconds(5);
+    sites.deployment.crashNode("b-1");
+    sites.healLinksExcept("b");
+
+    sites.deployment.awaitResult(sites.deployment.getOperations("c-1").promoteSite(false, 0));
+    sites.runForSeconds(10);
+
+    assertThat(sites.readKeys("a", "flushed")).containsExactly(TakeoverScript.ABSENT);
+    assertThat(sites.readKeys("c", "later")).containsExactly("1");
+  }
+
+  @Test
   void flushInTheGapOfAPromotedSiteSplitsNoTransaction() {
     var deployment =
         new CoreDeployment(1, List.of("a", "b", "c", "d"), 1, 1, "queue_max_bytes = \"16KiB\"");

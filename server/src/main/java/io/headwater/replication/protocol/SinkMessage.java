@@ -174,9 +174,11 @@ public sealed interface SinkMessage extends Message {
    * @param lostWrites the indexes of the statements that are the sink's lost writes
    * @param ownEpochs the epochs in which the sink made those writes
    * @param lastForeignPosition it made them without any change of another site with a later origin
+   * @param flushEpoch that of a flush that the source lacks, or {@code Epochs.NONE}
    */
   record Offer(
       long nextHash,
+      long flushEpoch,
       @Nullable List<Long> keyHashes,
       BitSet lostWrites,
       List<Long> ownEpochs,
@@ -185,6 +187,7 @@ public sealed interface SinkMessage extends Message {
     static Offer readFrom(ByteReader reader) {
       return new Offer(
           reader.readLong(),
+          reader.readVarint(),
           reader.readNullable(input -> input.readList(ByteReader::readLong)),
           reader.readBitSet(),
           reader.readList(ByteReader::readLong),
@@ -193,7 +196,8 @@ public sealed interface SinkMessage extends Message {
 
     @Override
     public void writeTo(ByteWriter writer) {
-      writeHashes(keyHashes, writer.writeEnum(Type.OFFER).writeLong(nextHash));
+      writeHashes(
+          keyHashes, writer.writeEnum(Type.OFFER).writeLong(nextHash).writeVarint(flushEpoch));
       writer
           .writeBitSet(lostWrites)
           .writeList(ownEpochs, (epoch, output) -> output.writeLong(epoch));

@@ -21,15 +21,22 @@ public sealed interface SourceMessage extends Message {
    * @param restored whether the source's data comes from a backup, and it has not adopted from this
    *     site since. Any newer record here may then be the only copy.
    * @param restorePending whether the source has served no client since its restore
+   * @param flushEpoch see {@code TakeoverState.flushEpoch}
    */
   record Open(
-      EpochClaim claim, History history, long resetId, boolean restored, boolean restorePending)
+      EpochClaim claim,
+      History history,
+      long flushEpoch,
+      long resetId,
+      boolean restored,
+      boolean restorePending)
       implements SourceMessage {
     static Open readFrom(ByteReader reader) {
       reader.readFormatVersion("replication session", FORMAT_VERSION);
       return new Open(
           EpochClaim.readFrom(reader),
           History.readFrom(reader),
+          reader.readVarint(),
           reader.readLong(),
           reader.readBoolean(),
           reader.readBoolean());
@@ -39,7 +46,11 @@ public sealed interface SourceMessage extends Message {
     public void writeTo(ByteWriter writer) {
       claim.writeTo(writer.writeEnum(Type.OPEN).writeByte(FORMAT_VERSION));
       history.writeTo(writer);
-      writer.writeLong(resetId).writeBoolean(restored).writeBoolean(restorePending);
+      writer
+          .writeVarint(flushEpoch)
+          .writeLong(resetId)
+          .writeBoolean(restored)
+          .writeBoolean(restorePending);
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.List;
  * @param coverage for each leaf, the position in {@code history} through which it is complete
  * @param tombstoneHorizon the sink may lack the tombstones through this position
  * @param deletesUnknown whether the sink has purged tombstones that the source lacks
+ * @param flushEpoch see {@link SinkMessage.Offer}
  * @param ownEpochs see {@link SinkMessage.Offer}
  * @param lastForeignPosition see {@link SinkMessage.Offer}
  */
@@ -25,6 +26,7 @@ public record OfferBasis(
     Version position,
     Version tombstoneHorizon,
     boolean deletesUnknown,
+    long flushEpoch,
     List<Long> ownEpochs,
     Version lastForeignPosition) {
   public OfferBasis(SinkMessage.Hello hello, SinkMessage.Offer offer) {
@@ -34,6 +36,7 @@ public record OfferBasis(
         hello.position(),
         hello.tombstoneHorizon(),
         offer.keyHashes() != null,
+        offer.flushEpoch(),
         offer.ownEpochs(),
         offer.lastForeignPosition());
   }
@@ -45,6 +48,7 @@ public record OfferBasis(
         Version.readFrom(reader),
         Version.readFrom(reader),
         reader.readBoolean(),
+        reader.readVarint(),
         reader.readList(ByteReader::readLong),
         Version.readFrom(reader));
   }
@@ -56,6 +60,7 @@ public record OfferBasis(
     tombstoneHorizon.writeTo(writer);
     writer
         .writeBoolean(deletesUnknown)
+        .writeVarint(flushEpoch)
         .writeList(ownEpochs, (epoch, output) -> output.writeLong(epoch));
     lastForeignPosition.writeTo(writer);
   }

@@ -201,6 +201,8 @@ public final class Adoption {
       // That ends this session. The next one finds nothing to adopt.
       state.takeover.exclusiveAdoption = current.getProgress();
     } else {
+      state.takeover.flushEpoch =
+          Math.max(state.takeover.flushEpoch, current.getProgress().basis.flushEpoch());
       commitEntry(
           refusedKey == null
               ? () -> onFinished.accept(current.getProgress().basis)

@@ -37,6 +37,9 @@ public final class AdoptionEvidence {
   private static final int MAX_OMITTED_ROWS = 256;
   private static final int DIGEST_BYTES = 32;
 
+  /** Freeing less than this does not justify the reset of a removed sink. */
+  private static final long MIN_BOUND_BYTES = 1 << 20;
+
   /** The rows that changed through {@code end}, and whether later ones exist. */
   record Page(List<EvidenceRow> rows, EvidenceCursor end, boolean truncated) {}
 
@@ -76,7 +79,9 @@ public final class AdoptionEvidence {
   }
 
   static boolean isAwaitingOffer(LeaderContext context) {
-    return context.state().isAwaitingOffer(context.getConfig().tombstoneMaxBytes());
+    return context
+        .state()
+        .isAwaitingOffer(Math.max(MIN_BOUND_BYTES, context.getConfig().tombstoneMaxBytes()));
   }
 
   /** Such a sink may hold a value from before an adoption, and may take over with it. */

@@ -147,7 +147,8 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
       return hasPurgedUnknownDelete(context, key) ? Decision.SUPERSEDED : Decision.KNOWN;
     }
     if (!local.isTombstone()
-        && (basis.history().isSupersededByAbsence(local.origin(), version)
+        && (basis.flushEpoch() > local.origin().epoch()
+            || basis.history().isSupersededByAbsence(local.origin(), version)
             || includesLocalChange(context, key, local))) {
       return new Decision(Outcome.ADOPTED, local.origin(), false);
     }
@@ -205,6 +206,8 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
     Key key = change.key();
     PurgedKeys.Purge purge = PurgedKeys.findLastPurge(context, key);
     if (context.state().takeover.flushEpoch > change.origin().epoch()
+        || !findOtherOffers(context, key, other -> other.flushEpoch() > change.origin().epoch())
+            .isEmpty()
         || (purge.ownDelete()
             && purge.version().epoch() > change.origin().epoch()
             && context.state().history.containsVersion(purge.version()))) {

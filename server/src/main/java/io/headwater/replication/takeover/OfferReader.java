@@ -4,6 +4,7 @@ import io.headwater.binary.ByteReader;
 import io.headwater.link.Packet;
 import io.headwater.link.Statement;
 import io.headwater.partition.PartitionState;
+import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.LeafRange;
@@ -46,6 +47,7 @@ public final class OfferReader {
   private final boolean offersEvidence;
   private final boolean offersLostWrites;
   private final Version tombstoneHorizon;
+  private final long flushEpoch;
   private final BitSet candidateLeaves = new BitSet();
 
   /** Reads the applied state, which must equal the evaluated one. */
@@ -79,7 +81,14 @@ public final class OfferReader {
                 sourceHistory,
                 state.history,
                 state.coverage.getCompletePosition(applied.position()));
-    this.listsKeys = mayOffer && state.seeded && (deletesUnknown || offersAllRecords);
+    // A flush also covers the source's keys that this sink never had.
+    boolean offersFlush =
+        state.seeded
+            && state.takeover.flushEpoch > open.flushEpoch()
+            && !state.takeover.isOwnEpoch(state.takeover.flushEpoch);
+    this.flushEpoch = offersFlush ? state.takeover.flushEpoch : Epochs.NONE;
+    this.listsKeys =
+        mayOffer && state.seeded && (deletesUnknown || offersFlush || offersAllRecords);
     this.offersLostWrites =
         listsKeys || state.holdsForeignChanges(sourceHistory, applied.position());
     // A key list shows every purged delete as an absence, a former source's own deletes too.
@@ -172,6 +181,7 @@ public final class OfferReader {
     return new Reply(
         new SinkMessage.Offer(
             scan.nextHash,
+            flushEpoch,
             listsKeys ? scan.keyHashes : null,
             scan.lostWrites,
             state.takeover.ownEpochs,
