@@ -5,6 +5,7 @@ import static io.headwater.replication.state.UnresolvedWrite.Kind.CONFLICT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.config.Address;
 import io.headwater.node.TakeoverScript.Backup;
 import io.headwater.record.Version;
 import io.headwater.replication.state.ReplicationState;
@@ -24,10 +25,15 @@ class RestoredHistoryTest {
   private TakeoverScript sites = new TakeoverScript("");
 
   @ParameterizedTest
-  @CsvSource({"b,false", "c,false", "b,true", "c,true"})
-  void failoverDuringTheFullsyncAfterARestoreRefusesNoSink(String target, boolean switchesSource) {
+  @CsvSource({"b,false,3", "c,false,3", "b,true,3", "c,true,3", "c,false,0"})
+  void failoverDuringTheFullsyncAfterARestoreRefusesNoSink(
+      String target, boolean switchesSource, int aboveEpoch) {
     sites.writeKeys("a", "deleted=1");
     Backup backup = sites.createBackup("a");
+    if (aboveEpoch == 0) {
+      promoteSite("b");
+      promoteSite("a");
+    }
     sites.removeSink("a", "c");
     List<String> keys = IntStream.range(0, 200).mapToObj(index -> "key" + index).toList();
     keys.forEach(key -> sites.writeKeys("a", key + "=" + createValue(key)));
@@ -37,15 +43,23 @@ class RestoredHistoryTest {
     }
     sites.writeKeys("a", "deleted");
     sites.runForSeconds(10);
-    sites.restoreSource("a", backup, 3);
+    if (aboveEpoch == 0) {
+      // The restore starts below the epoch of the removal, and has to raise its epoch.
+      sites.cutSites("c");
+      var address = Address.parse(sites.deployment.configs.addresses().apply("c-1/link"));
+      sites.deployment.awaitResult(
+          sites.deployment.getOperations("a-1").getMembership().addSink("c", List.of(address)));
+      sites.runForSeconds(5);
+    }
+    sites.restoreSource("a", backup, aboveEpoch);
     for (String sink : List.of("b-1", "c-1")) {
       sites.deployment.network.setBottleneck(
           "a-1", sink, new SimulatedBottleneck(sites.deployment.simulator, 1 << 20));
     }
-    long epoch = sites.getReplica("a").getAppliedState().position().epoch();
     sites.deployment.simulator.runUntil(
         () ->
-            sites.getReplica("b").getAppliedState().position().epoch() == epoch
+            sites.getReplica("b").getAppliedState().position().epoch()
+                    == sites.getReplica("a").getAppliedState().position().epoch()
                 && ReplicationState.decodeState(sites.getReplica("c").getAppliedReplicationState())
                     .inheritedHorizon
                     .isAfter(Version.ZERO),

@@ -6,6 +6,7 @@ import io.headwater.replication.protocol.History;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.OfferBasis;
 import io.headwater.replication.state.ReplicationState;
+import java.util.List;
 
 /**
  * Until a restored source serves clients, it takes the history of a sink that is ahead of it along
@@ -37,7 +38,11 @@ public final class RestoredHistory {
     if (!state.isAdoptingOverBackup() || !fork.isAfter(oldFork) || !basis.ownEpochs().isEmpty()) {
       return false;
     }
-    state.history = state.history.moveTakeover(basis.history(), fork);
+    // Epochs must ascend, so this site drops those that it had before it passed the sink's.
+    List<History.Branch> ownBranches =
+        state.history.branches().stream().filter(branch -> branch.epoch() > fork.epoch()).toList();
+    state.history =
+        new History(state.history.createdMillis(), ownBranches).moveTakeover(basis.history(), fork);
     // The count of pending writes needs a position whose sequence number is not below a sink's.
     PartitionState partition = context.leader().getState();
     long sequence =
