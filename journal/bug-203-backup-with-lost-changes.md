@@ -7,4 +7,4 @@
 - **Test.** `RestoredHistoryTest.lostWritesInABackupReplaceNothingAtTheSinks`, `sinkThatHasShownTheLostWritesOfABackupKeepsThem`
 - **Cost.** All records of such a partition cross the link once. The backup may have purged the tombstones of its lost deletes, so the source cannot name the keys.
 - **Rejected by reasoning.** Reverting only if all sites had agreed on the later epoch fails when the former source never returned.
-- **Limit.** If every sink of the later epoch is paused, the site serves the backup's lost writes, and a later offer does not revert them.
+- **Open (bug 273).** If every sink of the later epoch is paused, the site serves the backup's lost writes, and a later offer does not revert them: its clients may have read them. `lostWritesInABackupReplaceNothingAtSinksThatWerePaused` is the expected failure.

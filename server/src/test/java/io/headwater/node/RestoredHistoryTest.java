@@ -11,6 +11,7 @@ import io.headwater.record.Version;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.WriteSelection;
 import io.headwater.simulation.SimulatedBottleneck;
+import io.headwater.testing.ExpectedFailure;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -146,6 +147,32 @@ class RestoredHistoryTest {
     sites.waitUntilStreaming("b");
     assertThat(readAllKeys("b")).containsExactly("old", ABSENT, "item", ABSENT);
     assertThat(listConflicts("b")).containsExactly("undecidable=1");
+  }
+
+  @Test
+  void lostWritesInABackupReplaceNothingAtSinksThatWerePaused() {
+    writeOldKeys();
+    sites.cutSites("a");
+    Backup backup = createBackupWithNewKeys();
+    sites.promoteIsolatedSite("b");
+    sites.healLinks("b");
+    List<String> sinks = List.of("a", "c");
+    sinks.forEach(sink -> sites.deployment.crashNode(sink + "-1"));
+    sites.restoreSource("b", backup, 2);
+    sinks.forEach(sink -> sites.setSinkPaused("b", sink, true));
+    sites.waitForStatus("b", status -> status.acceptingWrites());
+
+    sinks.forEach(sink -> sites.deployment.startNode(sink + "-1"));
+    sinks.forEach(sink -> sites.setSinkPaused("b", sink, false));
+    sites.waitUntilStreaming("b");
+
+    ExpectedFailure.assertStillFails(
+        273,
+        "values at the sink",
+        () ->
+            assertThat(readAllKeys("c"))
+                .as("values at the sink")
+                .containsExactly("old", "old", "item", ABSENT));
   }
 
   @Test
