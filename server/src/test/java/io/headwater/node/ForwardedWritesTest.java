@@ -216,7 +216,7 @@ class ForwardedWritesTest {
               "a-1", "key" + index, ("\0" + createRandomText(50_000)).getBytes(ISO_8859_1)));
     }
     sites.simulator.runFor(Duration.ofSeconds(5));
-    sites.hosts.get("a-1").process.setBackgroundBytesPerSecond(1);
+    sites.hosts.get("a-1").process.stopBackgroundTasks();
     sites.network.healAll();
     sites.waitForStatus(
         "b-1", status -> status.upstream().state() == ReplicationStatus.State.FULLSYNC);

@@ -34,6 +34,7 @@ public final class SimulatedProcess {
   private long wallClockOffsetMillis;
   private long syncDelayNanos;
   private long backgroundBytesPerSecond;
+  private boolean backgroundStopped;
   private boolean paused;
   private boolean crashed;
 
@@ -133,7 +134,16 @@ public final class SimulatedProcess {
     return task ->
         runAfterNanos(
             drawDelayNanos() + random.nextLong(2_000_000),
-            () -> simulator.addToTrace(task.getAsLong()));
+            () -> {
+              if (!backgroundStopped) {
+                simulator.addToTrace(task.getAsLong());
+              }
+            });
+  }
+
+  /** Drops all background tasks from now on. */
+  public void stopBackgroundTasks() {
+    backgroundStopped = true;
   }
 
   /** Stops all tasks, as SIGSTOP does. Clocks advance, and connections stay open. */
