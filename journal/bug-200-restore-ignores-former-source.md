@@ -7,4 +7,4 @@
 - **Fix.** `Open` says that the source is restored. A former source that a sink had followed then offers like a sink.
   The first version did so for any former source, which let an isolated rival's higher epoch override the sinks' values.
 - **Test.** The first three tests of `RestoreOfferTest`.
-- **Cost.** That site's unreplicated writes take effect without `lost-writes apply`, unless a later epoch changed their keys.
+- **Cost.** That site's unreplicated writes take effect without `lost-writes apply`, unless the backup or a sink has a later epoch ([bug 224](bug-224-restore-adopts-lost-writes.md)).

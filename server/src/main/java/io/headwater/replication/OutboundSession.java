@@ -41,6 +41,7 @@ final class OutboundSession {
   private final long connectionNumber;
   private final long openNanos;
   private final StreamLiveness liveness;
+  private final boolean restored;
   private SinkMessage.@Nullable Hello hello;
   private boolean helloAnswered;
   private boolean adoptionDeferred;
@@ -73,9 +74,7 @@ final class OutboundSession {
     this.connectionNumber = window.getLink().getConnectionNumber();
     this.openNanos = context.getNanoTime();
     this.liveness = new StreamLiveness(context, window.getLink());
-    boolean restored =
-        context.state().takeover.isRestored()
-            && !context.state().takeover.isOwnEpoch(sink.getRecord().completePosition.epoch());
+    this.restored = sink.mayHoldOnlyCopy();
     window.sendMessage(
         new SourceMessage.Open(
             claim,
@@ -302,6 +301,11 @@ final class OutboundSession {
     sink.beginAdoption();
     adoptionDeferred = sink.hasPrecedingSink();
     if (adoptionDeferred) {
+      return;
+    }
+    if (!restored && sink.mayHoldOnlyCopy()) {
+      // Only the Hellos have shown that, so the next Open tells the sink.
+      sink.closeSession();
       return;
     }
     if (received.hasEvidenceOffer()) {

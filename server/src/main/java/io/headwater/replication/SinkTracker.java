@@ -22,6 +22,7 @@ import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.state.SinkRecord;
 import io.headwater.replication.state.SiteDirective;
+import io.headwater.replication.state.TakeoverState;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.Watermark;
@@ -76,6 +77,7 @@ final class SinkTracker implements SessionOwner {
   private final Deque<TimeMark> marks = new ArrayDeque<>();
   private AdoptionCheckpoint checkpoint = new AdoptionCheckpoint();
   private @Nullable Version offeredPosition;
+  private long helloEpoch;
   private Watermark completeThrough;
   private @Nullable OutboundSession session;
   private Duration openTimeout = FIRST_OPEN_TIMEOUT;
@@ -461,7 +463,20 @@ final class SinkTracker implements SessionOwner {
   void recordHello(SinkMessage.Hello hello) {
     Version position = hello.coverage().getCompletePosition(hello.position());
     offeredPosition = hello.hasOffer() ? position : Version.ZERO;
+    helloEpoch = hello.position().epoch();
     checkForLostData(position);
+  }
+
+  /**
+   * Returns whether this source was restored, has not adopted from the sink since, and knows no
+   * later epoch than the sink's. Such an epoch has decided which of that site's writes are lost.
+   */
+  boolean mayHoldOnlyCopy() {
+    TakeoverState takeover = context.state().takeover;
+    return takeover.isRestored()
+        && !takeover.isOwnEpoch(helloEpoch)
+        && !takeover.isOwnEpoch(record.completePosition.epoch())
+        && source.isLastOfferedEpoch(helloEpoch);
   }
 
   /** See {@link SourceRole#findPrecedingSink}. */

@@ -194,6 +194,17 @@ final class SourceRole implements SiteRole {
     return null;
   }
 
+  /** Returns whether neither the history nor the offer of any sink can have a later epoch. */
+  boolean isLastOfferedEpoch(long epoch) {
+    for (SinkTracker sink : sinks.values()) {
+      Version offered = sink.getOfferedPosition();
+      if (offered == null ? sink.isAwaited() && !sink.isRefused() : offered.epoch() > epoch) {
+        return false;
+      }
+    }
+    return epoch >= context.state().history.getTakeoverPosition().epoch();
+  }
+
   /** See {@link RestoredHistory}. What a sink offers depends on the history that it was sent. */
   boolean adoptHistory(OfferBasis basis) {
     boolean changed = RestoredHistory.adoptHistory(context, basis);

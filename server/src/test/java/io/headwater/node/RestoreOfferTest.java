@@ -50,7 +50,7 @@ class RestoreOfferTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"a", "c"})
-  void changesOfTheLaterEpochWinOverAFormerSource(String firstSite) {
+  void writesThatALaterEpochHasLostStayLostWrites(String firstSite) {
     var sites = new TakeoverScript("");
     sites.writeKeys("a", "updated=old");
     sites.writeKeys("a", "deleted=old");
@@ -75,7 +75,8 @@ class RestoreOfferTest {
     assertThat(sites.readKeys("c", "updated")).containsExactly("new");
     assertThat(sites.readKeys("c", "deleted")).containsExactly(ABSENT);
     assertThat(sites.readKeys("c", "replicated")).containsExactly(ABSENT);
-    assertThat(sites.readKeys("c", "created")).containsExactly("lost");
+    assertThat(sites.readKeys("c", "created")).containsExactly(ABSENT);
+    assertThat(sites.listGroups("a", LOST)).containsExactly("created", "deleted", "updated");
   }
 
   @Test
