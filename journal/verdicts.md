@@ -9,7 +9,7 @@ neither the journal nor the commits record an attempt.
 | **Recorded bugs** | |
 | 4: adoption splits a transaction | Fixed for a reachable sink ([bug 39](bug-039-promotion-expires-keys.md)). Otherwise impossible: the new source must accept writes, and the sink must not go back. It is listed as a conflict. |
 | 5: a source on older disks serves them | Fixed if a sink is reachable; impossible in a cut ([bug 8](bug-008-restarted-source-takes-writes.md)). |
-| 8: a former source takes writes back | Fixed after a restart or long pause if a sink is reachable. Impossible in a cut, for a late reply and for purged deletes. Open for reads after a pause ([bug 8](bug-008-restarted-source-takes-writes.md)). |
+| 8: a former source takes writes back | Fixed after a restart or long pause if a sink is reachable. Impossible in a cut, for a late reply and for purged deletes. Open for pauses below 5 s ([bug 8](bug-008-restarted-source-takes-writes.md)). |
 | 9: a promotion is undone | Impossible: two sites acknowledged writes. It is reported as `revocable` ([bug 9](bug-009-promotion-undone.md)). |
 | 11, 16: a write with an unknown outcome runs late, or a library repeats it | Allowed: Valkey behaves alike. |
 | 17: small wrong answers | Two fixed. Expired keys at a cut-off sink are allowed; needless aborts and repeated keys remain ([bug 17](bug-017-small-wrong-answers.md)). |
@@ -54,7 +54,7 @@ neither the journal nor the commits record an attempt.
 | A former source takes back its writes | Impossible, as bug 8. |
 | Reads at different sites have no order | Allowed: promise 3 is per sink. |
 | A wiped source lets a rival win | Fixed ([bug 2](bug-002-wiped-source.md)). |
-| A wiped sink lets a rival win, or goes back | The first is fixed ([bug 3](bug-003-wiped-sink.md)). The second is impossible without a copy, and not tried if the former source has one ([bug 7](bug-007-refilled-sink.md)). |
+| A wiped sink lets a rival win, or goes back | The first is fixed ([bug 3](bug-003-wiped-sink.md)). The second is impossible without a copy, and argued to be so if only the former source has one ([bug 7](bug-007-refilled-sink.md)). |
 | A forced promotion takes sinks back | Unchanged by design: the operator overrides the protection. |
 | The former source writes on, and the window's end is provisional | Impossible, as bug 8. |
 | A paused node replies after the window's end | Impossible, as bug 8. |
@@ -64,7 +64,7 @@ neither the journal nor the commits record an attempt.
 | Purged lost deletes are not listed, and oversized groups are refused | Allowed: they are inside the window. |
 | A sink promoted in a fullsync holds no prefix of the writes | Unchanged by design: order holds per key, and transactions stay whole. |
 | Promotion is manual, and needs a first fullsync and all leaders | Unchanged by design. |
-| A clock jump shifts lag and windows | Fixed unless a longer downtime hides it ([bug 13](bug-013-clock-step-and-missing-partition.md)). Open within one boot and for an earlier source's jump. |
+| A clock jump shifts lag and windows | Fixed except during a reboot ([bug 13](bug-013-clock-step-and-missing-partition.md)). Open for a new leader with a slower clock. |
 | `complete_through` ignores a sink's wipe | Fixed with a link; impossible in a cut ([bug 12](bug-012-wiped-sink-reported-complete.md)). |
 | `pending_writes` omits an unavailable partition | Fixed ([bug 13](bug-013-clock-step-and-missing-partition.md)). |
 | Writes fail after a fault or takeover; a cut switchover leaves no source | The first is unchanged by design. The second is fixed unless no site reaches the target ([bug 21](bug-021-handover-leaves-no-source.md)). |
