@@ -73,7 +73,13 @@ public record EvidenceAdoption(
       return;
     }
     KeyMetadata offeredBase = offered.spans().getLast().base();
+    PurgedKeys.Purge purge = PurgedKeys.findLastPurge(context, key);
     if (lacksOrigin(base)
+        && purge.ownDelete()
+        && offeredBase != null
+        && purge.version().isAfter(offeredBase.origin())) {
+      base = ReplayableRow.createBase(purge.version(), purge.version(), Version.ZERO, true);
+    } else if (lacksOrigin(base)
         && offeredBase != null
         && !offeredBase.isTombstone()
         && context.state().history.containsChange(offeredBase)) {
