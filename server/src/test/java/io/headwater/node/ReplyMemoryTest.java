@@ -44,9 +44,13 @@ class ReplyMemoryTest {
     TakeoverScript.Backup backup = sites.createBackup("a");
     writeRecordsWithout("c");
     deployment.waitForStatus("b-1", status -> status.keyCount() == PARTITION_COUNT);
+    // Adoption begins once every sink has answered, so site c fails after its answer.
+    deployment.crashNode("b-1");
+    sites.restoreSource("a", backup, 0);
+    sites.runForSeconds(10);
     deployment.crashNode("c-1");
 
-    sites.restoreSource("a", backup, 0);
+    deployment.startNode("b-1");
 
     deployment.waitForStatus("a-1", status -> status.keyCount() == PARTITION_COUNT);
   }
@@ -92,6 +96,7 @@ class ReplyMemoryTest {
     deployment.crashNode("a-1");
     deployment.crashNode("c-1");
     sites.restoreSource("b", backup, 2);
+    deployment.awaitResult(deployment.getOperations("b-1").setSinkPaused("a", true));
     sites.runForSeconds(5);
     deployment.startNode("c-1");
 
