@@ -80,6 +80,32 @@ class RestoreOfferTest {
   }
 
   @Test
+  void adoptsFromAFormerSourceThatHasBegunToRejoin() {
+    TakeoverScript sites = startTwoSites();
+    sites.writeKeys("a", "deleted=old");
+    Backup backup = sites.createBackup("a");
+    sites.writeKeys("a", "replicated=new");
+    sites.writeKeys("a", "deleted");
+    sites.runForSeconds(10);
+    sites.cutSites("a");
+    sites.writeKeys("a", "unreplicated=new");
+    sites.promoteIsolatedSite("b");
+    sites.deployment.hosts.get("b-1").process.stopBackgroundTasks();
+    long epoch = sites.getReplica("b").getAppliedState().position().epoch();
+    sites.deployment.network.healAll();
+    sites.deployment.simulator.runUntil(
+        () -> sites.getReplica("a").getAppliedState().position().epoch() == epoch,
+        CoreDeployment.TIMEOUT);
+
+    sites.restoreSource("b", backup, 2);
+    sites.waitUntilStreaming("b");
+
+    assertThat(sites.readKeys("b", "deleted")).containsExactly(ABSENT);
+    assertThat(sites.readKeys("b", "replicated")).containsExactly("new");
+    assertThat(sites.listGroups("a", LOST)).containsExactly("unreplicated");
+  }
+
+  @Test
   void writesOfARivalThatNoSinkFollowedStayLostWrites() {
     var sites = new TakeoverScript("");
     Backup backup = sites.createBackup("a");

@@ -181,8 +181,12 @@ final class OfferPublisher {
   }
 
   private boolean isConflict(Assessment slot) {
-    // A sink in its first fullsync may hold part of any transaction.
-    boolean partial = progress.basis.getCompletePosition().equals(Version.ZERO);
+    // A sink in its first fullsync or rejoin may hold part of any transaction.
+    boolean partial =
+        progress.basis.getCompletePosition().equals(Version.ZERO)
+            || (context.state().takeover.isRestored()
+                && !progress.basis.ownEpochs().isEmpty()
+                && progress.basis.coverage().hasGap());
     return slot.visible && (slot.concurrent || partial || rule.mayHideConflict(context));
   }
 

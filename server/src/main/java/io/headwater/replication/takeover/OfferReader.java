@@ -40,6 +40,10 @@ public final class OfferReader {
 
   private final ReplicationState state;
   private final History sourceHistory;
+
+  /** The history that lacks the lost writes. A backup also lacks replicated ones. */
+  private final History successorHistory;
+
   private final Version commonPrefix;
   private final boolean partial;
   private final boolean offersAllRecords;
@@ -54,6 +58,8 @@ public final class OfferReader {
   public OfferReader(LeaderContext context, SourceMessage.Open open) {
     this.state = ReplicationState.decodeState(context.getReplica().getAppliedReplicationState());
     this.sourceHistory = open.history();
+    this.successorHistory =
+        open.restored() && state.incidents.export != null ? state.history : sourceHistory;
     this.commonPrefix = state.history.findCommonPrefix(sourceHistory);
     // No client has read the data of a first fullsync or a reset, so only a backup needs it.
     this.partial = !state.seeded && !context.getReplica().isServing();
@@ -61,7 +67,7 @@ public final class OfferReader {
         !state.history.isEmpty()
             && (!partial || open.restored())
             && !state.restorePending
-            && !hasOnlyHiddenChanges()
+            && (open.restored() || !hasOnlyHiddenChanges())
             && state.history.getLastEpoch() != sourceHistory.getLastEpoch();
     PartitionState applied = context.getAppliedState();
     Version purged =
@@ -215,7 +221,7 @@ public final class OfferReader {
         && !known
         // A reset has discarded the records that it has not overwritten yet.
         && (!partial || state.history.containsVersion(metadata.version()))
-        && (!state.takeover.isLostWrite(metadata, sourceHistory) || offersLostWrites);
+        && (!state.takeover.isLostWrite(metadata, successorHistory) || offersLostWrites);
   }
 
   /** Returns whether {@code key} may be part of a transaction that the source lacks. */
@@ -262,7 +268,7 @@ public final class OfferReader {
         if ((record == null) != metadata.isTombstone()) {
           throw new DamagedDataException("the record of key=" + key + " contradicts its metadata");
         }
-        lostWrites.set(statements.size(), state.takeover.isLostWrite(metadata, sourceHistory));
+        lostWrites.set(statements.size(), state.takeover.isLostWrite(metadata, successorHistory));
         statements.add(
             Statements.createWhole(
                     key, metadata.version(), metadata.origin(), null, OptionalInt.empty(), record)
