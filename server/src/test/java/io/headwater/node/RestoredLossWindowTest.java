@@ -3,6 +3,7 @@ package io.headwater.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.PromotionReport.LossWindow;
+import io.headwater.testing.ExpectedFailure;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +29,30 @@ final class RestoredLossWindowTest {
         .isBefore(firstWriteTime)
         .isAfter(firstWriteTime.minusSeconds(20));
     assertThat(getWindow().end()).isAfter(lastWriteTime);
+  }
+
+  @Test
+  void windowOfARestoreCoversARemovedUnfencedSource() {
+    script.deployment.awaitResult(script.deployment.getOperations("c-1").promoteSite(false, 0));
+    script.waitUntilStreaming("c");
+    script.promoteIsolatedSite("a");
+    script.healLinksExcept("c");
+    script.writeKeys("c", "receipt=paid");
+    script.deployment.crashNode("c-1");
+    script.removeSink("a", "c");
+    script.waitUntilStreaming("a");
+    assertThat(getWindow().sourceFenced()).isFalse();
+    TakeoverScript.Backup backup = script.createBackup("a");
+    String configText = script.deployment.getConfigText("a-1");
+    script.deployment.configTexts.put(
+        "a-1", configText.substring(0, configText.lastIndexOf("[[replication.sites]]")));
+
+    script.restoreSource("a", backup, 0);
+    script.waitUntilStreaming("a");
+
+    LossWindow window = getWindow();
+    ExpectedFailure.assertStillFails(
+        228, "sourceFenced", () -> assertThat(window.sourceFenced()).as("sourceFenced").isFalse());
   }
 
   private Instant writeAtRival() {
