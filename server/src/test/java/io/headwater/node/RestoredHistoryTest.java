@@ -175,6 +175,47 @@ class RestoredHistoryTest {
                 .containsExactly("old", "old", "item", ABSENT));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0,0", "1,0", "0,1", "1,1"})
+  void restoreRepeatsNoLostReplayableWrite(int incrementBeforeCut, int incrementAfterFailover) {
+    List.of("expiring=old", "counter=10").forEach(key -> sites.writeKeys("a", key));
+    sites.runForSeconds(5);
+    // Sources record replayable writes while they await the offer of site c.
+    sites.deployment.crashNode("c-1");
+    sites.promoteIsolatedSite("b");
+    sites.healLinksExcept("c");
+    if (incrementBeforeCut > 0) {
+      sites.runTransaction("b", "INCRBY counter " + incrementBeforeCut);
+      sites.runForSeconds(5);
+    }
+    sites.cutSites("b");
+    List.of("EXPIRE expiring 10000", "INCRBY counter 100", "INCR created")
+        .forEach(command -> sites.runTransaction("b", command));
+    Backup backup = sites.createBackup("b");
+    sites.promoteIsolatedSite("a");
+    if (incrementAfterFailover > 0) {
+      sites.runTransaction("a", "INCRBY counter " + incrementAfterFailover);
+    }
+    sites.deployment.startNode("c-1");
+    sites.healLinksExcept("b");
+    sites.deployment.network.healAll();
+    sites.waitUntilStreaming("a");
+    sites.discardWrites("b", WriteSelection.DEFAULT);
+
+    sites.restoreSource("a", backup, 3);
+    sites.waitUntilStreaming("a");
+
+    for (String site : List.of("a", "b", "c")) {
+      assertThat(sites.runTransaction(site, "TTL expiring")).isEqualTo(":-1");
+      assertThat(sites.readKeys(site, "created")).containsExactly(ABSENT);
+      assertThat(sites.runTransaction(site, "GET counter"))
+          .isEqualTo(String.valueOf(10 + incrementBeforeCut + incrementAfterFailover));
+    }
+    assertThat(sites.listWrites("a", CONFLICT))
+        .map(write -> new String(write.key(), UTF_8))
+        .containsExactlyInAnyOrder("expiring", "counter", "created");
+  }
+
   @Test
   void statusNamesTheSinkThatDelaysAnAdoption() {
     Backup backup = sites.createBackup("a");

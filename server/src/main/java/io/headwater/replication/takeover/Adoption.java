@@ -131,6 +131,9 @@ public final class Adoption {
   }
 
   private void receiveChange(AdoptionRule rule, OfferedChange change, boolean marked) {
+    if (rule.replacesAllKeys(context)) {
+      ReplayableWrites.deleteLostRow(context, change.key(), rule.basis().history());
+    }
     Decision decision = rule.decideChange(context, change);
     if (decision.outcome() == Outcome.UNDECIDABLE && !change.lost()) {
       undecidableKey = change.key();

@@ -132,7 +132,7 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
   }
 
   /** See {@link RestoredHistory#hasLostChanges}. Such an offer has all of the sink's records. */
-  private boolean replacesAllKeys(LeaderContext context) {
+  boolean replacesAllKeys(LeaderContext context) {
     return context.state().isAdoptingOverBackup()
         && basis.deletesUnknown()
         && basis.ownEpochs().isEmpty()

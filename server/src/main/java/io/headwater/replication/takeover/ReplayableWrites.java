@@ -207,6 +207,25 @@ public final class ReplayableWrites {
     return !Arrays.equals(result, renewed);
   }
 
+  /**
+   * At a restored source, deletes the row of {@code key} if it has a change of the backup that
+   * {@code sinkHistory} has lost. Adoption then treats that change like any other lost write.
+   */
+  static void deleteLostRow(LeaderContext context, Key key, History sinkHistory) {
+    ReplayableRow row = findRow(context, key);
+    History history = context.state().history;
+    if (row != null
+        && row.spans().stream()
+            .map(Span::last)
+            .anyMatch(
+                version ->
+                    !version.isAfter(history.getTakeoverPosition())
+                        && history.containsVersion(version)
+                        && !sinkHistory.containsVersion(version))) {
+      AdoptionEvidence.deleteRow(context, Table.REPLAYABLE_WRITES, key.getBytes());
+    }
+  }
+
   /** Call this when {@code tombstone} is purged, which bounds the table. */
   static void deleteOutdatedRow(LeaderContext context, Key key, KeyMetadata tombstone) {
     ReplayableRow row = findRow(context, key);
