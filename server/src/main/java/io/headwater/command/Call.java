@@ -1,5 +1,7 @@
 package io.headwater.command;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.headwater.keyspace.ExpiryChange;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.ReplayableWrite;
@@ -131,9 +133,16 @@ final class Call extends Arguments {
   }
 
   private ReplayableWrite describeWrite(boolean changesRecord) {
-    return keys.size() > 1 || POSITIONAL_COMMANDS.contains(commandName)
+    return keys.size() > 1 || POSITIONAL_COMMANDS.contains(commandName) || incrementsBitField()
         ? ReplayableWrite.createUnrepeatableWrite(changesRecord)
         : describeCommand(getBytes(0), getRemaining(2), changesRecord);
+  }
+
+  /** Equal commands are repeated once, which is wrong for a saturated increment. */
+  private boolean incrementsBitField() {
+    return commandName.equals("bitfield")
+        && getRemaining(2).stream()
+            .anyMatch(argument -> new String(argument, US_ASCII).equalsIgnoreCase("incrby"));
   }
 
   private ReplayableWrite describeCommand(

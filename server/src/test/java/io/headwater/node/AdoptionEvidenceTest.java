@@ -181,6 +181,7 @@ class AdoptionEvidenceTest {
     "HSET k a 1 b 1, HSET k a 2 b 2, HSET k a 1, HVALS k, *2 1 2",
     "HSET k a 1, HSET k a 2, HINCRBY k a 0, HGET k a, 2",
     "SET k 1, SET k 2, INCRBY k 0, GET k, 2",
+    "BITFIELD k SET u8 0 0, SET k d, BITFIELD k OVERFLOW SAT INCRBY u8 0 -10, GET k, d",
     "SET k 7, DEL k, INCRBY k 0, GET k, 0",
     "SET k 1, SET k 2, INCRBYFLOAT k 0, GET k, 2",
     "SET k ab, SET k cd, SETRANGE k 0 a, GET k, ad",

@@ -104,7 +104,11 @@ public record EvidenceAdoption(
     }
     Version position = context.leader().getState().position();
     ReplayableWrites.writeRow(
-        context, key, row.addSpans(List.of(new Span(position, base)), current), null);
+        context,
+        key,
+        row.addSpans(List.of(new Span(position, base)), current),
+        null,
+        ReplayableWrite.NONE);
   }
 
   /** Returns whether the value {@code base} of {@code key} may be newer than {@code position}. */

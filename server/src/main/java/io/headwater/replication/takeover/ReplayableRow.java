@@ -192,9 +192,14 @@ record ReplayableRow(Version start, Version end, List<Span> spans) {
     return false;
   }
 
-  /** Returns whether this row includes the last change of {@code other}. */
+  /** Returns whether this row includes all changes of {@code other}. */
   boolean containsChanges(ReplayableRow other) {
-    return spans.stream().anyMatch(span -> span.containsVersion(other.getLastChange()));
+    return other.spans.stream().allMatch(span -> containsRange(span.first, span.last));
+  }
+
+  private boolean containsRange(Version first, Version last) {
+    return spans.stream()
+        .anyMatch(span -> span.containsVersion(first) && span.containsVersion(last));
   }
 
   /** Returns the writes of this row and of {@code other}, which is from another branch. */
@@ -218,8 +223,33 @@ record ReplayableRow(Version start, Version end, List<Span> spans) {
     return newer.addSpans(withOnlyWrite(ReplayableWrite.NONE).prependWrites(newer).spans, current);
   }
 
-  /** Completes a result of {@link #withOnlyWrite} with the writes of the {@code previous} row. */
-  ReplayableRow prependWrites(ReplayableRow previous) {
+  /**
+   * Completes a result of {@link #withOnlyWrite} with a sink's {@code local} row. If that lacks
+   * changes through {@code previousChange}, the write gets a span that does not cover them.
+   */
+  ReplayableRow appendToRow(
+      @Nullable ReplayableRow local, Version previousChange, @Nullable KeyMetadata current) {
+    Span last = spans.getLast();
+    var added = new Span(last.last, last.last, last.base, last.write);
+    if (local == null || !local.start.equals(start)) {
+      return new ReplayableRow(start, end, List.of(added));
+    }
+    if (spans.stream()
+        .allMatch(
+            span ->
+                span.first.isAfter(previousChange)
+                    || local.containsRange(span.first, Version.min(span.last, previousChange)))) {
+      return prependWrites(local);
+    }
+    Span localLast = local.spans.getLast();
+    if (localLast.last.equals(previousChange) && last.containsVersion(previousChange)) {
+      added =
+          new Span(localLast.first, last.last, last.base, localLast.write.appendWrite(last.write));
+    }
+    return new ReplayableRow(start, end, local.spans).addSpans(List.of(added), current);
+  }
+
+  private ReplayableRow prependWrites(ReplayableRow previous) {
     List<Span> result = new ArrayList<>(spans);
     for (Span earlier : previous.spans) {
       result.replaceAll(
@@ -242,7 +272,12 @@ record ReplayableRow(Version start, Version end, List<Span> spans) {
     for (Span span : added) {
       spansByFirst.merge(span.first, span, (own, _) -> own.last.isAfter(span.last) ? own : span);
     }
-    List<Span> merged = new ArrayList<>(spansByFirst.values());
+    List<Span> merged = new ArrayList<>();
+    for (Span span : spansByFirst.values()) {
+      if (merged.isEmpty() || span.last.isAfter(merged.getLast().last)) {
+        merged.add(span);
+      }
+    }
     while (merged.size() > MAX_SPAN_COUNT) {
       int index = merged.getFirst().hasProduced(current) ? 1 : 0;
       ReplayableWrite dropped = merged.remove(index).write;

@@ -3,6 +3,7 @@ package io.headwater.replication.takeover;
 import static io.headwater.replication.takeover.ReplayableRow.isAbsent;
 
 import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
 import io.headwater.command.CommandReplay;
 import io.headwater.keyspace.ReplayableWrite;
 import io.headwater.record.Key;
@@ -79,7 +80,7 @@ public final class ReplayableWrites {
       }
       evidence.absentKeyBytes += addedBytes;
     }
-    writeRow(context, key, next, row == null ? null : write);
+    writeRow(context, key, next, row, write);
   }
 
   /** Returns the bytes that {@link #recordWrite} adds to a log entry for {@code writes}. */
@@ -110,17 +111,21 @@ public final class ReplayableWrites {
   /** At a sink, adds the source's {@code received} row to this site's. */
   static void mergeRow(LeaderContext context, EvidenceRow received) {
     var key = new Key(received.key());
-    ReplayableRow row = ReplayableRow.readFrom(new ByteReader(received.value()));
+    var reader = new ByteReader(received.value());
+    ReplayableRow row = ReplayableRow.readFrom(reader);
     ReplayableRow local = findRow(context, key);
-    if (local != null) {
-      KeyMetadata current = context.leader().getKeyMetadata(key);
-      boolean partial = received.kind() == EvidenceRow.Kind.ADDED_WRITES;
+    KeyMetadata current = context.leader().getKeyMetadata(key);
+    boolean partial = received.kind() == EvidenceRow.Kind.ADDED_WRITES;
+    if (local != null
+        && context.state().history.containsVersion(local.getLastChange())
+        && local.getLastChange().compareTo(row.getLastChange()) >= (partial ? 0 : 1)) {
       // A page can be ahead of the stream.
-      boolean known =
-          context.state().history.containsVersion(local.getLastChange())
-              && local.getLastChange().compareTo(row.getLastChange()) >= (partial ? 0 : 1);
-      ReplayableRow newer = known ? local : partial ? row.prependWrites(local) : row;
-      row = (known ? row : local).replaceBy(newer, current);
+      row = local;
+    } else {
+      if (partial) {
+        row = row.appendToRow(local, Version.readRelative(reader, row.end().epoch()), current);
+      }
+      row = local == null ? row : local.replaceBy(row, current);
     }
     AdoptionEvidence.putRow(context, Table.REPLAYABLE_WRITES, received.key(), row.encodeRow());
   }
@@ -203,7 +208,11 @@ public final class ReplayableWrites {
         !Arrays.equals(result, record) || (current != null && current.origin().isAfter(origin));
     context.leader().writeRecord(key, result, ownWrite ? null : origin, transactional);
     writeRow(
-        context, key, row.addSpans(List.of(new Span(version, base)), null), ReplayableWrite.NONE);
+        context,
+        key,
+        row.addSpans(List.of(new Span(version, base)), null),
+        row,
+        ReplayableWrite.NONE);
     return !Arrays.equals(result, renewed);
   }
 
@@ -246,24 +255,30 @@ public final class ReplayableWrites {
   /**
    * At the source, stores {@code row} and queues it at the position that the caller has taken.
    *
-   * @param addedWrite what sinks append to their row; null if they need all writes
+   * @param previous the row to which sinks append {@code addedWrite}; null if they need all writes
    */
   static void writeRow(
-      LeaderContext context, Key key, ReplayableRow row, @Nullable ReplayableWrite addedWrite) {
+      LeaderContext context,
+      Key key,
+      ReplayableRow row,
+      @Nullable ReplayableRow previous,
+      ReplayableWrite addedWrite) {
     byte[] value = row.encodeRow();
     AdoptionEvidence.putRow(context, Table.REPLAYABLE_WRITES, key.getBytes(), value);
     // A new span at the limit can have moved the writes of another one.
     boolean writesMoved =
         row.spans().size() == ReplayableRow.MAX_SPAN_COUNT
             && row.spans().getLast().first().equals(row.getLastChange());
+    if (previous == null || writesMoved) {
+      AdoptionEvidence.queueRow(
+          context, new EvidenceRow(EvidenceRow.Kind.ALL_WRITES, key.getBytes(), value));
+      return;
+    }
+    ByteWriter added = new ByteWriter().writeBytes(row.withOnlyWrite(addedWrite).encodeRow());
+    previous.getLastChange().writeRelative(added, row.end().epoch());
     AdoptionEvidence.queueRow(
         context,
-        addedWrite == null || writesMoved
-            ? new EvidenceRow(EvidenceRow.Kind.ALL_WRITES, key.getBytes(), value)
-            : new EvidenceRow(
-                EvidenceRow.Kind.ADDED_WRITES,
-                key.getBytes(),
-                row.withOnlyWrite(addedWrite).encodeRow()));
+        new EvidenceRow(EvidenceRow.Kind.ADDED_WRITES, key.getBytes(), added.toByteArray()));
   }
 
   /** Returns the row of the key of {@code change}, unless its value was written after that row. */

@@ -3,7 +3,10 @@ package io.headwater.replication.takeover;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.binary.ByteReader;
+import io.headwater.keyspace.ExpiryChange;
+import io.headwater.keyspace.ReplayableWrite;
 import io.headwater.record.KeyMetadata;
+import io.headwater.record.Records;
 import io.headwater.record.Version;
 import io.headwater.replication.takeover.ReplayableRow.Span;
 import java.util.List;
@@ -34,6 +37,30 @@ class ReplayableRowTest {
     assertThat(row.spans()).hasSize(8).endsWith(createSpan(19, 100));
     assertThat(row.findBase(RENEWED)).isEqualTo(BASE);
     assertThat(ReplayableRow.readFrom(new ByteReader(row.encodeRow()))).isEqualTo(row);
+  }
+
+  @Test
+  void streamedWriteDoesNotCoverTheWritesOfAGap() {
+    ReplayableWrite expire =
+        ReplayableWrite.createExpiryWrite(ExpiryChange.createUnconditional(9000), true);
+    ReplayableWrite persist =
+        ReplayableWrite.createExpiryWrite(
+            ExpiryChange.createUnconditional(Records.NO_EXPIRY), true);
+    ReplayableWrite removal = ReplayableWrite.createCommandWrite(List.of(new byte[1]), 0, false);
+    ReplayableRow offered = createRow(40, expire.appendWrite(persist));
+
+    ReplayableRow own =
+        createRow(50, removal).appendToRow(createRow(36, expire), offered.end(), RENEWED);
+
+    assertThat(own.containsChanges(offered)).isFalse();
+    assertThat(own.mergeRow(offered, RENEWED).getWritesAfter(Version.ZERO))
+        .isEqualTo(persist.appendWrite(removal));
+  }
+
+  private static ReplayableRow createRow(long lastSequence, ReplayableWrite write) {
+    var last = new Version(2, lastSequence);
+    return new ReplayableRow(
+        RENEWED.version(), last, List.of(new Span(RENEWED.version(), last, BASE, write)));
   }
 
   private static Span createSpan(long epoch, long sequence) {
