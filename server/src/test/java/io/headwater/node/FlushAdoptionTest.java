@@ -32,6 +32,30 @@ class FlushAdoptionTest {
   }
 
   @Test
+  void rivalThatLosesTwiceOffersNoFlush() {
+    var sites = new TakeoverScript("");
+    sites.promoteIsolatedSite("c");
+    sites.healLinksExcept("c");
+    UnchangedWriteTest.flushSite(sites, "c");
+    sites.writeKeys("a", "key=1");
+    sites.runForSeconds(5);
+    long epoch = sites.getReplica("c").getAppliedState().position().epoch();
+    sites.deployment.network.setLatency("a-1", "c-1", Duration.ofMillis(100), Duration.ZERO);
+    sites.deployment.network.healAll();
+    sites.deployment.simulator.runUntil(
+        () -> sites.getReplica("c").getAppliedState().position().epoch() != epoch,
+        CoreDeployment.TIMEOUT);
+    sites.cutSites("c");
+    sites.deployment.awaitResult(sites.deployment.getOperations("c-1").promoteSite(false, 0));
+
+    sites.deployment.network.healAll();
+    sites.runForSeconds(20);
+    sites.waitUntilStreaming("a");
+
+    assertThat(sites.readKeys("b", "key")).containsExactly("1");
+  }
+
+  @Test
   void flushInTheGapOfAPromotedSiteSplitsNoTransaction() {
     var deployment =
         new CoreDeployment(1, List.of("a", "b", "c", "d"), 1, 1, "queue_max_bytes = \"16KiB\"");

@@ -87,11 +87,13 @@ public final class OfferReader {
                 sourceHistory,
                 state.history,
                 state.coverage.getCompletePosition(applied.position()));
-    // A flush also covers the source's keys that this sink never had.
+    // A flush also covers the source's keys that this sink never had. A lost one is not offered.
     boolean offersFlush =
         state.seeded
             && state.takeover.flushEpoch > open.flushEpoch()
-            && !state.takeover.isOwnEpoch(state.takeover.flushEpoch);
+            && state.history.containsEpoch(state.takeover.flushEpoch)
+            && !state.takeover.isOwnEpoch(state.takeover.flushEpoch)
+            && !state.takeover.unexportedEpochs.contains(state.takeover.flushEpoch);
     this.flushEpoch = offersFlush ? state.takeover.flushEpoch : Epochs.NONE;
     this.listsKeys =
         mayOffer && state.seeded && (deletesUnknown || offersFlush || offersAllRecords);
