@@ -48,6 +48,16 @@ Those for a wiped rival, source and sink went with bugs 1 to 3, and the retry in
 | Six log entries pass the queue's trim threshold | – | They are in flight before the trim, so the queue is still bounded. |
 | No rollback erases the only evidence of a lost majority | – | [Undetectable](disk-rollback.md#a-lost-majority-and-a-second-disk-fault), and beyond a minority. |
 
+These came with restores and a fourth site. An independent model reviewed them; they were not counted.
+
+| Exemption | Argument |
+|---|---|
+| A node reports readiness for 2 s after its site's last disk is emptied | Its failure detection takes that long. |
+| A restored source is unavailable while it awaits a sink | The accepted cost of adoption. |
+| A former source lists no write that it has offered to a restore, or that came from a backup | The source has adopted or listed it. |
+| With four sites, a promotion that has gained a sink displaces a followed source | Both are followed, and neither sink knew of the other. |
+| A refilled sink revives a key although its source held the delete | None: `hasAvailableCopy` compares only records. This is too wide. |
+
 ## Kept in `headwater check`
 
 These were read, not counted. It sees only requests and replies, so some exemptions are limits of observation.
