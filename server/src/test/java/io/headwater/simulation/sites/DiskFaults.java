@@ -50,7 +50,6 @@ final class DiskFaults {
       deployment.operator.pauseSink(source, site);
     }
     reinstallSite(site);
-    site.backupClockOffsetMillis = backup.site().maxClockOffsetMillis;
     new SiteRestore(deployment, site, backup.partitions(), asSource, () -> reinstallSite(site))
         .startRestore(asSource ? () -> {} : () -> deployment.operator.resumeSink(source, site));
   }

@@ -28,7 +28,7 @@ final class EpochHistory {
   final Set<String> memberNames;
 
   /** The highest epoch that the source knew before, and the epoch of its data. */
-  private final List<Long> previousEpochs;
+  final List<Long> previousEpochs;
 
   /** Whether {@code --above-epoch} or a skipped number told the source of epochs in between. */
   private final boolean passesEpochs;

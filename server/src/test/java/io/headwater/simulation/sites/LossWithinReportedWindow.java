@@ -32,9 +32,7 @@ final class LossWithinReportedWindow {
       PromotionReport.LossWindow window = getWindow(report, index);
       long startNanos =
           TimeUnit.MILLISECONDS.toNanos(
-              window.start().toEpochMilli()
-                  - wallTimeOriginMillis
-                  - Math.max(site.maxClockOffsetMillis, site.backupClockOffsetMillis));
+              window.start().toEpochMilli() - wallTimeOriginMillis - site.maxClockOffsetMillis);
       long endNanos =
           TimeUnit.MILLISECONDS.toNanos(
               window.end().toEpochMilli() + 1 - wallTimeOriginMillis - site.minClockOffsetMillis);
@@ -47,7 +45,8 @@ final class LossWithinReportedWindow {
         partition.epochs.forEach(
             (epoch, previous) -> {
               if (promoted.coversEpoch(previous)
-                  && !isRemovedFrom(promoted, previous.source.site)) {
+                  && (!isRemovedFrom(promoted, previous.source.site)
+                      || wasAwaited(partition, promoted, previous))) {
                 checkWindow(
                     site,
                     previous,
@@ -57,6 +56,15 @@ final class LossWithinReportedWindow {
             });
       }
     }
+  }
+
+  private boolean wasAwaited(
+      CommitHistory.Partition partition, EpochHistory promoted, EpochHistory previous) {
+    EpochHistory parent = partition.epochs.get(promoted.previousEpochs.getLast());
+    return parent != null
+        && parent != previous
+        && parent.coversEpoch(previous)
+        && parent.memberNames.contains(previous.source.site.name);
   }
 
   /** A removal gives up the writes of {@code site} until it has returned and answered. */

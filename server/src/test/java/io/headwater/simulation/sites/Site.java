@@ -37,9 +37,6 @@ final class Site {
   /** How many monotonic clocks the site has had: one for each boot of each node. */
   int bootCount;
 
-  /** The highest offset of the clock that dated the backup which this site has restored. */
-  long backupClockOffsetMillis = Long.MIN_VALUE;
-
   /** Whether an operator has discarded this site's data with {@code sink reset}. */
   boolean resetRequested;
 
