@@ -55,6 +55,7 @@ final class TransactionState {
   private boolean watchedAtLeader;
 
   private boolean movedWatchReported;
+  private long movedWatchReportNanos;
 
   /** Whether the client may repeat a write elsewhere, which later reads must not overtake. */
   private boolean writeRedirected;
@@ -293,19 +294,31 @@ final class TransactionState {
   }
 
   /**
-   * Replaces an {@code error} that would reveal {@link #hasWatchMoved} only to the library. It does
-   * so once, so that a connection with a forgotten watch remains usable.
+   * Replaces an {@code error} that would reveal {@link #hasWatchMoved} only to the library. The
+   * first replacement reaches the application. Libraries handle the later ones without updating
+   * their slot map, so that a connection with a forgotten watch remains usable.
    */
   String replaceRoutingError(Task task, String error) {
     if (watchedKeys.isEmpty() || !(error.startsWith("MOVED") || error.startsWith("CLUSTERDOWN"))) {
       return error;
     }
-    if (movedWatchReported || !hasWatchMoved(session.server.topology.get())) {
-      writeRedirected |= task.isWrite();
+    boolean watchMoved = hasWatchMoved(session.server.topology.get());
+    if (watchMoved && !movedWatchReported) {
+      movedWatchReported = true;
+      movedWatchReportNanos = System.nanoTime();
+      return "ERR the command did not run: the leader changed after WATCH; repeat the transaction from its WATCH";
+    }
+    writeRedirected |= task.isWrite();
+    if (!watchMoved) {
       return error;
     }
-    movedWatchReported = true;
-    return "ERR the command did not run: the leader changed after WATCH; repeat the transaction from its WATCH";
+    if (error.startsWith("MOVED")) {
+      return error.replaceFirst("MOVED", "ASK");
+    }
+    // Only CLUSTERDOWN makes a library leave a node that is cut off from its peers.
+    boolean expired =
+        System.nanoTime() - movedWatchReportNanos > session.server.limits.stallTimeout().toNanos();
+    return expired ? error : error.replaceFirst("CLUSTERDOWN", "TRYAGAIN");
   }
 
   private boolean isLocalLeader(int slot) {

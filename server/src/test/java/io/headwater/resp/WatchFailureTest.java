@@ -17,18 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class WatchFailureTest {
   private static final String ABORTED = "*-1";
   private static final String COMMITTED = "*[+OK]";
-  private static final ClientLimits SMALL_LIMITS =
-      new ClientLimits(
-          10,
-          1 << 20,
-          100,
-          4096,
-          1 << 18,
-          1 << 19,
-          Duration.ofMillis(50),
-          Duration.ofMinutes(1),
-          false,
-          Duration.ofSeconds(5));
+  private static final ClientLimits SMALL_LIMITS = createSmallLimits(Duration.ofMinutes(1));
 
   private final TestServer server = new TestServer();
   private final WireClient client;
@@ -171,7 +160,7 @@ class WatchFailureTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"SET a 1, 1, MOVED", "GET a, -1, CLUSTERDOWN"})
+  @CsvSource({"SET a 1, 1, ASK", "SET b 1, 1, ASK", "BLPOP a 0, 1, ASK", "GET a, -1, TRYAGAIN"})
   void reportsAMovedWatchOnceInPlaceOfAnErrorThatRefreshesTheTopology(
       String command, int leaderId, String expectedCode) throws IOException {
     client.callCommand("WATCH a");
@@ -187,7 +176,20 @@ class WatchFailureTest {
     server.setLeaders(false, _ -> 1);
 
     assertThat(client.callCommands("SET a 1", "GET a", "SET a 2", "GET a"))
-        .endsWith("$-1", "-MOVED 15495 127.0.0.1:1", "-MOVED 15495 127.0.0.1:1");
+        .endsWith("$-1", "-ASK 15495 127.0.0.1:1", "-ASK 15495 127.0.0.1:1");
+    assertThat(runTransaction("SET a 3")).isEqualTo(ABORTED);
+    assertThat(client.callCommand("SET a 3").text()).startsWith("MOVED");
+  }
+
+  @Test
+  void reportsClusterDownToAForgottenWatchAfterTheStallTimeout() throws IOException {
+    try (var smallServer = new TestServer(createSmallLimits(Duration.ofMillis(200)))) {
+      WireClient sender = smallServer.connectClient();
+      sender.callCommand("WATCH a");
+      smallServer.setLeaders(false, _ -> TestServer.NO_LEADER);
+
+      await().until(() -> sender.callCommand("GET a").text().startsWith("CLUSTERDOWN"));
+    }
   }
 
   @Test
@@ -209,6 +211,20 @@ class WatchFailureTest {
 
       assertThat(sender.callCommand("EXEC").text()).startsWith("EXECABORT").contains("memory");
     }
+  }
+
+  private static ClientLimits createSmallLimits(Duration stallTimeout) {
+    return new ClientLimits(
+        10,
+        1 << 20,
+        100,
+        4096,
+        1 << 18,
+        1 << 19,
+        Duration.ofMillis(50),
+        stallTimeout,
+        false,
+        Duration.ofSeconds(5));
   }
 
   private String failTransaction() throws IOException {
