@@ -16,9 +16,11 @@
 - **Tests.** `windowCoversARemovedSourceUntilItHasRejoined` and `windowCoversASiteThatWasPromotedWhileItWasRemoved`; all three cases failed before.
 - **Cost.** After a source is lost for good, every later window is provisional and starts before that loss; `complete_through` and `lossless` are unaffected.
   The first fix avoided that cost, but no site can tell a lost source from one that still writes. One more byte in each mark.
+- **Undone in part**, because of that cost: [later windows](bug-228-restore-forgets-removed-source.md) cover such a site only after its return. The first of these tests was replaced.
 
 ## What remains
 
 A cut-off sink is promoted, and its source removes it without hearing of that. Later windows omit its writes until `sink add`.
-The other sites' states equal those after the removal of a lost sink, so a fix would make every window provisional after any such removal.
+The other sites' states equal those after the removal of a lost sink, so a fix would make every window provisional after any such removal,
+including that of a lossless switchover.
 `SinkMembershipTest.windowCoversARemovedSinkWhosePromotionNoSiteHasSeen` is the expected failure.

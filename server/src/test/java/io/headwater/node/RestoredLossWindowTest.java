@@ -3,8 +3,10 @@ package io.headwater.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.PromotionReport.LossWindow;
-import io.headwater.testing.ExpectedFailure;
+import io.headwater.config.NodeConfig;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class RestoredLossWindowTest {
@@ -15,12 +17,12 @@ final class RestoredLossWindowTest {
     script.cutSites("b");
     script.deployment.awaitResult(
         script.deployment.getOperations(TakeoverScript.getNode("b")).promoteSite(false, 0));
-    Instant firstWriteTime = writeAtRival();
+    Instant firstWriteTime = writeAtSite("b");
     TakeoverScript.Backup backup = script.createBackup("a");
 
     script.restoreSource("a", backup, 5);
     script.cutSites("b");
-    Instant lastWriteTime = writeAtRival();
+    Instant lastWriteTime = writeAtSite("b");
 
     assertThat(getWindow().sourceFenced()).isFalse();
     script.healLinks("a");
@@ -32,16 +34,17 @@ final class RestoredLossWindowTest {
   }
 
   @Test
-  void windowOfARestoreCoversARemovedUnfencedSource() {
+  void windowOfARestoreCoversARemovedSourceAfterItsReturn() {
     script.deployment.awaitResult(script.deployment.getOperations("c-1").promoteSite(false, 0));
     script.waitUntilStreaming("c");
     script.promoteIsolatedSite("a");
     script.healLinksExcept("c");
-    script.writeKeys("c", "receipt=paid");
+    Instant writeTime = writeAtSite("c");
     script.deployment.crashNode("c-1");
     script.removeSink("a", "c");
     script.waitUntilStreaming("a");
     assertThat(getWindow().sourceFenced()).isFalse();
+    assertThat(getWindow().start()).isBefore(writeTime);
     TakeoverScript.Backup backup = script.createBackup("a");
     String configText = script.deployment.getConfigText("a-1");
     script.deployment.configTexts.put(
@@ -50,14 +53,25 @@ final class RestoredLossWindowTest {
     script.restoreSource("a", backup, 0);
     script.waitUntilStreaming("a");
 
-    LossWindow window = getWindow();
-    ExpectedFailure.assertStillFails(
-        228, "sourceFenced", () -> assertThat(window.sourceFenced()).as("sourceFenced").isFalse());
+    assertThat(getWindow().sourceFenced()).isTrue();
+    assertThat(getWindow().start()).isAfter(writeTime);
+
+    script.deployment.startNode("c-1");
+    script.runForSeconds(5);
+    var address =
+        NodeConfig.parse(script.deployment.getConfigText("c-1"), Path.of("/simulated/node.toml"))
+            .getLocalNode()
+            .addresses()
+            .link();
+    script.deployment.awaitResult(
+        script.deployment.getOperations("a-1").getMembership().addSink("c", List.of(address)));
+    script.waitUntilStreaming("a");
+    assertThat(writeTime).isBetween(getWindow().start(), getWindow().end());
   }
 
-  private Instant writeAtRival() {
+  private Instant writeAtSite(String site) {
     script.runForSeconds(5);
-    script.writeKeys("b", "receipt=paid");
+    script.writeKeys(site, "receipt=paid");
     Instant writeTime =
         Instant.ofEpochMilli(script.getReplica("a").getContext().clock().getWallTimeMillis());
     script.runForSeconds(5);

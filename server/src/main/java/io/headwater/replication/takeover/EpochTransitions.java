@@ -48,6 +48,8 @@ public final class EpochTransitions {
     boolean passesUnknownEpoch = passesUnknownEpoch(context, epoch, promoted);
     // A site that was filled since the last agreement has missed the earlier changes of source.
     boolean missedEpochs = promoted && !state.takeover.continuous && !state.history.isEmpty();
+    boolean keepsWindow =
+        promoted && context.leader().getState().role() == Role.SOURCE && !passesUnknownEpoch;
     if (promoted) {
       becomeSource(context, epoch, passesUnknownEpoch);
       state.takeover.lossEndMillis += clockStepMillis;
@@ -60,11 +62,13 @@ public final class EpochTransitions {
     }
     state.source.drainRevision = 0;
     Set<String> unfencedSources = state.takeover.unfencedSources;
-    unfencedSources.add(state.sourceSite);
     if (passesUnknownEpoch || missedEpochs) {
       context.getDirective().remoteSites().forEach(site -> unfencedSources.add(site.name()));
     }
-    unfencedSources.removeIf(site -> context.getDirective().findRemoteSite(site) == null);
+    if (!keepsWindow) {
+      unfencedSources.add(state.sourceSite);
+      unfencedSources.removeIf(site -> context.getDirective().findRemoteSite(site) == null);
+    }
     long sinceMillis = Math.min(state.agreementMillis, state.sink.completeThroughMillis);
     unfencedSources.forEach(
         site -> state.takeover.unfencedSinceMillis.putIfAbsent(site, sinceMillis));

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * its epoch may have been promoted too, at the earliest at {@link
  * ReplicationState#agreementMillis}. The window includes that period until the site has answered
  * that it was not, and for good if the site may have forgotten it.
+ *
+ * <p>A window stays provisional if such a site is removed, and so covers all its later writes. The
+ * windows of later takeovers disregard that site until it is added again.
  */
 public final class LossWindows {
   private LossWindows() {}
@@ -31,17 +34,16 @@ public final class LossWindows {
     ReplicationState state = context.state();
     boolean unfenced = state.takeover.unfencedSources.remove(site);
     boolean unreached = state.takeover.unreachedSites.remove(site);
-    boolean mayHaveHadUnknownEpoch =
-        unreached
-            && (!hello.continuous()
-                || !state.history.containsEpoch(hello.history().getLastEpoch()));
+    boolean unknownEpoch = !state.history.containsEpoch(hello.history().getLastEpoch());
+    boolean mayHaveHadUnknownEpoch = unreached && (!hello.continuous() || unknownEpoch);
     // An unfenced site other than the predecessor belongs to a window that never became final.
     if (mayHaveHadUnknownEpoch || (unreached && unfenced)) {
       state.takeover.lossStartMillis = getWidestStartMillis(state);
     }
     Long sinceMillis = state.takeover.unfencedSinceMillis.remove(site);
     // Nothing is known of what an added site did before.
-    boolean added = !unreached && state.source.isAdding(site) && !hello.history().isEmpty();
+    boolean added =
+        (!unreached || unknownEpoch) && state.source.isAdding(site) && !hello.history().isEmpty();
     if ((sinceMillis != null || added)
         && !unfenced
         && !state.history.containsVersion(hello.position())) {
@@ -61,13 +63,10 @@ public final class LossWindows {
     return Math.min(state.takeover.lossStartMillis, state.takeover.earliestRivalMillis);
   }
 
-  /**
-   * Returns the earliest time of a write at an unfenced site that is not {@code covered} otherwise,
-   * as after its removal.
-   */
-  private static long getInheritedStartMillis(ReplicationState state, Predicate<String> covered) {
+  /** Returns the earliest time of a write at an unfenced site for which {@code awaited} holds. */
+  private static long getInheritedStartMillis(ReplicationState state, Predicate<String> awaited) {
     return state.takeover.unfencedSinceMillis.entrySet().stream()
-        .filter(site -> !covered.test(site.getKey()))
+        .filter(site -> awaited.test(site.getKey()))
         .mapToLong(Map.Entry::getValue)
         .reduce(Long.MAX_VALUE, Math::min);
   }
@@ -84,16 +83,24 @@ public final class LossWindows {
     boolean lossless =
         state.takeover.handedOver
             && !state.takeover.unfencedSources.contains(state.takeover.previousSource);
+    // The stored window already covers the unfenced sources.
+    long inheritedMillis =
+        getInheritedStartMillis(
+            state,
+            site ->
+                !state.takeover.unfencedSources.contains(site)
+                    && (state.source.sinks.containsKey(site)
+                        || state.takeover.unreachedSites.contains(site)));
     return new Promotion(
         state.takeover.previousSource,
         state.takeover.lossStartMillis,
         Math.min(
-            getInheritedStartMillis(state, state.takeover.unfencedSources::contains),
+            inheritedMillis,
             state.takeover.unreachedSites.isEmpty()
                 ? state.takeover.lossStartMillis
                 : getWidestStartMillis(state)),
         state.takeover.lossEndMillis,
-        hasFencedAllSites(state) && state.takeover.unfencedSinceMillis.isEmpty(),
+        hasFencedAllSites(state) && inheritedMillis == Long.MAX_VALUE,
         lossless,
         state.takeover.adoptedKeyCount,
         state.source.sinks.entrySet().stream()
@@ -131,11 +138,12 @@ public final class LossWindows {
                 state.agreementMillis,
                 Watermark.subtractClockStep(durable.agreementMillis, unstoredStepMillis))
             : 0;
+    Predicate<String> isMember = site -> context.getDirective().findRemoteSite(site) != null;
     long inheritedMillis =
         Math.min(
-            getInheritedStartMillis(state, _ -> false),
+            getInheritedStartMillis(state, isMember),
             Watermark.subtractClockStep(
-                getInheritedStartMillis(durable, _ -> false), unstoredStepMillis));
+                getInheritedStartMillis(durable, isMember), unstoredStepMillis));
     long startMillis = Math.min(completeThroughMillis, Math.min(agreementMillis, inheritedMillis));
     return new Promotion(
         state.sourceSite,

@@ -7,7 +7,9 @@ import io.headwater.replication.protocol.Message;
 import io.headwater.replication.protocol.SinkMessage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The messages from which sources have learned that a sink is empty. */
 final class EmptySinkContacts {
@@ -19,11 +21,17 @@ final class EmptySinkContacts {
   private final Deployment deployment;
   private final List<Contact> contacts = new ArrayList<>();
 
+  /** A delivered {@code Reset} ends its session before the source handles any later packet. */
+  private final Set<Long> resetSessionIds = new HashSet<>();
+
   EmptySinkContacts(Deployment deployment) {
     this.deployment = deployment;
   }
 
   void recordDelivery(String remoteSite, SiteNode node, Packet packet, Message message) {
+    if (message instanceof SinkMessage.Reset) {
+      resetSessionIds.add(packet.sessionId());
+    }
     boolean empty =
         switch (message) {
           case SinkMessage.ProbeReply reply -> reply.position().equals(Version.ZERO);
@@ -31,6 +39,7 @@ final class EmptySinkContacts {
           default -> false;
         };
     if (empty
+        && !resetSessionIds.contains(packet.sessionId())
         && SourceSessions.isCurrent(
             node.core.findPartition(packet.partition()), remoteSite, packet.sessionId())) {
       PartitionLog source = deployment.history.getLog(node.site, packet.partition());

@@ -44,9 +44,7 @@ final class LossWithinReportedWindow {
         }
         partition.epochs.forEach(
             (epoch, previous) -> {
-              if (promoted.coversEpoch(previous)
-                  && (!isRemovedFrom(promoted, previous.source.site)
-                      || wasAwaited(partition, promoted, previous))) {
+              if (promoted.coversEpoch(previous) && !isRemovedFrom(partition, promoted, previous)) {
                 checkWindow(
                     site,
                     previous,
@@ -58,18 +56,22 @@ final class LossWithinReportedWindow {
     }
   }
 
-  private boolean wasAwaited(
+  /**
+   * Returns whether the site of {@code previous} was removed before the takeover of {@code
+   * promoted}, and has not returned. A raised epoch continues the takeover of its parent.
+   */
+  private static boolean isRemovedFrom(
       CommitHistory.Partition partition, EpochHistory promoted, EpochHistory previous) {
+    Site site = previous.source.site;
+    if (!site.membershipChanged || promoted.memberNames.contains(site.name)) {
+      return false;
+    }
     EpochHistory parent = partition.epochs.get(promoted.previousEpochs.getLast());
-    return parent != null
-        && parent != previous
-        && parent.coversEpoch(previous)
-        && parent.memberNames.contains(previous.source.site.name);
-  }
-
-  /** A removal gives up the writes of {@code site} until it has returned and answered. */
-  private static boolean isRemovedFrom(EpochHistory promoted, Site site) {
-    return site.membershipChanged && !promoted.memberNames.contains(site.name);
+    return parent == null
+        || parent.start.epoch() >= promoted.start.epoch()
+        || !Epochs.hasSameIdentifier(parent.start.epoch(), promoted.start.epoch())
+        || !parent.coversEpoch(previous)
+        || isRemovedFrom(partition, parent, previous);
   }
 
   private static PromotionReport.LossWindow getWindow(PromotionReport report, int partition) {

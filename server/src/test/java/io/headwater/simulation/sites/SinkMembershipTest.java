@@ -195,32 +195,64 @@ final class SinkMembershipTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void windowCoversARemovedSourceUntilItHasRejoined(boolean targetJoinsLater) {
-    sites.isolateSite(sites.siteA);
-    sites.promoteSite(sites.siteB, 0);
-    sites.runForSeconds(3);
-    sites.writeKey(sites.siteA, sites.getKey(0));
-    Instant writeTime = sites.getWallTime(sites.siteC);
-    removeSink(sites.siteB, sites.siteA);
+  void laterWindowCoversARemovedSourceOnlyAfterItsReturn(boolean targetJoinsLater) {
+    Instant cutTime = sites.getWallTime(sites.siteC);
+    Instant writeTime = removeUnfencedSource();
     if (targetJoinsLater) {
       sites.wipeSite(sites.siteC);
       sites.isolateSite(sites.siteA);
     }
     sites.runForSeconds(20);
+    assertThat(sites.getStatus(sites.siteB).promotion().lossWindow().sourceFenced()).isFalse();
     var forecast = sites.runCommand(sites.siteC, site -> site.promoteSite(true, 0));
 
     var window = switchSource(sites.siteB, sites.siteC);
 
-    assertThat(window.sourceFenced()).isFalse();
-    assertThat(window.start()).isBefore(writeTime);
-    assertThat(forecast.lossWindow().start()).isBefore(writeTime);
+    assertThat(window.sourceFenced()).as("sourceFenced").isTrue();
+    assertThat(window.start()).isEqualTo(window.end());
+    assertThat(forecast.lossWindow().start()).isAfter(writeTime);
 
     sites.deployment.reconnectSite(sites.siteA);
     addSink(sites.siteC, sites.siteA);
     sites.runForSeconds(20);
+    window = sites.getStatus(sites.siteC).promotion().lossWindow();
+    assertThat(writeTime).isBetween(window.start(), window.end());
+    if (!targetJoinsLater) {
+      assertThat(window.start()).isAfter(cutTime.minusSeconds(5));
+    }
     window = switchSource(sites.siteC, sites.siteB);
     assertThat(window.sourceFenced()).isTrue();
     assertThat(window.start()).isAfter(writeTime);
+  }
+
+  @Test
+  void laterFailoverDoesNotRepeatTheWindowOfARemovedSource() {
+    var _ = removeUnfencedSource();
+    sites.runForSeconds(30);
+    Instant cutTime = sites.getWallTime(sites.siteC);
+    sites.isolateSite(sites.siteB);
+    sites.promoteSite(sites.siteC, 0);
+
+    sites.deployment.healLink(sites.siteB, sites.siteC);
+    sites.runForSeconds(8);
+
+    var window = sites.getStatus(sites.siteC).promotion().lossWindow();
+    assertThat(window.start()).isBetween(cutTime.minusSeconds(5), cutTime);
+    assertThat(window.sourceFenced()).isTrue();
+  }
+
+  @Test
+  void windowThatAwaitedARemovedSourceStaysProvisionalInARaisedEpoch() {
+    Instant cutTime = sites.getWallTime(sites.siteB);
+    var _ = removeUnfencedSource();
+
+    sites.runCommand(sites.siteB, site -> site.resetSink(sites.siteC.name, true, true));
+    sites.waitUntilEpochEntered(sites.siteB, 3);
+    sites.runForSeconds(8);
+
+    var window = sites.getStatus(sites.siteB).promotion().lossWindow();
+    assertThat(window.sourceFenced()).as("sourceFenced").isFalse();
+    assertThat(window.start()).isBefore(cutTime);
   }
 
   @Test
@@ -252,6 +284,29 @@ final class SinkMembershipTest {
   }
 
   @Test
+  void windowCoversAPromotedSiteThatIsAddedDuringTheAdoptionBarrier() {
+    sites.isolateSite(sites.siteC);
+    removeSink(sites.siteA, sites.siteC);
+    sites.siteC.membershipChanged = true;
+    sites.promoteSite(sites.siteC, 0);
+    sites.writeKey(sites.siteC, sites.getKey(0));
+    Instant writeTime = sites.getWallTime(sites.siteB);
+    sites.runForSeconds(8);
+    sites.deployment.packets.filter = (_, _, _, _) -> true;
+    var _ = sites.deployment.operator.forcePromotion(sites.siteB, 5);
+    sites.waitUntilEpochEntered(sites.siteB, 6);
+
+    addSink(sites.siteB, sites.siteC);
+    sites.deployment.packets.filter = (_, _, _, _) -> false;
+    sites.deployment.reconnectSite(sites.siteC);
+    sites.runForSeconds(20);
+
+    var window = sites.getStatus(sites.siteB).promotion().lossWindow();
+    assertThat(window.sourceFenced()).isTrue();
+    assertThat(writeTime).isBetween(window.start(), window.end());
+  }
+
+  @Test
   void windowCoversARemovedSinkWhosePromotionNoSiteHasSeen() {
     sites.isolateSite(sites.siteC);
     sites.promoteSite(sites.siteC, 0);
@@ -266,6 +321,18 @@ final class SinkMembershipTest {
         155,
         "loss_window.start",
         () -> assertThat(window.start()).as("loss_window.start").isBefore(writeTime));
+  }
+
+  /** Returns when, on the clock of site C, site A wrote after site B had replaced it. */
+  private Instant removeUnfencedSource() {
+    sites.isolateSite(sites.siteA);
+    sites.promoteSite(sites.siteB, 0);
+    sites.runForSeconds(3);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    Instant writeTime = sites.getWallTime(sites.siteC);
+    removeSink(sites.siteB, sites.siteA);
+    sites.siteA.membershipChanged = true;
+    return writeTime;
   }
 
   private PromotionReport.LossWindow switchSource(Site source, Site target) {
