@@ -1,6 +1,7 @@
 package io.headwater.replication;
 
 import io.headwater.link.SiteLink;
+import io.headwater.replication.protocol.EvidenceCursor;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.session.SessionOwner;
 import io.headwater.replication.state.BarrierCause;
@@ -30,16 +31,25 @@ final class AdoptionBarrier {
   private boolean answering;
 
   private long offeredHash;
+  private EvidenceCursor offeredCursor = EvidenceCursor.ZERO;
+  private long observedPageCount;
 
   AdoptionBarrier(LeaderContext context, String sinkName, SinkRecord record, SiteLink link) {
     this.context = context;
     this.sinkName = sinkName;
     this.record = record;
     this.link = link;
+    this.observedPageCount = context.site().offerPages().getPageCount(sinkName);
   }
 
   void runTick(boolean sinkAnswers) {
     answering = sinkAnswers;
+    long pageCount = context.site().offerPages().getPageCount(sinkName);
+    if (pageCount != observedPageCount && link.isBacklogged() && isPending()) {
+      // This partition's page may be queued behind those of any number of other partitions.
+      record.adoptionSilence = Duration.ZERO;
+    }
+    observedPageCount = pageCount;
     if (!answering && isPending()) {
       Duration tick = PartitionReplicator.TICK_INTERVAL;
       record.adoptionSilence =
@@ -52,8 +62,21 @@ final class AdoptionBarrier {
     long lastHash = offer.nextHash() - 1;
     if (Long.compareUnsigned(lastHash, offeredHash) > 0) {
       offeredHash = lastHash;
-      record.adoptionSilence = Duration.ZERO;
+      recordProgress();
     }
+  }
+
+  void recordEvidenceOffer(SinkMessage.EvidenceOffer offer) {
+    EvidenceCursor cursor = offer.nextCursor();
+    if (cursor != null && cursor.isAfter(offeredCursor)) {
+      offeredCursor = cursor;
+      recordProgress();
+    }
+  }
+
+  private void recordProgress() {
+    record.adoptionSilence = Duration.ZERO;
+    context.site().offerPages().countPage(sinkName);
   }
 
   /** Returns whether the partition waits for the sink, which is not paused. */

@@ -269,6 +269,8 @@ final class SinkTracker implements SessionOwner {
     link.reportSessionProgress(current.provesDelivery(message));
     if (message instanceof SinkMessage.Offer offer) {
       barrier.recordOffer(offer);
+    } else if (message instanceof SinkMessage.EvidenceOffer offer) {
+      barrier.recordEvidenceOffer(offer);
     }
     try {
       current.receiveMessage(packet, message);

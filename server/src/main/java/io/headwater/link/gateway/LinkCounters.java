@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The traffic in one direction between this node and one site. Thread-safe. */
 final class LinkCounters {
@@ -25,6 +26,7 @@ final class LinkCounters {
   private long streamStatementCount;
   private Bottleneck bottleneck = Bottleneck.NONE;
   private long bottleneckNanos;
+  private @Nullable Long peerBacklogNanos;
 
   static int getLinkBytes(byte[] message) {
     return message.length + MESSAGE_HEADER_BYTES;
@@ -55,6 +57,16 @@ final class LinkCounters {
 
   synchronized Bottleneck getBottleneck(long nowNanos) {
     return nowNanos - bottleneckNanos < BOTTLENECK_NANOS ? bottleneck : Bottleneck.NONE;
+  }
+
+  /** Records a bottleneck at another node of this site, which may be this node's gateway. */
+  synchronized void recordPeerBacklog(long nowNanos) {
+    peerBacklogNanos = nowNanos;
+  }
+
+  synchronized boolean isBacklogged(long nowNanos) {
+    return getBottleneck(nowNanos) != Bottleneck.NONE
+        || (peerBacklogNanos != null && nowNanos - peerBacklogNanos < BOTTLENECK_NANOS);
   }
 
   synchronized TrafficTotals getTotals(long nowNanos) {

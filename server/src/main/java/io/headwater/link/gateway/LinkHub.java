@@ -1,5 +1,6 @@
 package io.headwater.link.gateway;
 
+import io.headwater.link.Bottleneck;
 import io.headwater.link.LinkConfig;
 import io.headwater.link.LinkStatistics;
 import io.headwater.link.SiteLink;
@@ -172,6 +173,9 @@ public final class LinkHub {
       if (partitionCount > 0) {
         router.broadcastRepairBacklog(site.name(), partitionCount);
       }
+      if (site.received().getBottleneck(node.clock().getNanoTime()) != Bottleneck.NONE) {
+        router.broadcastInboundBacklog(site.name());
+      }
     }
     gateway.handleTick();
     links.values().forEach(OutboundLink::handleTick);
@@ -209,6 +213,11 @@ public final class LinkHub {
               () ->
                   site.repairBacklog()
                       .recordReport(nodeId, partitionCount, node.clock().getNanoTime()));
+    }
+
+    @Override
+    public void onInboundBacklog(SiteContext site) {
+      site.received().recordPeerBacklog(node.clock().getNanoTime());
     }
 
     @Override

@@ -27,6 +27,8 @@ import org.slf4j.LoggerFactory;
  * cap usage:      version:u8 | 2:u8 | shareRate:varint | sentRate:varint
  * repair backlog: version:u8 | 3:u8 | remoteSite:string | thousandths of a partition:varint
  * </pre>
+ *
+ * <p>An empty list of packets states that packets of that site wait on their way to the sender.
  */
 final class PacketRouter {
   private static final Logger LOGGER = LoggerFactory.getLogger(PacketRouter.class);
@@ -47,6 +49,8 @@ final class PacketRouter {
     void onCapUsage(int nodeId, CapUsage usage);
 
     void onRepairBacklog(int nodeId, SiteContext site, double partitionCount);
+
+    void onInboundBacklog(SiteContext site);
   }
 
   private final PeerNetwork peers;
@@ -126,6 +130,10 @@ final class PacketRouter {
             .toByteArray());
   }
 
+  void broadcastInboundBacklog(String remoteSite) {
+    sendToOtherLeaders(startMessage(PACKETS).writeString(remoteSite).toByteArray());
+  }
+
   private void sendToOtherLeaders(byte[] message) {
     countLeaders().keySet().stream()
         .filter(nodeId -> nodeId != peers.getLocalNodeId())
@@ -179,7 +187,9 @@ final class PacketRouter {
   private void submitForwardedPackets(String remoteSite, ByteReader reader) {
     SiteContext site = findSite(remoteSite);
     int byteCount = reader.getBuffer().length;
-    if (waitingBytes.get() < MAX_WAITING_BYTES) {
+    if (reader.getRemaining() == 0) {
+      pacingListener.onInboundBacklog(site);
+    } else if (waitingBytes.get() < MAX_WAITING_BYTES) {
       waitingBytes.addAndGet(byteCount);
       site.decodeScheduler()
           .execute(

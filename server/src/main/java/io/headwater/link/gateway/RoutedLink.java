@@ -146,8 +146,8 @@ final class RoutedLink implements SiteLink {
   public boolean isBacklogged() {
     long nowNanos = node.clock().getNanoTime();
     return isLinkLimited()
-        || site.sent().getBottleneck(nowNanos) != Bottleneck.NONE
-        || site.received().getBottleneck(nowNanos) != Bottleneck.NONE;
+        || site.sent().isBacklogged(nowNanos)
+        || site.received().isBacklogged(nowNanos);
   }
 
   @Override

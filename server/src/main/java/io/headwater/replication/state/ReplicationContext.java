@@ -24,6 +24,7 @@ public record ReplicationContext(
     SessionBudgets budgets,
     RepairCache repairCache,
     ReplyCredit replyCredit,
+    OfferPageCounts offerPages,
     ServedIncarnations served) {
   /** Learns of epochs above that of the directive. */
   public interface EpochListener {

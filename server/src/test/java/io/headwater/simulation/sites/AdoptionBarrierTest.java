@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.simulation.SimulatedBottleneck;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Site B is promoted with a key that has expired there, and that site C shows as permanent. */
 final class AdoptionBarrierTest {
@@ -121,6 +125,59 @@ final class AdoptionBarrierTest {
             IntStream.range(0, keyCount)
                 .map(index -> sites.readKey(sites.siteB, sites.getKey(index))))
         .isEqualTo(writes);
+  }
+
+  /**
+   * With three nodes, one gateway receives the offers for all leaders. With 12 partitions, the last
+   * page waits behind the others for more than a minute.
+   */
+  @ParameterizedTest
+  @CsvSource({"3,3", "1,12"})
+  void waitsForOffersThatASlowLinkDelays(int nodeCount, int partitionCount) {
+    int keyCount = 24;
+    sites =
+        ScriptedSites.startSites(
+            new RunParameters(
+                List.of(1, nodeCount, 1),
+                partitionCount,
+                KeyLayout.BANK_SIZE + keyCount,
+                30_000,
+                RunParameters.LARGE_BOUND,
+                RunParameters.LARGE_BOUND,
+                Duration.ofDays(1),
+                false));
+    sites.isolateSite(sites.siteB);
+    for (int index = 0; index < partitionCount * keyCount; index++) {
+      sites.writeKey(sites.siteA, sites.getKey(index / keyCount, index % keyCount));
+    }
+    sites.runForSeconds(5);
+    sites.connectOnly(sites.siteB, sites.siteC);
+    var bottleneck = new SimulatedBottleneck(sites.deployment.simulator, 32 << 10);
+    sites.deployment.forEachHostPair(
+        sites.siteC,
+        sites.siteB,
+        (from, to) -> sites.deployment.network.setBottleneck(from, to, bottleneck));
+    sites.runForSeconds(5);
+
+    var _ = sites.deployment.operator.forcePromotion(sites.siteB, 0);
+    sites.waitUntilEpochEntered(sites.siteB, 2);
+
+    List<KeyHistory> unwrittenKeys = new ArrayList<>();
+    IntStream.range(0, partitionCount).forEach(index -> unwrittenKeys.add(sites.getKey(index, 0)));
+    for (int second = 0; second < 600 && !unwrittenKeys.isEmpty(); second++) {
+      sites.runForSeconds(1);
+      unwrittenKeys.removeIf(this::tryUpdateAdoptedKey);
+    }
+    assertThat(unwrittenKeys).isEmpty();
+  }
+
+  private boolean tryUpdateAdoptedKey(KeyHistory adoptedKey) {
+    SiteNode leader = sites.siteB.findLeader(adoptedKey.partition, sites.deployment.random);
+    ClientOperation update = sites.tryOperation(leader, Kind.UPDATE, adoptedKey);
+    if (update.succeeded) {
+      assertThat(update.readRecords[0]).as("the updated record of %s", adoptedKey).isNotNull();
+    }
+    return update.succeeded;
   }
 
   @Test
