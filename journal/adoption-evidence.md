@@ -36,4 +36,4 @@ While an offer is awaited, each row change writes three rows instead of one, at 
 ## Limits
 
 - During a gap, a purge resends its row of up to 16 purges, and the stream waits for it at the next repair. Not measured.
-- A write that changed nothing and reached no sink is in the loss window, but not in `lost-writes list`.
+- A write that changed nothing and reached no sink is not repeated, but [listed](bug-330-unlisted-unchanged-write.md).

@@ -23,6 +23,7 @@ import io.headwater.replication.stream.StagingArea;
 import io.headwater.replication.stream.StatementApplier;
 import io.headwater.replication.stream.StreamReceiver;
 import io.headwater.replication.takeover.AdoptionEvidence;
+import io.headwater.replication.takeover.OverwrittenWrites;
 import io.headwater.replication.takeover.ReplayableWrites;
 import io.headwater.runtime.HeapBudget;
 import io.headwater.storage.KeyReads;
@@ -117,7 +118,11 @@ final class InboundSession {
     this.divergentTombstones =
         new DivergentTombstones(context, scope, batches, staging, this::scheduleInbox);
     var applier =
-        new StatementApplier(context, staging, new KeyReferences(scope.getHeapShareBytes()));
+        new StatementApplier(
+            context,
+            staging,
+            new KeyReferences(scope.getHeapShareBytes()),
+            new OverwrittenWrites(context));
     this.liveness = new StreamLiveness(context, channel.getLink());
     this.streamReceiver = new StreamReceiver(context, role, batches, applier);
     this.fullsyncReceiver =

@@ -15,7 +15,6 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.replication.backup.PartitionRestore;
 import io.headwater.replication.backup.RestoreStep;
-import io.headwater.replication.lostwrites.LostWriteExporter;
 import io.headwater.replication.lostwrites.MissedRemovals;
 import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.Message;
@@ -37,6 +36,7 @@ import io.headwater.replication.takeover.ClaimGate;
 import io.headwater.replication.takeover.EpochTransitions;
 import io.headwater.replication.takeover.ExclusiveAdoption;
 import io.headwater.replication.takeover.LossWindows;
+import io.headwater.replication.takeover.OverwrittenWrites;
 import io.headwater.replication.takeover.ReplayableWrites;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,11 +92,7 @@ final class PartitionReplicator implements LeaderListener {
     }
     restore = new PartitionRestore(context);
     publisher =
-        new StagedChangePublisher(
-            leader,
-            (key, next, baseVersion) ->
-                LostWriteExporter.exportIfLost(context, key, next, baseVersion),
-            context::commitState);
+        new StagedChangePublisher(leader, new OverwrittenWrites(context), context::commitState);
 
     exclusiveAdoption = new ExclusiveAdoption(context);
     lostWrites = new LostWriteRequests(context, this::findInboundSession);

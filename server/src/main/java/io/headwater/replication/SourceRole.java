@@ -155,6 +155,10 @@ final class SourceRole implements SiteRole {
    */
   boolean hasSinkWithUnknownRecords() {
     ReplicationState state = context.state();
+    if (state.history.branches().size() == 1 && state.source.hasUnreachedInitialSink()) {
+      // This source may have been created beside the sinks of an earlier deployment.
+      return true;
+    }
     for (SinkRecord record : state.source.sinks.values()) {
       if (record.awaitingAdoption
           || (record.completePosition.epoch() != state.epoch

@@ -1,12 +1,19 @@
 package io.headwater.node;
 
+import static io.headwater.replication.state.UnresolvedWrite.Kind.CONFLICT;
 import static io.headwater.replication.state.UnresolvedWrite.Kind.LOST;
+import static io.headwater.replication.state.WriteSelection.DEFAULT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.headwater.partition.PartitionState;
 import io.headwater.partition.Role;
+import io.headwater.replication.lostwrites.ApplyResult;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LostWriteListTest {
@@ -34,5 +41,82 @@ class LostWriteListTest {
 
     sites.healLinks("b");
     assertThat(sites.listGroups("a", LOST)).containsExactly("key");
+  }
+
+  /** Site b makes the write without the newer value of site c, which is promoted or adopted. */
+  @ParameterizedTest
+  @CsvSource({
+    "SREM set member, SADD set member, c, set",
+    "SREM set member, SADD set member, d, set",
+    "SADD absent member, SREM absent member, c, absent",
+    "SADD absent member, SREM absent member, d, absent",
+    "RPUSH absent element, LREM absent 0 element, c, absent",
+    "SADD set added, SADD set member, c, ''",
+    "SADD set added, SADD set member, d, ''"
+  })
+  void listsAnUnreplicatedUnchangedWriteIfANewerValueUndoesIt(
+      String newerCommand, String unchangedCommand, String source, String expectedKeys) {
+    var sites = new TakeoverScript(new CoreDeployment(1, List.of("a", "b", "c", "d"), 1, 1, ""));
+    sites.runTransaction("a", "SADD set member other");
+    sites.waitUntilStreaming("a");
+    sites.cutSites("b", "d");
+    sites.runTransaction("a", newerCommand);
+    sites.promoteIsolatedSite("b");
+    assertThat(sites.runTransaction("b", unchangedCommand)).isEqualTo(":0");
+    sites.deployment.awaitResult(
+        sites.deployment.getOperations(TakeoverScript.getNode(source)).promoteSite(false, 2));
+
+    sites.deployment.network.healAll();
+    sites.cutSites("a", source.equals("c") ? "d" : "c");
+    sites.runForSeconds(30);
+    sites.healLinks(source);
+    sites.restartSite("b");
+    sites.runForSeconds(10);
+
+    assertThat(String.join(" ", sites.listGroups("b", CONFLICT))).isEqualTo(expectedKeys);
+    assertThat(sites.listGroups("b", LOST)).isEmpty();
+  }
+
+  @Test
+  void listsARecreatedSourcesDeleteOfAKeyThatOnlyItsSinksHave() {
+    var sites = new TakeoverScript("");
+    sites.writeKeys("a", "key=old");
+    sites.waitUntilStreaming("a");
+    sites.cutSites("a");
+    sites.deployment.wipeNode("a-1");
+    sites.deployment.awaitResult(
+        sites.deployment.getOperations("a-1").getCreation().createSite(true));
+    sites.runForSeconds(5);
+    sites.writeKeys("a", "key");
+    sites.promoteIsolatedSite("b");
+    sites.deployment.network.healAll();
+    sites.runForSeconds(20);
+    sites.deployment.awaitResult(sites.deployment.getOperations("b-1").resetSink("a", true, true));
+    sites.waitUntilStreaming("b");
+
+    assertThat(sites.listGroups("a", LOST)).containsExactly("key");
+    assertThat(sites.applyWrites(DEFAULT, false)).isEqualTo(new ApplyResult(0, 1, 0, 0));
+    assertThat(sites.readKeys("b", "key")).containsExactly("old");
+  }
+
+  @Test
+  void countsTheKeysThatAFormerLeaderHasApplied() {
+    var deployment = new CoreDeployment(1, List.of("a", "b", "c"), 3, 1, "");
+    var sites = new TakeoverScript(deployment);
+    int keyCount = 1000;
+    sites.cutSites("a");
+    IntStream.range(0, keyCount).forEach(index -> sites.writeKeys("a", "key" + index + "=lost"));
+    sites.promoteIsolatedSite("b");
+    sites.healLinks("b");
+    String leader = deployment.getCore("a-1").getTopology().partitions().getFirst().leader().name();
+    String coordinator = leader.equals("a-1") ? "a-2" : "a-1";
+
+    var result = deployment.getOperations(coordinator).getLostWrites().applyWrites(DEFAULT, false);
+    deployment.simulator.runUntil(
+        () -> sites.getReplica("b").getStore().getKeyCount() > keyCount / 2,
+        CoreDeployment.TIMEOUT);
+    deployment.crashNode(leader);
+
+    assertThat(deployment.awaitResult(result)).isEqualTo(new ApplyResult(keyCount, 0, 0, 0));
   }
 }

@@ -6,9 +6,11 @@ import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.CallServer;
 import io.headwater.cluster.rpc.Procedure;
+import io.headwater.cluster.status.StatusCollector;
 import io.headwater.replication.ReplicationControl;
 import io.headwater.replication.ReplicationControl.WritePage;
 import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
 import java.util.HexFormat;
@@ -96,12 +98,31 @@ public final class LostWriteOperations {
 
   /** See {@link ReplicationControl#applyLostWrites}. */
   public CompletableFuture<ApplyResult> applyWrites(WriteSelection selection, boolean overwrite) {
-    return sumOverPartitions(APPLY, new ApplyRequest(selection, overwrite), ApplyResult::addResult);
+    return countWrites()
+        .thenCompose(
+            initial ->
+                sumOverPartitions(
+                        APPLY, new ApplyRequest(selection, overwrite), ApplyResult::addResult)
+                    .thenApply(result -> result.withInitialCount(initial.lostWriteCount())));
   }
 
   /** See {@link ReplicationControl#discardUnresolvedWrites}. */
   public CompletableFuture<UnresolvedWrite.Counts> discardWrites(WriteSelection selection) {
     return sumOverPartitions(DISCARD, selection, UnresolvedWrite.Counts::addCounts);
+  }
+
+  /** A call continues at a new leader, whose result omits what its predecessor has removed. */
+  private CompletableFuture<UnresolvedWrite.Counts> countWrites() {
+    return context.runOperation(
+        () ->
+            calls
+                .awaitLeaders(StatusCollector.GET_STATUS, "", getPartitions())
+                .thenApply(
+                    results ->
+                        results.requireAll().stream()
+                            .map(ReplicationStatus::unresolvedWrites)
+                            .reduce(
+                                UnresolvedWrite.Counts.ZERO, UnresolvedWrite.Counts::addCounts)));
   }
 
   private <A, R> CompletableFuture<R> sumOverPartitions(

@@ -10,6 +10,16 @@ package io.headwater.replication.lostwrites;
  */
 public record ApplyResult(
     long appliedCount, long conflictCount, long refusedCount, long unselectedCount) {
+  /** Counts as applied all of the {@code initialCount} lost writes that are no longer kept. */
+  public ApplyResult withInitialCount(long initialCount) {
+    long keptCount = conflictCount + refusedCount + unselectedCount;
+    return new ApplyResult(
+        Math.max(appliedCount, initialCount - keptCount),
+        conflictCount,
+        refusedCount,
+        unselectedCount);
+  }
+
   public ApplyResult addResult(ApplyResult other) {
     return new ApplyResult(
         appliedCount + other.appliedCount,

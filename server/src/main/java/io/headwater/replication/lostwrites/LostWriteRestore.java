@@ -186,6 +186,8 @@ public final class LostWriteRestore {
     sentPage = page;
     Incident incident =
         context.state().incidents.getOrCreateIncident(groups.kind(), groups.epoch());
+    // Any write may follow an unlisted delete of its key and of others.
+    boolean incomplete = groups.grouping() == Incident.Grouping.INCOMPLETE_SLOTS;
     BitSet groupEnds = new BitSet();
     BitSet supersededWrites = new BitSet();
     BitSet unconfirmedGroups = new BitSet();
@@ -198,7 +200,9 @@ public final class LostWriteRestore {
         UnresolvedWriteTable.Content write = row.content();
         supersededWrites.set(
             statements.size(),
-            write.superseded() || (write.marked() && incident.dependsOnForeignChanges));
+            incomplete
+                || write.superseded()
+                || (write.marked() && incident.dependsOnForeignChanges));
         statements.add(
             Statements.createWhole(
                 write.key(),

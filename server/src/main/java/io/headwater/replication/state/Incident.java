@@ -13,7 +13,10 @@ public final class Incident {
     TRANSACTIONS,
     /** The keys of one slot that were part of any lost transaction. */
     MARKED_KEYS,
-    /** All keys of one slot. A transaction among them may lack deletes, so it is never applied. */
+    /**
+     * All keys of one slot. A transaction among them may lack deletes, so it is never applied.
+     * Other writes may depend on such deletes, so they are conflicts.
+     */
     INCOMPLETE_SLOTS
   }
 

@@ -59,6 +59,16 @@ public final class SourceState {
     return record;
   }
 
+  /** Returns whether no stream has begun to some sink that was added before the first write. */
+  public boolean hasUnreachedInitialSink() {
+    for (Map.Entry<String, SinkRecord> sink : sinks.entrySet()) {
+      if (sink.getValue().newMember && getAdditionPosition(sink.getKey()).sequence() == 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns whether some sink has yet to be asked for an offer. */
   boolean isAwaitingOffer() {
     for (SinkRecord sink : sinks.values()) {

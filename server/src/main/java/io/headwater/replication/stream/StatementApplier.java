@@ -5,6 +5,7 @@ import io.headwater.link.Statement;
 import io.headwater.partition.Change;
 import io.headwater.partition.Leader;
 import io.headwater.partition.StagedChange;
+import io.headwater.partition.StagedChangePublisher;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -44,6 +45,7 @@ public final class StatementApplier {
   private final StagingArea staging;
   private final Leader leader;
   private final KeyReferences references;
+  private final StagedChangePublisher.Listener listener;
 
   /**
    * The keys of recent versions, by {@link KeyReferences#getIndex}, in pages that are allocated on
@@ -51,7 +53,12 @@ public final class StatementApplier {
    */
   private final @Nullable Key[] @Nullable [] recentKeys;
 
-  public StatementApplier(LeaderContext context, StagingArea staging, KeyReferences references) {
+  public StatementApplier(
+      LeaderContext context,
+      StagingArea staging,
+      KeyReferences references,
+      StagedChangePublisher.Listener listener) {
+    this.listener = listener;
     this.staging = staging;
     this.context = context;
     this.leader = context.leader();
@@ -241,7 +248,7 @@ public final class StatementApplier {
       staging.stageChange(result.key, result.state, streamedBaseVersion);
     } else {
       Statement statement = result.statement;
-      LostWriteExporter.exportIfLost(context, result.key, result.state, streamedBaseVersion);
+      listener.beforeChange(result.key, result.state, streamedBaseVersion);
       leader.changeKey(
           result.key,
           result.state,

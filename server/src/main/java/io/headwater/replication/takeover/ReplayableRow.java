@@ -73,7 +73,7 @@ record ReplayableRow(Version start, Version end, List<Span> spans) {
     }
 
     /** Returns whether {@code current} is still the state {@link #base}. */
-    private boolean hasBase(@Nullable KeyMetadata current) {
+    boolean hasBase(@Nullable KeyMetadata current) {
       if (current != null && !current.isTombstone()) {
         return base != null && base.version().equals(current.version());
       }

@@ -44,7 +44,7 @@ public final class ReplayableWrites {
   /** Call this once {@code write} is evaluated. {@code previous} is the metadata before it. */
   public static void recordWrite(
       LeaderContext context, Key key, @Nullable KeyMetadata previous, ReplayableWrite write) {
-    if (!AdoptionEvidence.updateRecording(context)) {
+    if (isFirstEpoch(context) || !AdoptionEvidence.updateRecording(context)) {
       return;
     }
     long epoch = context.state().epoch;
@@ -85,8 +85,9 @@ public final class ReplayableWrites {
 
   /** Returns the bytes that {@link #recordWrite} adds to a log entry for {@code writes}. */
   public static long estimateEntryBytes(LeaderContext context, Map<Key, ReplayableWrite> writes) {
-    if (!context.state().evidence.bounds.isRecording()
-        && !AdoptionEvidence.isAwaitingOffer(context)) {
+    if (isFirstEpoch(context)
+        || (!context.state().evidence.bounds.isRecording()
+            && !AdoptionEvidence.isAwaitingOffer(context))) {
       return 0;
     }
     long byteCount = 0;
@@ -106,6 +107,11 @@ public final class ReplayableWrites {
       }
     }
     return byteCount;
+  }
+
+  /** No sink can offer a value that preceded the first epoch. */
+  private static boolean isFirstEpoch(LeaderContext context) {
+    return context.state().history.branches().size() == 1;
   }
 
   /** At a sink, adds the source's {@code received} row to this site's. */
@@ -301,7 +307,7 @@ public final class ReplayableWrites {
     return row != null && row.isCurrent(metadata, context.state().history) ? row : null;
   }
 
-  private static @Nullable ReplayableRow findRow(LeaderContext context, Key key) {
+  static @Nullable ReplayableRow findRow(LeaderContext context, Key key) {
     ByteReader reader =
         context.state().evidence.bounds.isRecording()
             ? AdoptionEvidence.findRow(context, Table.REPLAYABLE_WRITES, key.getBytes())

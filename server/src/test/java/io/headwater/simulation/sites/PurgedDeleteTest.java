@@ -1,10 +1,11 @@
 package io.headwater.simulation.sites;
 
-import static io.headwater.testing.ExpectedFailure.assertStillFails;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.replication.lostwrites.ApplyResult;
 import org.junit.jupiter.api.Test;
 
-/** Expected failures after a delete whose tombstone exceeded the bound. */
+/** Lost writes after a delete whose tombstone exceeded the bound. */
 final class PurgedDeleteTest {
   @Test
   void applyRepeatsNoPartOfAPurgedDeleteOfSeveralKeys() {
@@ -20,8 +21,9 @@ final class PurgedDeleteTest {
     sites.deployment.network.healAll();
     sites.waitUntilStreaming();
 
-    var _ = sites.deployment.operator.applyLostWrites(sites.siteA, /* overwrite= */ false);
+    var result = sites.deployment.operator.applyLostWrites(sites.siteA, /* overwrite= */ false);
+    sites.runForSeconds(5);
 
-    assertStillFails(254, "after lost-writes apply", () -> sites.runForSeconds(5));
+    assertThat(result).isCompletedWithValue(new ApplyResult(0, 1, 0, 0));
   }
 }
