@@ -66,6 +66,10 @@ public interface Task {
     } catch (CommandException error) {
       staged.discardChanges();
       reply.setError(error.getMessage());
+    } catch (RuntimeException abandonment) {
+      // The task may wait long for its next run, and no account is charged for a partial reply.
+      reply.clear();
+      throw abandonment;
     }
     return staged;
   }

@@ -205,6 +205,10 @@ final class LargeOperations {
   }
 
   private void startExecution(Execution execution) {
+    if (aborted) {
+      // The permit was granted before a handover failed the operation.
+      return;
+    }
     execution.running = true;
     Replica replica = leader.getReplica();
     replica

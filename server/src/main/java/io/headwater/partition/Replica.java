@@ -168,7 +168,9 @@ public final class Replica {
     }
   }
 
-  /** Completes the accepted writes, then hands leadership to {@code nodeId}. Thread-safe. */
+  /**
+   * Completes or fails the accepted writes, then hands leadership to {@code nodeId}. Thread-safe.
+   */
   public void transferLeadership(int nodeId) {
     scheduler.execute(
         () -> {

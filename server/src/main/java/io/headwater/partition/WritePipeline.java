@@ -76,7 +76,10 @@ final class WritePipeline {
     scheduleProposal();
   }
 
-  /** Refuses new operations, and runs {@code callback} once the accepted ones have completed. */
+  /**
+   * Refuses new operations, and runs {@code callback} once none can take effect any more. A large
+   * operation fails, with all that are not yet proposed, because every slot would wait for it.
+   */
   void drainOperations(Runnable callback) {
     closing = true;
     onDrained = callback;
@@ -90,6 +93,10 @@ final class WritePipeline {
       completeOperations(operations, operation -> operation.onFailure(Failure.UNKNOWN_OUTCOME));
     }
     proposedOperations.clear();
+    abortUnproposedOperations();
+  }
+
+  private void abortUnproposedOperations() {
     largeOperations.abortOperations();
     failOperations(waitingOperations, Failure.NOT_LEADER);
     waitingOperations.clear();
@@ -119,6 +126,9 @@ final class WritePipeline {
 
   private void proposeOperations() {
     proposalScheduled = false;
+    if (closing && !largeOperations.isIdle()) {
+      abortUnproposedOperations();
+    }
     Failure refusal = listener.getWriteFailure();
     if (refusal != null) {
       List<Operation> refused = List.copyOf(waitingOperations);
@@ -137,7 +147,7 @@ final class WritePipeline {
     if (!waitingOperations.isEmpty() && proposedOperations.size() < maxEntryCount) {
       proposeEntry();
       scheduleProposal();
-    } else if (onDrained != null && proposedOperations.isEmpty() && largeOperations.isIdle()) {
+    } else if (onDrained != null && proposedOperations.isEmpty()) {
       onDrained.run();
       onDrained = null;
     }

@@ -87,12 +87,17 @@ final class KeylessScriptRunner implements AutoCloseable {
         };
     var _ =
         CompletableFuture.supplyAsync(() -> tryRunWork(connection, work), cancellingExecutor)
+            .thenAcceptAsync(
+                finished -> {
+                  if (finished) {
+                    continuation.run();
+                  }
+                },
+                connection.channel.eventLoop())
             .whenCompleteAsync(
-                (finished, failure) -> {
+                (_, failure) -> {
                   if (failure != null) {
                     connection.channel.pipeline().fireExceptionCaught(failure);
-                  } else if (finished) {
-                    continuation.run();
                   }
                   connection.addSubmittedBatches(-1);
                 },

@@ -369,7 +369,14 @@ final class TransactionState {
         session.connection,
         request,
         () -> addSteps(remainingSteps, transaction, request),
-        () -> startTransaction(request, transaction));
+        () -> {
+          try {
+            startTransaction(request, transaction);
+          } catch (CommandException error) {
+            request.reply.setError(error.getMessage());
+            session.connection.finishRequest(request);
+          }
+        });
   }
 
   /** A later call continues at the step that has exceeded the limit of the {@link WorkMeter}. */

@@ -345,6 +345,33 @@ class LargeOperationTest {
   }
 
   @Test
+  void handoverDoesNotWaitForSlowWrites() {
+    var leader = deployment.getCore("a-1").getTopology().partitions().getFirst().leader();
+    var runCount = new AtomicInteger();
+    List<CompletableFuture<Failure>> writes = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      writes.add(
+          incrementCounter(
+              () -> {
+                if (runCount.incrementAndGet() == 2) {
+                  deployment
+                      .getCore(leader.name())
+                      .findPartition(0)
+                      .transferLeadership((leader.nodeId() + 1) % 3);
+                }
+                deployment.simulator.runFor(Duration.ofMillis(300));
+              }));
+    }
+
+    assertThat(deployment.awaitResult(writes.removeFirst())).isNull();
+    assertThat(writes.stream().map(deployment::awaitResult)).containsOnly(Failure.NOT_LEADER);
+    assertThat(runCount).hasValue(2);
+    deployment.simulator.runFor(Duration.ofSeconds(30));
+    assertThat(deployment.awaitResult(incrementCounter(() -> {}))).isNull();
+    assertThat(readCounter()).isEqualTo(2);
+  }
+
+  @Test
   void failsOnlyAfterItsExecutionIfLeadershipEnds() {
     String leader = deployment.getCore("a-1").getTopology().partitions().getFirst().leader().name();
     List<String> followers =

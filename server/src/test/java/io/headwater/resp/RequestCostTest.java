@@ -63,6 +63,33 @@ class RequestCostTest {
   }
 
   @Test
+  void abandonedRequestKeepsNoPartialReply() throws IOException {
+    client.callWithArguments("SET", "a", "v".repeat(50_000));
+    MemoryService.Submission submission = holdCommand("MGET" + " a".repeat(100));
+
+    assertThatThrownBy(
+            () ->
+                LargeAllocations.runSmallRequest(
+                    () -> server.service.executeWithoutEffect(submission)))
+        .isInstanceOf(LargeAllocations.RefusedException.class);
+
+    assertThat(((RequestBatch) submission.operation()).getReply(0).getHeapBytes())
+        .isLessThan(Request.REPLY_ALLOWANCE_BYTES);
+  }
+
+  @Test
+  void costlyTransactionAcrossSlotsIsRefused() throws IOException {
+    server.connectClient().callWithArguments("PSUBSCRIBE", SLOW_PATTERN);
+
+    List<String> replies =
+        client.callCommands(
+            "MULTI", "PUBLISH " + "a".repeat(4000) + " 1", "SET a 1", "SET b 1", "EXEC");
+
+    assertThat(replies.getLast()).startsWith("-CROSSSLOT");
+    assertThat(client.callCommands("EXISTS a")).containsExactly(":0");
+  }
+
+  @Test
   void integersCountTowardTheReplyLimitAndTheLargeAllocations() {
     Runnable writeIntegers =
         () -> {
