@@ -173,7 +173,14 @@ final class RequestReceiver {
     private final boolean hasGap;
     private final Consumer<ForwardMessage> replySender;
 
-    /** Null if the base of a delta has changed. */
+    private final long receivedNanos = context.clock().getNanoTime();
+
+    /**
+     * Whether the last run started too late for its reply and changes to reach the sink in time.
+     */
+    private boolean expired;
+
+    /** Null if the request has {@link #expired}, or the base of a delta has changed. */
     private @Nullable List<byte[]> encodedReplies;
 
     private int requiredReplyBytes;
@@ -205,6 +212,10 @@ final class RequestReceiver {
     @Override
     public void execute(Keyspace keyspace) {
       encodedReplies = null;
+      expired = context.hasElapsed(context.timeout().dividedBy(2), receivedNanos);
+      if (expired) {
+        return;
+      }
       DecodedBatch batch = DecodedBatch.decodeRequest(request, keyspace, taskFactory);
       if (batch != null) {
         encodedReplies =
@@ -237,6 +248,10 @@ final class RequestReceiver {
     }
 
     private void sendResult(Version replyPosition, @Nullable Version keyVersion) {
+      if (expired) {
+        replySender.accept(new ForwardMessage.Failed(Failure.OVERLOADED));
+        return;
+      }
       replySender.accept(
           encodedReplies == null
               ? new ForwardMessage.BaseChanged()

@@ -5,11 +5,16 @@ import io.headwater.command.CommandException;
 import io.headwater.command.Invocation;
 import io.headwater.command.ReplyWriter;
 import io.headwater.command.Task;
+import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
-import java.util.LinkedHashMap;
+import io.headwater.resp.KeyWaiters.AttemptScope;
+import io.headwater.resp.KeyWaiters.RecordSize;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -25,8 +30,28 @@ final class BlockedCommand {
   private static final long MIN_POLL_MILLIS = 10;
   private static final long MAX_POLL_MILLIS = 500;
 
-  /** Replies with a null if none of {@code keys} exists, and sets their {@code elementCounts}. */
-  private record ExistenceTask(List<Key> keys, Map<Key, Integer> elementCounts) implements Task {
+  /** Each attempt rewrites its record. This bounds the sum for one key's attempts in progress. */
+  private static final int MAX_ATTEMPTED_BYTES = 32 << 20;
+
+  /** Finds the sizes of the awaited keys that exist. Its reply is unused. */
+  private static final class SizeTask implements Task {
+    final Map<Key, RecordSize> sizesByKey = new HashMap<>();
+
+    private final List<Key> keys = new ArrayList<>();
+    private final KeyWaiters waiters;
+    private final boolean usesSharedSizes;
+
+    SizeTask(List<Key> awaitedKeys, KeyWaiters waiters, boolean usesSharedSizes) {
+      this.waiters = waiters;
+      this.usesSharedSizes = usesSharedSizes;
+      // The read path copies the cached record of a declared key before the task runs.
+      for (Key key : awaitedKeys) {
+        if (!tryUseSharedSize(key)) {
+          keys.add(key);
+        }
+      }
+    }
+
     @Override
     public List<Key> getKeys() {
       return keys;
@@ -39,18 +64,27 @@ final class BlockedCommand {
 
     @Override
     public void runTask(Keyspace keyspace, ReplyWriter reply) {
-      elementCounts.clear();
       for (Key key : keys) {
-        byte[] record = keyspace.getRecord(key);
-        if (record != null) {
-          elementCounts.put(key, BlockingHandler.countElements(record));
+        if (!tryUseSharedSize(key)) {
+          byte[] record = keyspace.getRecord(key);
+          if (record == null) {
+            sizesByKey.remove(key);
+          } else {
+            sizesByKey.put(
+                key, new RecordSize(BlockingHandler.countElements(record), record.length));
+          }
+          waiters.shareSize(key, sizesByKey.get(key));
         }
       }
-      if (elementCounts.isEmpty()) {
-        reply.writeNull();
-      } else {
-        reply.writeOk();
+      reply.writeOk();
+    }
+
+    private boolean tryUseSharedSize(Key key) {
+      RecordSize size = usesSharedSizes ? waiters.findSharedSize(key) : null;
+      if (size != null) {
+        sizesByKey.put(key, size);
       }
+      return size != null;
     }
   }
 
@@ -63,14 +97,16 @@ final class BlockedCommand {
   private final AtomicBoolean signalled = new AtomicBoolean();
 
   private long startNanos;
-  private boolean attempted;
   private long pollMillis = MIN_POLL_MILLIS;
+
+  /** Whether an attempt since {@link #startNanos} has found all awaited keys empty. */
+  private volatile boolean foundEmpty;
 
   /** Null while a task is in progress, and after the reply. */
   private @Nullable Future<?> pollTimer;
 
-  /** The key for which {@link KeyWaiters#tryStartAttempt} has counted the current attempt. */
-  private @Nullable Key attemptedKey;
+  /** The scope in which {@link KeyWaiters#tryStartAttempt} has counted the current attempt. */
+  private @Nullable AttemptScope attemptScope;
 
   private BlockedCommand(
       Connection connection, Request request, BlockingHandler handler, Invocation attempt) {
@@ -132,7 +168,6 @@ final class BlockedCommand {
   private void submitTask(Task task, Runnable continuation) {
     request.dropReply();
     request.receivedNanos = System.nanoTime();
-    attempted |= task.isWrite();
     var routed =
         new RoutedTask(
             request,
@@ -145,8 +180,10 @@ final class BlockedCommand {
               if (request.abandoned) {
                 connection.finishRequest(request);
               } else if (request.reply.isError()) {
+                connection.server.keyWaiters.removeSharedSizes(awaitedKeys);
                 finishWithoutElement();
               } else if (request.reply.isNull()) {
+                recordEmptyKeys();
                 scheduleCheck();
               } else {
                 continuation.run();
@@ -154,14 +191,35 @@ final class BlockedCommand {
             });
     // An element that is popped for a disconnected client would be lost.
     routed.cancelledByClose = true;
+    routed.backpressureHandler = this::finishAttempt;
     request.timeoutHandler = this::stopWaiting;
     connection.submitTask(slot, routed);
+  }
+
+  /** An overdue attempt also answers the waiters that started before it, and await no other key. */
+  private void recordEmptyKeys() {
+    KeyWaiters waiters = connection.server.keyWaiters;
+    waiters.removeSharedSizes(awaitedKeys);
+    if (isAttemptOverdue()) {
+      Set<Key> emptyKeys = Set.copyOf(awaitedKeys);
+      for (BlockedCommand waiter : waiters.getWaiters(awaitedKeys.getFirst())) {
+        if (request.receivedNanos - waiter.startNanos > 0
+            && emptyKeys.containsAll(waiter.awaitedKeys)) {
+          waiter.foundEmpty = true;
+          if (waiter.getRemainingMillis() <= 0) {
+            waiter.signalWrite();
+          }
+        }
+      }
+    }
+    foundEmpty = true;
   }
 
   private void scheduleCheck() {
     request.releaseReplyReservation(connection.memory);
     finishAttempt();
-    long delayMillis = signalled.get() ? 0 : Math.min(pollMillis, getRemainingMillis());
+    long maxDelayMillis = isAttemptOverdue() ? MAX_POLL_MILLIS : getRemainingMillis();
+    long delayMillis = signalled.get() ? 0 : Math.min(pollMillis, maxDelayMillis);
     pollMillis = Math.min(2 * pollMillis, MAX_POLL_MILLIS);
     pollTimer =
         connection
@@ -173,30 +231,63 @@ final class BlockedCommand {
   private void checkKeys() {
     pollTimer = null;
     boolean wasSignalled = signalled.getAndSet(false);
-    var check = new ExistenceTask(awaitedKeys, new LinkedHashMap<>());
-    submitUnlessEnded(check, () -> startAttempt(check.elementCounts, wasSignalled));
+    var check = new SizeTask(awaitedKeys, connection.server.keyWaiters, !wasSignalled);
+    submitUnlessEnded(check, () -> startAttempt(check.sizesByKey, wasSignalled));
   }
 
   /** Every waiter's periodic read sees an element, so only one attempt per element follows them. */
-  private void startAttempt(Map<Key, Integer> elementCounts, boolean wasSignalled) {
+  private void startAttempt(Map<Key, RecordSize> sizesByKey, boolean wasSignalled) {
     if (!connection.isOpen()) {
       return;
     }
-    for (Map.Entry<Key, Integer> entry : elementCounts.entrySet()) {
-      int maxCount = wasSignalled ? Integer.MAX_VALUE : entry.getValue();
-      if (connection.server.keyWaiters.tryStartAttempt(entry.getKey(), maxCount)) {
-        attemptedKey = entry.getKey();
-        submitUnlessEnded(attempt, this::finishCommand);
+    boolean overdue = isAttemptOverdue();
+    for (Key key : awaitedKeys) {
+      RecordSize size = sizesByKey.get(key);
+      if (size == null) {
+        continue;
+      }
+      int maxCount =
+          Math.min(
+              wasSignalled || overdue ? Integer.MAX_VALUE : size.elementCount(),
+              MAX_ATTEMPTED_BYTES / size.byteCount());
+      if (tryStartAttempt(new AttemptScope(Set.of(key), true), maxCount)) {
         return;
       }
     }
-    scheduleCheck();
+    // The source may hold a record of any size that has not arrived.
+    if (overdue
+        && sizesByKey.isEmpty()
+        && tryStartAttempt(new AttemptScope(Set.copyOf(awaitedKeys), false), 1)) {
+      return;
+    }
+    if (overdue && -getRemainingMillis() > connection.server.limits.holdTimeout().toMillis()) {
+      request.reply.setError(Routing.formatFailure(connection.server, Failure.OVERLOADED, slot));
+      finishWithoutElement();
+    } else {
+      scheduleCheck();
+    }
+  }
+
+  private boolean tryStartAttempt(AttemptScope scope, int maxCount) {
+    boolean started = connection.server.keyWaiters.tryStartAttempt(scope, maxCount);
+    if (started) {
+      attemptScope = scope;
+      submitUnlessEnded(attempt, this::finishCommand);
+    }
+    return started;
+  }
+
+  /**
+   * A pop that has timed out needs one attempt: only the source can tell that its keys are empty.
+   */
+  private boolean isAttemptOverdue() {
+    return !foundEmpty && getRemainingMillis() <= 0;
   }
 
   private void finishAttempt() {
-    if (attemptedKey != null) {
-      connection.server.keyWaiters.finishAttempt(attemptedKey);
-      attemptedKey = null;
+    if (attemptScope != null) {
+      connection.server.keyWaiters.finishAttempt(attemptScope);
+      attemptScope = null;
     }
   }
 
@@ -204,10 +295,7 @@ final class BlockedCommand {
     if (connection.session.authentication.isRevoked()) {
       connection.closeAfterReplies();
     }
-    if (getRemainingMillis() <= 0 && !attempted) {
-      // Only the source can tell that the keys are empty.
-      submitTask(attempt, this::finishCommand);
-    } else if (getRemainingMillis() <= 0) {
+    if (foundEmpty && getRemainingMillis() <= 0) {
       request.dropReply();
       request.reply.writeNullArray();
       finishWithoutElement();

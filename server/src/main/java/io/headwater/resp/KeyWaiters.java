@@ -6,7 +6,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The blocked commands of this node by key, oldest first. Only the oldest is signalled, and its
@@ -16,22 +18,57 @@ final class KeyWaiters {
   /** The heap that one awaited key of one command needs. */
   static final int BYTES_PER_KEY = 256;
 
+  /** Every waiter reads a smaller record itself. */
+  private static final int MIN_SHARED_RECORD_BYTES = 32 << 10;
+
+  /** The result of reading an awaited key that exists. */
+  record RecordSize(int elementCount, int byteCount) {}
+
+  /** One key that a read has found {@code present}, or else all awaited keys of a pop. */
+  record AttemptScope(Set<Key> keys, boolean present) {}
+
   private final Map<Key, SequencedSet<BlockedCommand>> waitersByKey = new ConcurrentHashMap<>();
 
-  /** The unfinished attempts that follow a read of the key. */
-  private final Map<Key, Integer> attemptCountsByKey = new HashMap<>();
+  /** The unfinished attempts that follow a read. */
+  private final Map<AttemptScope, Integer> attemptCountsByScope = new HashMap<>();
 
-  /** Counts an attempt on {@code key}, unless {@code maxCount} are in progress. */
-  synchronized boolean tryStartAttempt(Key key, int maxCount) {
-    if (attemptCountsByKey.getOrDefault(key, 0) >= maxCount) {
+  private final Map<Key, RecordSize> sharedSizesByKey = new ConcurrentHashMap<>();
+
+  /**
+   * Saves other waiters the read of a large record. An outdated {@code size} causes an attempt that
+   * finds no element, and then calls {@link #removeSharedSizes}.
+   */
+  synchronized void shareSize(Key key, @Nullable RecordSize size) {
+    if (size != null && size.byteCount >= MIN_SHARED_RECORD_BYTES && hasWaiter(key)) {
+      sharedSizesByKey.put(key, size);
+    } else {
+      sharedSizesByKey.remove(key);
+    }
+  }
+
+  @Nullable RecordSize findSharedSize(Key key) {
+    return sharedSizesByKey.get(key);
+  }
+
+  void removeSharedSizes(List<Key> keys) {
+    keys.forEach(sharedSizesByKey::remove);
+  }
+
+  /** Counts an attempt in {@code scope}, unless {@code maxCount} are in progress. */
+  synchronized boolean tryStartAttempt(AttemptScope scope, int maxCount) {
+    if (attemptCountsByScope.getOrDefault(scope, 0) >= maxCount) {
       return false;
     }
-    attemptCountsByKey.merge(key, 1, Integer::sum);
+    attemptCountsByScope.merge(scope, 1, Integer::sum);
     return true;
   }
 
-  synchronized void finishAttempt(Key key) {
-    attemptCountsByKey.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1);
+  synchronized void finishAttempt(AttemptScope scope) {
+    attemptCountsByScope.computeIfPresent(scope, (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  synchronized List<BlockedCommand> getWaiters(Key key) {
+    return List.copyOf(waitersByKey.getOrDefault(key, new LinkedHashSet<>()));
   }
 
   synchronized void addWaiter(List<Key> keys, BlockedCommand waiter) {
@@ -42,6 +79,9 @@ final class KeyWaiters {
     for (Key key : keys) {
       waitersByKey.computeIfPresent(
           key, (_, waiters) -> waiters.remove(waiter) && waiters.isEmpty() ? null : waiters);
+      if (!hasWaiter(key)) {
+        sharedSizesByKey.remove(key);
+      }
       signalKey(key);
     }
   }

@@ -21,6 +21,9 @@ final class RoutedTask {
   /** Whether a full disk refused a batch with this task and other writes, so it runs alone. */
   boolean isolated;
 
+  /** Runs whenever the task is held until its client has read earlier replies. */
+  @Nullable Runnable backpressureHandler;
+
   /** Why the last attempt failed, or null. */
   @Nullable Failure failure;
 

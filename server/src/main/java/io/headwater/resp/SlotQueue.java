@@ -208,6 +208,9 @@ final class SlotQueue {
     if (essential) {
       return holdUntilTimeout(routed, Routing.MEMORY_ERROR);
     }
+    if (routed.backpressureHandler != null) {
+      routed.backpressureHandler.run();
+    }
     holdTask(routed);
     return null;
   }

@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -175,6 +176,29 @@ class ForwardedWritesTest {
         outcomes.stream().map(sites::awaitResult).filter("OVERLOADED"::equals).count();
     assertThat(refusedCount).isBetween(10L, 19L);
     assertThat(forwardCommands("b", "INCR n")).isEqualTo(":" + (21 - refusedCount));
+  }
+
+  @Test
+  void sourceRunsNoWriteThatHasWaitedForHalfOfTheTimeout() {
+    startSites(6, 1);
+    forwardCommands("b", "RPUSH q 1 2 " + "x".repeat(1 << 20));
+    SimulatedProcess source = sites.hosts.get("a-1").process;
+    var paused = new AtomicBoolean();
+    getService("a")
+        .acceptForwardedBatches(
+            arguments -> {
+              if (!paused.getAndSet(true)) {
+                source.pause();
+              }
+              return ForwardedCommands.createTask(arguments);
+            });
+    var _ = submitBatch("b", new ForwardedCommands("LPOP q"));
+    var _ = submitBatch("b", new ForwardedCommands("LPOP q"));
+    sites.simulator.runFor(Duration.ofSeconds(3));
+    source.resume();
+    sites.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(forwardCommands("b", "LLEN q")).isEqualTo(":2");
   }
 
   @Test

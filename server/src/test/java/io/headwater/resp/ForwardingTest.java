@@ -98,25 +98,63 @@ class ForwardingTest {
 
   @Test
   void waitingPopsForwardOneAttemptPerElement() throws IOException {
-    server.setLeaders(false, _ -> 0);
-    client.callCommand("RPUSH a 1 2");
-    server.setLeaders(true, _ -> 0);
-    client.sendCommands("BLPOP a 0");
-    completeWithoutElement(source.takeBatch());
-    ForwardedBatch attempt = source.takeBatch();
+    writeLocally("RPUSH a 1 2");
+    ForwardedBatch attempt = startCountedAttempt();
     server.connectClient().sendCommands("BLPOP a 0");
     server.connectClient().sendCommands("BLPOP a 0");
     source.takeBatch();
 
-    int readCount = server.service.submitCallCount.get();
-    await()
-        .until(
-            () ->
-                server.service.submitCallCount.get() > readCount + 3 || !source.batches.isEmpty());
+    waitForPolls();
     assertThat(source.batches).isEmpty();
 
     completeBatch(attempt, 1, 0);
     source.takeBatch();
+  }
+
+  @Test
+  void waitingPopsShareOneReadOfALargeRecordUntilAnAttemptFindsNoElement() throws IOException {
+    writeLocally("RPUSH a " + "x".repeat(100_000));
+    ForwardedBatch attempt = startCountedAttempt();
+    int recordReadCount = server.service.recordReadCount.get();
+
+    server.connectClient().sendCommands("BLPOP a 0");
+    waitForPolls();
+    assertThat(server.service.recordReadCount).hasValue(recordReadCount);
+
+    completeWithoutElement(attempt);
+    await().until(() -> server.service.recordReadCount.get() > recordReadCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"BLPOP a 0", "BLPOP a 0.001"})
+  void recordSizeLimitsTheAttemptsInProgress(String command) throws IOException {
+    for (int index = 0; index < 12; index++) {
+      writeLocally("RPUSH a " + "x".repeat(1_000_000));
+    }
+    ForwardedBatch attempt = startCountedAttempt();
+    server.connectClient().sendCommands(command);
+    source.takeBatch();
+
+    server.connectClient().sendCommands(command);
+    waitForPolls();
+    assertThat(source.batches).isEmpty();
+
+    completeBatch(attempt, 1, 0);
+    source.takeBatch();
+  }
+
+  @Test
+  void popThatWaitsForItsClientToReadBlocksNoOtherWaiter() throws IOException {
+    writeLocally("RPUSH a 1");
+    writeLocally("SETRANGE b 16000000 x");
+    client.sendCommands("GET b", "GET b", "GET b");
+    completeBatch(startCountedAttempt(), 0, 20 << 20);
+
+    WireClient consumer = server.connectClient();
+    consumer.sendCommands("BLPOP a 0");
+
+    completeBatch(source.takeBatch(), 1, 0);
+    assertThat(consumer.readReplies(1)).containsExactly("+source");
   }
 
   @Test
@@ -128,6 +166,30 @@ class ForwardingTest {
 
     completeBatch(source.takeBatch(), 1, 0);
     assertThat(client.readReplies(1)).containsExactly("+source");
+  }
+
+  @Test
+  void timedOutPopsShareAnAttemptThatStartedAfterThemAndCoversTheirKeys() throws IOException {
+    client.sendCommands("BLPOP a {a}other 0");
+    completeWithoutElement(source.takeBatch());
+    startPop("BLPOP a 0.001");
+    ForwardedBatch earlierAttempt = source.takeBatch();
+    List<WireClient> consumers = List.of(startPop("BLPOP a 0.001"), startPop("BRPOP a 0.001"));
+    startPop("BLPOP a {a}other 0.001");
+    ForwardedBatch twoKeyAttempt = source.takeBatch();
+    WireClient twoKeyConsumer = startPop("BLPOP {a}other a 0.001");
+    waitForPolls();
+    assertThat(source.batches).isEmpty();
+
+    completeWithoutElement(earlierAttempt);
+    completeWithoutElement(source.takeBatch());
+    for (WireClient consumer : consumers) {
+      assertThat(consumer.readReplies(1)).containsExactly("*-1");
+    }
+
+    completeWithoutElement(twoKeyAttempt);
+    completeBatch(source.takeBatch(), 1, 0);
+    assertThat(twoKeyConsumer.readReplies(1)).containsExactly("+source");
   }
 
   @Test
@@ -419,6 +481,42 @@ class ForwardingTest {
             "-ERR value is not an integer or out of range",
             "-ERR timeout is not an integer or out of range",
             "-ERR timeout is negative");
+  }
+
+  /** Returns a new client once its blocking {@code command} has started. */
+  private WireClient startPop(String command) throws IOException {
+    WireClient consumer = server.connectClient();
+    long sessionId = Long.parseLong(consumer.callCommand("CLIENT ID").text());
+    consumer.sendCommands(command);
+    await()
+        .until(
+            () ->
+                server.server.state.sessions.stream()
+                    .anyMatch(
+                        session -> session.id == sessionId && session.blockedCommand != null));
+    return consumer;
+  }
+
+  private void writeLocally(String command) throws IOException {
+    server.setLeaders(false, _ -> 0);
+    client.callCommand(command);
+    server.setLeaders(true, _ -> 0);
+  }
+
+  /** Returns the attempt of a {@code BLPOP} that follows its read of the existing key {@code a}. */
+  private ForwardedBatch startCountedAttempt() throws IOException {
+    client.sendCommands("BLPOP a 0");
+    completeWithoutElement(source.takeBatch());
+    return source.takeBatch();
+  }
+
+  /** Waits until blocked pops have polled several times, or one has forwarded an attempt. */
+  private void waitForPolls() {
+    int readCount = server.service.submitCallCount.get();
+    await()
+        .until(
+            () ->
+                server.service.submitCallCount.get() > readCount + 3 || !source.batches.isEmpty());
   }
 
   private static void completeBatch(

@@ -32,6 +32,7 @@ final class MemoryService implements KeyValueService {
 
   final ConcurrentLinkedQueue<Submission> heldSubmissions = new ConcurrentLinkedQueue<>();
   final AtomicInteger submitCallCount = new AtomicInteger();
+  final AtomicInteger recordReadCount = new AtomicInteger();
   final AtomicInteger watchCount = new AtomicInteger();
   final AtomicLong timeMillis = new AtomicLong(System.currentTimeMillis());
   volatile boolean holding;
@@ -50,6 +51,7 @@ final class MemoryService implements KeyValueService {
     @Override
     public byte[] getRecord(Key key) {
       assertThat(declaredKeys.isEmpty() || containsScript || declaredKeys.contains(key)).isTrue();
+      recordReadCount.incrementAndGet();
       byte[] record = records.get(key);
       return record == null || Records.getExpiryMillis(record) <= getTimeMillis() ? null : record;
     }
