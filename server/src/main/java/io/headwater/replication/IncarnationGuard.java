@@ -46,9 +46,15 @@ final class IncarnationGuard implements ServingGuard {
     return true;
   }
 
-  /** The other replicas may have caught up, and been promoted, while this one was down. */
+  /**
+   * The other replicas may have caught up, and been promoted, while this one was down. A promotion
+   * in the replayed log may also predate the replacement, so a sink must follow it now.
+   */
   private boolean hasCaughtUp(ReplicationState state) {
     return state.sink.completeThroughMillis > startMillis
-        || (state.epoch != initialEpoch && state.takeover.isOwnEpoch(state.epoch));
+        || (state.epoch != initialEpoch
+            && state.takeover.isOwnEpoch(state.epoch)
+            && state.source.sinks.values().stream()
+                .anyMatch(sink -> sink.completeThroughMillis > startMillis));
   }
 }

@@ -1,0 +1,80 @@
+package io.headwater.simulation.sites;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.simulation.sites.ClientOperation.Kind;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Which promotions on former disks prove that those disks have caught up. */
+final class RemountedSourceDiskTest {
+  private final ScriptedSites sites = ScriptedSites.startSites(3);
+  private final KeyHistory key = sites.getKey(0);
+  private final List<SiteNode> nodes = sites.siteC.nodes;
+
+  @Test
+  void promotionInTheReplayedLogProvesNothing() {
+    sites.writeKey(sites.siteA, key);
+    sites.runForSeconds(30);
+    var flushedDisks = nodes.stream().map(SiteNode::copyData).toList();
+    sites.switchSource(sites.siteA, sites.siteC);
+    sites.writeKey(sites.siteC, key);
+    sites.runForSeconds(1);
+    sites.deployment.history.recording = false;
+    nodes.forEach(SiteNode::losePower);
+    var formerDisks =
+        nodes.stream()
+            .map(
+                node ->
+                    new SiteNode.DataDirectory(
+                        node.copyData().disk(), flushedDisks.get(node.nodeId).image()))
+            .toList();
+    sites.promoteSite(sites.siteA, 0);
+    int shownWrite = refillAndRemount(formerDisks);
+
+    sites.isolateSite(sites.siteC);
+    sites.deployment.startNodes();
+    sites.runForSeconds(20);
+
+    for (SiteNode node : nodes) {
+      assertThat(sites.tryOperation(node, Kind.READ, key).succeeded).as("read").isFalse();
+    }
+    assertThat(sites.getStatus(sites.siteC).toString()).contains("former disks");
+    sites.deployment.network.healAll();
+    assertThat(sites.readKey(sites.siteC, key)).isEqualTo(shownWrite);
+  }
+
+  @Test
+  void nodeThatMissedTheCatchUpAndThePromotionServes() {
+    sites.writeKey(sites.siteA, key);
+    sites.runForSeconds(1);
+    sites.deployment.history.recording = false;
+    nodes.forEach(SiteNode::losePower);
+    int shownWrite = refillAndRemount(nodes.stream().map(SiteNode::copyData).toList());
+    sites.isolateSite(sites.siteC);
+    sites.deployment.startNodes();
+    sites.runForSeconds(10);
+    nodes.getLast().killProcess();
+    sites.deployment.network.healAll();
+    assertThat(sites.readKey(sites.siteC, key)).isEqualTo(shownWrite);
+    Operator operator = sites.deployment.operator;
+    assertThat(operator.awaitResult(operator.switchSource(sites.siteA, sites.siteC))).isPresent();
+    sites.runForSeconds(5);
+
+    sites.deployment.startNodes();
+    sites.runForSeconds(10);
+
+    assertThat(nodes.getLast().core.findPartition(0).getReplica().isServing()).isTrue();
+  }
+
+  /** Leaves site C stopped on {@code formerDisks}, and returns the last write that it showed. */
+  private int refillAndRemount(List<SiteNode.DataDirectory> formerDisks) {
+    nodes.forEach(SiteNode::wipeData);
+    sites.deployment.startNodes();
+    int shownWrite = sites.writeKey(sites.siteA, key);
+    sites.waitUntil(() -> sites.readKey(sites.siteC, key) == shownWrite);
+    nodes.forEach(SiteNode::losePower);
+    nodes.forEach(node -> node.restoreData(formerDisks.get(node.nodeId)));
+    return shownWrite;
+  }
+}
