@@ -50,6 +50,8 @@ public final class EpochTransitions {
     boolean missedEpochs = promoted && !state.takeover.continuous && !state.history.isEmpty();
     boolean keepsWindow =
         promoted && context.leader().getState().role() == Role.SOURCE && !passesUnknownEpoch;
+    boolean replacesSource =
+        promoted && !context.isSourceSite() && !state.history.isEmpty() && !state.restorePending;
     if (promoted) {
       becomeSource(context, epoch, passesUnknownEpoch);
       state.takeover.lossEndMillis += clockStepMillis;
@@ -68,6 +70,10 @@ public final class EpochTransitions {
     if (!keepsWindow) {
       unfencedSources.add(state.sourceSite);
       unfencedSources.removeIf(site -> context.getDirective().findRemoteSite(site) == null);
+    }
+    if (replacesSource) {
+      // It may still accept writes even if another source has removed it.
+      unfencedSources.add(state.sourceSite);
     }
     long sinceMillis = Math.min(state.agreementMillis, state.sink.completeThroughMillis);
     unfencedSources.forEach(

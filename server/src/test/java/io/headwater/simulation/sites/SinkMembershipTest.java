@@ -307,6 +307,25 @@ final class SinkMembershipTest {
   }
 
   @Test
+  void windowAwaitsAPredecessorThatARivalHasRemoved() {
+    sites.isolateSite(sites.siteC);
+    sites.promoteSite(sites.siteC, 0);
+    removeSink(sites.siteC, sites.siteA);
+    // Site B hears of the removal, but not of the rival's epoch.
+    sites.deployment.packets.filter = (_, _, _, _) -> true;
+    sites.connectOnly(sites.siteB, sites.siteC);
+    sites.runForSeconds(6);
+
+    sites.forcePromotion(sites.siteB, 5);
+    sites.deployment.packets.filter = (_, _, _, _) -> false;
+    sites.runForSeconds(8);
+
+    assertThat(sites.getStatus(sites.siteA).acceptingWrites()).isTrue();
+    var window = sites.getStatus(sites.siteB).promotion().lossWindow();
+    assertThat(window.sourceFenced()).as("sourceFenced").isFalse();
+  }
+
+  @Test
   void windowCoversARemovedSinkWhosePromotionNoSiteHasSeen() {
     sites.isolateSite(sites.siteC);
     sites.promoteSite(sites.siteC, 0);
