@@ -17,6 +17,14 @@ after a leader change, and at the successor of a source whose clock had stepped.
 - **Test.** `ClockStepTest`. The checkers now tolerate 3 ms for a site that has had one node and one boot.
 - **Cost.** 17 bytes of state, and one log entry after a step or after a leader change between machines.
 - **No fix** for a step during a reboot: the disk and both clocks equal those after a shorter downtime. Expected failure: `UndetectedFaultTest.clockStepDuringARebootHidesNoLag`.
-- **Open** for a new leader whose clock is behind the former leader's: the two share no monotonic clock. Nodes could measure their offsets while both run, which was not
-  attempted. Treating every inherited time as unknown was rejected, because any leader change during a cut would start the loss window in 1970.
-  Expected failure: `ClockStepTest.leaderWithASlowerClockHidesNoLag`.
+
+## A new leader with a slower clock
+
+- **Symptom.** After 35 s of lag, a leader whose clock was 20.4 s behind its predecessor's reported 15.44 s. A time in the new leader's future made the lag unknown.
+- **Fix.** Each node's heartbeat carries its boot identifier and monotonic time. `PeerClocks` keeps the offset to each boot, from the fastest of the last 32 heartbeats.
+  A new leader converts the stored setting to its own boot, so the difference of the wall clocks becomes an ordinary backward step.
+- **Rejected.** Treating every inherited time as unknown would start the window in 1970 after any leader change during a cut. A round trip would bound the offset from the
+  safe side, but would then find a step at every leader change among equal clocks. The one-way estimate is too low by one transit time within the site.
+- **Tests.** `ClockStepTest.leaderWithASlowerClockHidesNoLag` ("15.44 to be between [35.0, 37.0]"), `sourceLeaderWithAFasterClockLeavesTheLagKnown` ("1.800001318499E9") and `PeerClocksTest`.
+- **Cost.** 16 bytes in each heartbeat, within control format 3. A forward difference is not compensated, so each return of leadership to a faster clock during a cut overstates the lag by it.
+- **Open** if the new leader's process has not heard from the boot that stored the times, as after a power loss of the site or in a restore on other machines. Offsets are not stored, and a reboot can step either clock.

@@ -35,7 +35,7 @@ import io.headwater.cluster.operations.SwitchoverCoordinator;
 import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.CallServer;
 import io.headwater.cluster.rpc.ControlMessage;
-import io.headwater.cluster.rpc.ControlMessage.Announcement;
+import io.headwater.cluster.rpc.ControlMessage.Heartbeat;
 import io.headwater.cluster.rpc.ControlMessage.Request;
 import io.headwater.cluster.rpc.ControlMessage.Response;
 import io.headwater.cluster.rpc.Procedure;
@@ -52,6 +52,7 @@ import io.headwater.keyspace.Topology;
 import io.headwater.raft.Consensus;
 import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.state.SiteDirective;
+import io.headwater.runtime.PeerClocks;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.NodeStore;
 import io.headwater.transport.PeerNetwork;
@@ -91,6 +92,7 @@ public final class ControlPlane {
   private final Consensus consensus;
   private final MetadataGroup metadata;
   private final LeaderDirectory directory;
+  private final PeerClocks peerClocks;
   private final LocalLeadership leadership;
   private final CallServer server;
   private final CallClient calls;
@@ -138,6 +140,7 @@ public final class ControlPlane {
             stored == null ? null : stored.document(),
             this::handleNewDocument);
     directory = new LeaderDirectory(context, metadata);
+    peerClocks = new PeerClocks(context.clock());
     leadership = new LocalLeadership(context, metadata, directory, node);
     server = new CallServer(context);
     calls =
@@ -219,6 +222,10 @@ public final class ControlPlane {
   /** Returns the Raft host on which groups must start for their leaders to be announced. */
   public Consensus getConsensus() {
     return consensus;
+  }
+
+  public PeerClocks getPeerClocks() {
+    return peerClocks;
   }
 
   /** Completes, with a message, once this node has been removed and has deleted its replicas. */
@@ -381,8 +388,9 @@ public final class ControlPlane {
 
   private void handleMessage(int senderNodeId, ControlMessage message) {
     switch (message) {
-      case Announcement announcement -> {
-        if (directory.handleAnnouncement(senderNodeId, announcement)) {
+      case Heartbeat heartbeat -> {
+        peerClocks.recordReading(heartbeat.clockOriginId(), heartbeat.nanoTime());
+        if (directory.handleAnnouncement(senderNodeId, heartbeat.announcement())) {
           schedulePublication();
         }
       }

@@ -173,6 +173,7 @@ public final class NodeCore implements KeyValueService {
                 controlPlane::getDirective,
                 controlPlane::observeEpoch,
                 controlPlane::observeClaim,
+                controlPlane.getPeerClocks(),
                 new ReadAdmission(),
                 new SessionBudgets(poolBytes, shareBytes),
                 new RepairCache(config.node().memoryBytes() / 64),

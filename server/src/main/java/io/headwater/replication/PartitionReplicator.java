@@ -86,6 +86,7 @@ final class PartitionReplicator implements LeaderListener {
     this.lastEpochReportNanos = context.getNanoTime() - EPOCH_REPORT_INTERVAL.toNanos();
     state.source.sinks.values().forEach(sink -> sink.closeRuns(leader.getState().position()));
     storedClockOffset = state.clockOffset;
+    state.clockOffset = storedClockOffset.convertOrigin(context.getClock(), site.peerClocks());
     state.compensateClockStep(context.getClock());
     if (state.discardFutureTimes(context.getClock())) {
       leader.execute(() -> context.commitState(() -> {}));

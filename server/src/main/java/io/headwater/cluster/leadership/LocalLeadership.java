@@ -8,6 +8,7 @@ import io.headwater.cluster.model.SiteLayout;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.cluster.rpc.ControlMessage.Announcement;
 import io.headwater.cluster.rpc.ControlMessage.Claim;
+import io.headwater.cluster.rpc.ControlMessage.Heartbeat;
 import io.headwater.raft.RaftGroup;
 import io.headwater.transport.PeerNetwork;
 import java.time.Duration;
@@ -133,7 +134,9 @@ public final class LocalLeadership {
     directory.handleAnnouncement(context.getLocalNodeId(), announcement);
     // This node's SCAN must cover a partition before other nodes name it as the owner.
     directory.publishChanges();
-    byte[] message = announcement.encode();
+    byte[] message =
+        new Heartbeat(announcement, context.clock().getOriginId(), context.clock().getNanoTime())
+            .encode();
     for (int nodeId : metadata.getDocument().getNodeIds()) {
       if (nodeId != context.getLocalNodeId()) {
         context.network().send(nodeId, PeerNetwork.Channel.CONTROL, message);

@@ -17,7 +17,7 @@ public sealed interface ControlMessage {
   record Claim(int groupId, long term, boolean serving) {}
 
   /**
-   * A node's whole leadership state. It also shows that the node is alive.
+   * A node's whole leadership state.
    *
    * @param acceptsLeadership false while the node is stopping, replays its log or has a full disk
    * @param loaded whether the node has so many requests that it returns partitions to their
@@ -25,7 +25,13 @@ public sealed interface ControlMessage {
    * @param disconnectedSites the sites that a partition's leader needs and this node has no link to
    */
   record Announcement(
-      boolean acceptsLeadership, List<Claim> claims, boolean loaded, List<String> disconnectedSites)
+      boolean acceptsLeadership,
+      List<Claim> claims,
+      boolean loaded,
+      List<String> disconnectedSites) {}
+
+  /** Shows that the sender is alive, and gives a reading of its monotonic clock. */
+  record Heartbeat(Announcement announcement, long clockOriginId, long nanoTime)
       implements ControlMessage {}
 
   /** Starts a procedure for each of {@code targets}, or asks how far it is. */
@@ -57,11 +63,14 @@ public sealed interface ControlMessage {
   default byte[] encode() {
     var writer = new ByteWriter().writeByte(FORMAT_VERSION);
     switch (this) {
-      case Announcement(
-              boolean acceptsLeadership,
-              List<Claim> claims,
-              boolean loaded,
-              List<String> disconnectedSites) ->
+      case Heartbeat(
+              Announcement(
+                  boolean acceptsLeadership,
+                  List<Claim> claims,
+                  boolean loaded,
+                  List<String> disconnectedSites),
+              long clockOriginId,
+              long nanoTime) ->
           writer
               .writeByte(0)
               .writeBoolean(acceptsLeadership)
@@ -73,7 +82,9 @@ public sealed interface ControlMessage {
                           .writeVarint(claim.term())
                           .writeBoolean(claim.serving()))
               .writeBoolean(loaded)
-              .writeList(disconnectedSites, (site, output) -> output.writeString(site));
+              .writeList(disconnectedSites, (site, output) -> output.writeString(site))
+              .writeLong(clockOriginId)
+              .writeLong(nanoTime);
       case Request(
               long callId,
               String procedure,
@@ -109,13 +120,17 @@ public sealed interface ControlMessage {
     int type = reader.readByte();
     return switch (type) {
       case 0 ->
-          new Announcement(
-              reader.readBoolean(),
-              reader.readList(
-                  input ->
-                      new Claim(input.readVarintAsInt(), input.readVarint(), input.readBoolean())),
-              reader.readBoolean(),
-              reader.readList(ByteReader::readString));
+          new Heartbeat(
+              new Announcement(
+                  reader.readBoolean(),
+                  reader.readList(
+                      input ->
+                          new Claim(
+                              input.readVarintAsInt(), input.readVarint(), input.readBoolean())),
+                  reader.readBoolean(),
+                  reader.readList(ByteReader::readString)),
+              reader.readLong(),
+              reader.readLong());
       case 1 ->
           new Request(
               reader.readLong(),

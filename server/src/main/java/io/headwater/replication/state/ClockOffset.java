@@ -3,6 +3,8 @@ package io.headwater.replication.state;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.runtime.Clock;
+import io.headwater.runtime.PeerClocks;
+import java.util.OptionalLong;
 
 /**
  * The setting of the wall clock to which a partition's stored times refer.
@@ -24,6 +26,20 @@ public record ClockOffset(long originId, long offsetMillis, long backwardStepMil
 
   void writeTo(ByteWriter writer) {
     writer.writeLong(originId).writeLong(offsetMillis).writeVarint(backwardStepMillis);
+  }
+
+  /**
+   * Returns this setting relative to the origin of {@code clock} if {@code peers} knows {@link
+   * #originId}. A local wall clock that is behind the other machine's then counts as set back.
+   */
+  public ClockOffset convertOrigin(Clock clock, PeerClocks peers) {
+    OptionalLong peerOffsetNanos = peers.findOffsetNanos(originId);
+    return originId == clock.getOriginId() || peerOffsetNanos.isEmpty()
+        ? this
+        : new ClockOffset(
+            clock.getOriginId(),
+            offsetMillis + Math.floorDiv(peerOffsetNanos.getAsLong(), 1_000_000),
+            backwardStepMillis);
   }
 
   /** Returns the current setting of {@code clock}, which equals this one unless it has changed. */

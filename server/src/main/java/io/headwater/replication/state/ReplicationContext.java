@@ -2,6 +2,7 @@ package io.headwater.replication.state;
 
 import io.headwater.link.SiteLink;
 import io.headwater.replication.protocol.EpochClaim;
+import io.headwater.runtime.PeerClocks;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -20,6 +21,7 @@ public record ReplicationContext(
     Supplier<SiteDirective> directive,
     EpochListener epochListener,
     Consumer<EpochClaim> claimListener,
+    PeerClocks peerClocks,
     ReadAdmission readAdmission,
     SessionBudgets budgets,
     RepairCache repairCache,

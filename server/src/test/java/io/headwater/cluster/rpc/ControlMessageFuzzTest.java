@@ -24,7 +24,7 @@ class ControlMessageFuzzTest {
 
     assertThat(types)
         .contains(
-            ControlMessage.Announcement.class,
+            ControlMessage.Heartbeat.class,
             ControlMessage.Request.class,
             ControlMessage.Response.class);
   }

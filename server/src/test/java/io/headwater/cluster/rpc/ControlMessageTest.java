@@ -12,12 +12,13 @@ import org.junit.jupiter.api.Test;
 
 class ControlMessageTest {
   @Test
-  void rejectsAnnouncementWithoutLoadedField() {
+  void rejectsTruncatedHeartbeat() {
     List<Claim> claims = List.of(new Claim(3, 7, true));
-    byte[] message = new Announcement(true, claims, true, List.of("b")).encode();
+    var heartbeat =
+        new ControlMessage.Heartbeat(new Announcement(true, claims, true, List.of("b")), 5, -9);
+    byte[] message = heartbeat.encode();
 
-    assertThat(ControlMessage.decode(message))
-        .isEqualTo(new Announcement(true, claims, true, List.of("b")));
+    assertThat(ControlMessage.decode(message)).isEqualTo(heartbeat);
     assertThatThrownBy(() -> ControlMessage.decode(Arrays.copyOf(message, message.length - 1)))
         .isInstanceOf(MalformedDataException.class);
   }

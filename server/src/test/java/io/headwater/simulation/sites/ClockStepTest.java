@@ -1,6 +1,5 @@
 package io.headwater.simulation.sites;
 
-import static io.headwater.testing.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
@@ -90,19 +89,34 @@ final class ClockStepTest {
     writeDuringOutage(3);
     sites.findLeader(sites.siteB).losePower();
     sites.siteB.nodes.forEach(node -> node.jumpClock(STEP_MILLIS));
+    Instant writeTime = sites.getWallTime(sites.siteB).minusSeconds(OUTAGE_SECONDS);
     sites.runForSeconds(5);
 
-    double lagSeconds = getSinkLagSeconds();
+    assertThat(getSinkLagSeconds()).isBetween(OUTAGE_SECONDS + 5.0, OUTAGE_SECONDS + 7.0);
+    assertThat(sites.promoteSite(sites.siteB, 0).lossWindow().start()).isBefore(writeTime);
+  }
 
-    assertStillFails(
-        13,
-        "lag_seconds",
-        () -> assertThat(lagSeconds).as("lag_seconds").isGreaterThan(OUTAGE_SECONDS));
+  @Test
+  void sourceLeaderWithAFasterClockLeavesTheLagKnown() {
+    sites = ScriptedSites.startSites(3);
+    sites.runForSeconds(5);
+    SiteNode leader = sites.findLeader(sites.siteA);
+    leader.jumpClock(-STEP_MILLIS);
+    writeDuringOutage();
+    leader.losePower();
+    sites.runForSeconds(5);
+
+    assertThat(sites.getSinkProgress(sites.siteA, sites.siteB).lagSeconds())
+        .isBetween(OUTAGE_SECONDS + 5.0, OUTAGE_SECONDS + 7.0);
   }
 
   /** Leaves site B isolated and without a write that is {@link #OUTAGE_SECONDS} old. */
   private void writeDuringOutage(int nodeCount) {
     sites = ScriptedSites.startSites(nodeCount);
+    writeDuringOutage();
+  }
+
+  private void writeDuringOutage() {
     sites.runForSeconds(2);
     sites.isolateSite(sites.siteB);
     sites.writeKey(sites.siteA, sites.getKey(0));
