@@ -77,6 +77,7 @@ final class SinkTracker implements SessionOwner {
   private final Deque<TimeMark> marks = new ArrayDeque<>();
   private AdoptionCheckpoint checkpoint = new AdoptionCheckpoint();
   private @Nullable Version offeredPosition;
+  private long offeredEpoch = Epochs.NONE;
   private long helloEpoch;
   private Watermark completeThrough;
   private @Nullable OutboundSession session;
@@ -462,10 +463,16 @@ final class SinkTracker implements SessionOwner {
     return offeredPosition;
   }
 
+  /** Returns the epoch of the last stream of a sink with an offer, also if that has left a gap. */
+  long getOfferedEpoch() {
+    return offeredEpoch;
+  }
+
   void recordHello(SinkMessage.Hello hello) {
     Version position = hello.coverage().getCompletePosition(hello.position());
     offeredPosition = hello.hasOffer() ? position : Version.ZERO;
     helloEpoch = hello.position().epoch();
+    offeredEpoch = hello.hasOffer() ? helloEpoch : Epochs.NONE;
     checkForLostData(position);
   }
 

@@ -202,7 +202,9 @@ final class SourceRole implements SiteRole {
   boolean isLastOfferedEpoch(long epoch) {
     for (SinkTracker sink : sinks.values()) {
       Version offered = sink.getOfferedPosition();
-      if (offered == null ? sink.isAwaited() && !sink.isRefused() : offered.epoch() > epoch) {
+      if (offered == null
+          ? sink.isAwaited() && !sink.isRefused()
+          : sink.getOfferedEpoch() > epoch) {
         return false;
       }
     }

@@ -79,6 +79,30 @@ class RestoreOfferTest {
     assertThat(sites.listGroups("a", LOST)).containsExactly("created", "deleted", "updated");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"PERSIST item", "EXPIRE item 9000"})
+  void expiryAtAPausedFormerSourceDeletesNoRenewedKey(String renewal) {
+    TakeoverScript sites = startTwoSites();
+    sites.runTransaction("a", "SET item 1 EX 100");
+    Backup backup = sites.createBackup("a");
+    sites.runForSeconds(5);
+    sites.deployment.crashNode("a-1");
+    sites.restoreSource("b", backup, 0);
+    sites.setSinkPaused("b", "a", true);
+    sites.waitForStatus("b", status -> status.acceptingWrites());
+    assertThat(sites.runTransaction("b", renewal)).isEqualTo(":1");
+    sites.cutSites("a");
+    sites.deployment.startNode("a-1");
+    sites.runForSeconds(100);
+
+    sites.deployment.network.healAll();
+    sites.setSinkPaused("b", "a", false);
+    sites.waitUntilStreaming("b");
+
+    assertThat(sites.runTransaction("b", "GET item")).isEqualTo("1");
+    assertThat(sites.listGroups("b", CONFLICT)).containsExactly("item");
+  }
+
   @Test
   void adoptsFromAFormerSourceThatHasBegunToRejoin() {
     TakeoverScript sites = startTwoSites();

@@ -217,6 +217,30 @@ class RestoredHistoryTest {
   }
 
   @Test
+  void restoreRepeatsNoExpiryOnTheLostWritesOfItsBackup() {
+    writeOldKeys();
+    sites.cutSites("a");
+    Backup backup = createBackupWithNewKeys();
+    sites.promoteIsolatedSite("b");
+    sites.deployment.crashNode("a-1");
+    sites.healLinksExcept("a");
+    List<String> keys = List.of("changed", "deleted", "{t}from");
+    keys.forEach(key -> sites.runTransaction("b", "EXPIREAT " + key + " 4000000000"));
+    sites.runForSeconds(5);
+
+    sites.restoreSource("b", backup, 2);
+    sites.removeSink("b", "a");
+    sites.waitUntilStreaming("b");
+
+    assertThat(keys)
+        .map(key -> sites.runTransaction("c", "EXPIRETIME " + key))
+        .containsOnly(":4000000000");
+    assertThat(sites.runTransaction("c", "GET changed")).isEqualTo("old");
+    assertThat(sites.listGroups("b", CONFLICT))
+        .containsExactly("changed", "deleted", "{t}from", "{t}to");
+  }
+
+  @Test
   void statusNamesTheSinkThatDelaysAnAdoption() {
     Backup backup = sites.createBackup("a");
     writeOldKeys();

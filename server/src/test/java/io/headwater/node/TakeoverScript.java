@@ -181,6 +181,10 @@ final class TakeoverScript {
 
   /** Restores {@code backup} at the empty {@code site} as the source, and heals all links. */
   void restoreEmptySource(String site, Backup backup, int aboveEpoch) {
+    restoreEmptySite(site, backup, /* asSource= */ true, aboveEpoch);
+  }
+
+  void restoreEmptySite(String site, Backup backup, boolean asSource, int aboveEpoch) {
     DataOperations operations = deployment.getOperations(getNode(site)).getDataOperations();
     List<PartitionBackup> partitions = backup.partitions;
     long backupEpoch = partitions.getFirst().descriptor().position().epoch();
@@ -188,7 +192,7 @@ final class TakeoverScript {
         deployment.awaitResult(
             operations.beginRestore(
                 new DataOperations.BeginRequest(
-                    1, partitions.size(), true, backupEpoch, aboveEpoch)));
+                    1, partitions.size(), asSource, backupEpoch, aboveEpoch)));
     for (int partition = 0; partition < partitions.size(); partition++) {
       partitions.get(partition).copyTo(getReplica(site, partition), 1);
       deployment.awaitResult(
@@ -199,7 +203,8 @@ final class TakeoverScript {
     runForSeconds(10);
     for (int partition = 0; partition < partitions.size(); partition++) {
       var finish =
-          new RestoreStep.Finish(1, partitions.get(partition).descriptor(), true, plan.ownEpoch());
+          new RestoreStep.Finish(
+              1, partitions.get(partition).descriptor(), asSource, plan.ownEpoch());
       deployment.awaitResult(
           operations.finishRestore(new DataOperations.FinishRequest(partition, finish)));
     }

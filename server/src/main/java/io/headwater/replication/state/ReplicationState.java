@@ -64,7 +64,8 @@ public final class ReplicationState {
 
   /**
    * Whether restored data has yet to be compared with other sites. A source then answers no client
-   * until its {@link SourceState#barrier} ends; a sink has served no read, so it offers nothing.
+   * until its {@link SourceState#barrier} ends; a sink has served no read, so it offers only to a
+   * restored source.
    */
   public boolean restorePending;
 

@@ -8,6 +8,7 @@ import io.headwater.record.Version;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.OfferBasis;
 import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.TakeoverState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -55,6 +56,9 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
 
   Decision decideChange(LeaderContext context, OfferedChange change) {
     Decision decision = compareChange(context, change);
+    if (decision.outcome() == Outcome.ADOPTED && mayBeOutdatedExpiry(context, change)) {
+      decision = Decision.SUPERSEDED;
+    }
     // Without the rows, any key may have had replayable writes that would change the decision.
     return context.state().evidence.bounds.isDiscardedFor(sinkName)
             && !change.lost()
@@ -63,8 +67,25 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
         : decision;
   }
 
+  /**
+   * Returns whether {@code change} is a delete by the source that a restore has replaced, of a key
+   * that clients have written at this site since. That source expires keys at their former times.
+   */
+  private boolean mayBeOutdatedExpiry(LeaderContext context, OfferedChange change) {
+    TakeoverState takeover = context.state().takeover;
+    if (change.record() != null
+        || change.origin().equals(Version.ZERO)
+        || !takeover.isRestored()
+        || context.state().restorePending
+        || !sinkName.equals(takeover.previousSource)) {
+      return false;
+    }
+    KeyMetadata current = context.leader().getKeyMetadata(change.key());
+    return current != null && takeover.isOwnEpoch(current.origin().epoch());
+  }
+
   private Decision compareChange(LeaderContext context, OfferedChange change) {
-    if (ReplayableWrites.hasRepeatedChange(context, change)) {
+    if (ReplayableWrites.hasRepeatedChange(context, change) && !replacesAllKeys(context)) {
       return Decision.KNOWN;
     }
     KeyMetadata local = ReplayableWrites.findBaseMetadata(context, change);
@@ -157,9 +178,13 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
       boolean onlyInBackup =
           context.state().restorePending
               && !context.state().takeover.isOwnEpoch(local.version().epoch());
-      return onlyInBackup
-          ? new Decision(Outcome.ADOPTED, local.origin(), false)
-          : Decision.UNDECIDABLE;
+      if (!onlyInBackup) {
+        return Decision.UNDECIDABLE;
+      }
+      // A record of the sink's own history is in its gap, so its absence shows no delete.
+      return basis.history().containsChange(local)
+          ? Decision.KNOWN
+          : new Decision(Outcome.ADOPTED, local.origin(), false);
     }
     boolean sameEpoch =
         getFirstVersion(local).epoch() == version.epoch()

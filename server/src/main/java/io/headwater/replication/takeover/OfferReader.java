@@ -61,12 +61,13 @@ public final class OfferReader {
     this.successorHistory =
         open.restored() && state.incidents.export != null ? state.history : sourceHistory;
     this.commonPrefix = state.history.findCommonPrefix(sourceHistory);
-    // No client has read the data of a first fullsync or a reset, so only a backup needs it.
+    // No client has read the data of a first fullsync, a seed or a reset, so only a backup needs
+    // it.
     this.partial = !state.seeded && !context.getReplica().isServing();
     boolean mayOffer =
         !state.history.isEmpty()
             && (!partial || open.restored())
-            && !state.restorePending
+            && (!state.restorePending || (open.restored() && state.takeover.ownEpochs.isEmpty()))
             && (open.restored() || !hasOnlyHiddenChanges())
             && state.history.getLastEpoch() != sourceHistory.getLastEpoch();
     PartitionState applied = context.getAppliedState();
@@ -92,11 +93,13 @@ public final class OfferReader {
         state.seeded
             && state.takeover.flushEpoch > open.flushEpoch()
             && state.history.containsEpoch(state.takeover.flushEpoch)
-            && !state.takeover.isOwnEpoch(state.takeover.flushEpoch)
-            && !state.takeover.unexportedEpochs.contains(state.takeover.flushEpoch);
+            && !hasOwnFlush();
     this.flushEpoch = offersFlush ? state.takeover.flushEpoch : Epochs.NONE;
     this.listsKeys =
-        mayOffer && state.seeded && (deletesUnknown || offersFlush || offersAllRecords);
+        mayOffer
+            && state.seeded
+            && !mayHavePurgedLostFlush(open, applied)
+            && (deletesUnknown || offersFlush || offersAllRecords);
     this.offersLostWrites =
         listsKeys || state.holdsForeignChanges(sourceHistory, applied.position());
     // A key list shows every purged delete as an absence, a former source's own deletes too.
@@ -129,6 +132,20 @@ public final class OfferReader {
     return export != null
         && !state.takeover.lastForeignPosition.isAfter(
             export.ownHistory.findCommonPrefix(sourceHistory));
+  }
+
+  /** Returns whether any key may be absent only because of this former source's lost flush. */
+  private boolean mayHavePurgedLostFlush(SourceMessage.Open open, PartitionState applied) {
+    ExportProgress export = state.incidents.export;
+    History ownHistory = export == null ? state.history : export.ownHistory;
+    return hasOwnFlush()
+        && state.takeover.flushEpoch > open.flushEpoch()
+        && applied.purgedThrough().isAfter(ownHistory.findCommonPrefix(successorHistory));
+  }
+
+  private boolean hasOwnFlush() {
+    return state.takeover.isOwnEpoch(state.takeover.flushEpoch)
+        || state.takeover.unexportedEpochs.contains(state.takeover.flushEpoch);
   }
 
   /** Returns the position through which an offered absence may stand for a purged delete. */

@@ -1,0 +1,9 @@
+# Bug 353: a returning source's expiry deleted keys that the restored site had renewed
+
+- **Found by** an independent model that tested restores.
+- **Symptom.** The former source was paused during a restore, and expired keys behind a cut. After `sink resume`, they were deleted despite an acknowledged `PERSIST`, unlisted.
+- **Cause.** A restored source adopts the unreplicated changes of a former one, and a `PERSIST` that is repeated on a delete has no effect.
+- **Fix.** Once the restored site has given a key a new version, a tombstone from the backup's source is listed instead of adopted.
+- **Test.** `RestoreOfferTest.expiryAtAPausedFormerSourceDeletesNoRenewedKey` failed with `expected: "1" but was: "$-1"`.
+- **Cost.** A tombstone does not show whether its key expired, so a client's `DEL` at that site is superseded too, unless another sink offers it.
+- **Limit.** The delete still wins if its tombstone is purged, or if the paused site became the source after the backup.

@@ -1,0 +1,148 @@
+package io.headwater.node;
+
+import static io.headwater.node.TakeoverScript.ABSENT;
+import static io.headwater.replication.state.UnresolvedWrite.Kind.LOST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.node.TakeoverScript.Backup;
+import io.headwater.record.Version;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.simulation.SimulatedBottleneck;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The source loses its disks during another site's fullsync, and is restored from a backup. */
+class RestoreBesideGapTest {
+  private static final String SMALL_QUEUE = "queue_max_bytes = \"16KiB\"\n";
+  private static final String NO_TOMBSTONES = "tombstone_max_bytes = \"1B\"\n";
+  private static final List<String> KEYS =
+      IntStream.range(0, 200).mapToObj(index -> "key" + index).toList();
+
+  private TakeoverScript sites;
+
+  @Test
+  void keepsTheKeysThatTheSinkHasNotReceived() {
+    startTwoSites(SMALL_QUEUE + NO_TOMBSTONES);
+    sites.writeKeys("a", "deleted=1");
+    sites.runForSeconds(5);
+    sites.cutSites("b");
+    writeLargeRecords();
+    Backup backup = sites.createBackup("a");
+    sites.writeKeys("a", "deleted");
+    sites.runForSeconds(5);
+    sites.deployment.network.healAll();
+    crashSourceWhen("a", () -> getState("b").inheritedHorizon.isAfter(Version.ZERO));
+    assertThat(sites.getReplica("b").getStore().getKeyCount()).isLessThan(KEYS.size());
+
+    sites.restoreSource("a", backup, 0);
+    sites.waitUntilStreaming("a");
+
+    assertThat(KEYS.stream().filter(key -> sites.readKeys("b", key).contains(ABSENT)).count())
+        .as("missing keys")
+        .isZero();
+  }
+
+  @Test
+  void adoptsWhatASeededSinkHasReceived() {
+    startTwoSites(SMALL_QUEUE);
+    sites.writeKeys("a", "old=1");
+    Backup backup = sites.createBackup("a");
+    sites.setSinkPaused("a", "b", true);
+    sites.deployment.wipeNode("b-1");
+    writeLargeRecords();
+    sites.runForSeconds(10);
+    sites.restoreEmptySite("b", backup, /* asSource= */ false, 0);
+    sites.setSinkPaused("a", "b", false);
+    crashSourceWhen("a", () -> sites.getReplica("b").getStore().getKeyCount() > 1);
+    long receivedCount = sites.getReplica("b").getStore().getKeyCount();
+    assertThat(sites.readKeys("b", "old")).as("the sink is loading").isEmpty();
+
+    sites.restoreSource("a", backup, 0);
+    sites.waitUntilStreaming("a");
+
+    assertThat(sites.getReplica("b").getStore().getKeyCount()).isEqualTo(receivedCount);
+  }
+
+  @Test
+  void laterEpochOfASinkWithAGapKeepsLostWritesLost() {
+    sites = new TakeoverScript(SMALL_QUEUE);
+    sites.runTransaction("a", "SET item 1 EX 100");
+    Backup backup = sites.createBackup("a");
+    sites.runForSeconds(5);
+    sites.cutSites("c");
+    writeLargeRecords();
+    sites.promoteIsolatedSite("b");
+    assertThat(sites.runTransaction("b", "PERSIST item")).isEqualTo(":1");
+    sites.deployment.network.setBottleneck(
+        "b-1", "c-1", new SimulatedBottleneck(sites.deployment.simulator, 1 << 20));
+    sites.deployment.network.heal(List.of("b-1"), List.of("c-1"));
+    crashSourceWhen("b", () -> sites.runTransaction("c", "TTL item").equals(":-1"));
+    assertThat(getState("c").coverage.hasGap()).isTrue();
+    sites.runForSeconds(100);
+    sites.deployment.crashNode("a-1");
+
+    sites.restoreSource("b", backup, 2);
+    sites.deployment.startNode("a-1");
+    sites.waitUntilStreaming("b");
+
+    assertThat(sites.runTransaction("c", "TTL item")).isEqualTo(":-1");
+    assertThat(sites.listGroups("a", LOST)).contains("item");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", NO_TOMBSTONES})
+  void adoptsNoLostFlushOfARejoiningSite(String settings) {
+    startTwoSites(settings);
+    List.of("kept=1", "{t}kept=1", "deleted=1").forEach(write -> sites.writeKeys("a", write));
+    Backup backup = sites.createBackup("a");
+    sites.writeKeys("a", "deleted");
+    sites.runForSeconds(10);
+    sites.cutSites("a");
+    UnchangedWriteTest.flushSite(sites, "a");
+    sites.promoteIsolatedSite("b");
+    sites.deployment.hosts.get("b-1").process.stopBackgroundTasks();
+    sites.deployment.network.healAll();
+    crashSourceWhen("b", () -> getState("a").incidents.export != null);
+
+    sites.restoreSource("b", backup, 2);
+    sites.waitUntilStreaming("b");
+
+    assertThat(List.of("kept", "{t}kept"))
+        .flatMap(key -> sites.readKeys("b", key))
+        .containsExactly("1", "1");
+  }
+
+  private void startTwoSites(String settings) {
+    sites = new TakeoverScript(new CoreDeployment(1, List.of("a", "b"), 1, 1, settings));
+  }
+
+  private void writeLargeRecords() {
+    var random = new Random(1);
+    for (String key : KEYS) {
+      sites.writeKeys("a", key + "=" + new BigInteger(160_000, random).toString(16));
+    }
+  }
+
+  private void crashSourceWhen(String source, BooleanSupplier condition) {
+    sites.deployment.simulator.runUntil(condition, CoreDeployment.TIMEOUT);
+    String node = TakeoverScript.getNode(source);
+    // The reset drops the repairs that are in flight.
+    sites
+        .deployment
+        .hosts
+        .keySet()
+        .forEach(other -> sites.deployment.network.resetConnections(node, other));
+    sites.deployment.crashNode(node);
+    sites.cutSites(source);
+  }
+
+  private ReplicationState getState(String site) {
+    return ReplicationState.decodeState(sites.getReplica(site).getAppliedReplicationState());
+  }
+}
