@@ -6,3 +6,4 @@
 - **Fix.** A row is stored under a digest of a long key, which leaves three copies, and the largest transaction fits. The evidence is estimated and reserved before the write.
 - **Test.** `AdoptionEvidenceTest.largestTransactionOfExpiriesFitsALogEntry`, `refusesATransactionWhoseRowsExceedALogEntry`
 - **Cost.** A transaction whose entry would still exceed 74 MiB, because of the commands that its rows already hold, is refused. One of more than 16 such keys reads each row twice.
+- **Open.** The second test is the expected failure for that refusal. A row is stored whole, so avoiding it needs another layout of the table, which was not tried.

@@ -114,14 +114,26 @@ final class InboundHandshake {
                     InflatedDeltas.DEFLATER_FINGERPRINT,
                     scope.getHeapShareBytes(),
                     state.takeover.continuous,
-                    state.evidence.receivedEpoch == state.epoch
-                        ? state.evidence.receivedCursor
-                        : EvidenceCursor.ZERO,
+                    findEvidenceCursor(received.history()),
                     offers.hasEvidenceOffer(),
                     state.isLastEpochKnownTo(state.sourceSite, state.epoch));
           }
           channel.sendMessage(hello);
         });
+  }
+
+  /** A former source has appended its lost writes to older rows, so it needs those again. */
+  private EvidenceCursor findEvidenceCursor(History sourceHistory) {
+    EvidenceCursor cursor =
+        state.evidence.receivedEpoch == state.epoch
+            ? state.evidence.receivedCursor
+            : EvidenceCursor.ZERO;
+    Version shared =
+        Version.min(
+            context.getAppliedState().position(), state.history.findCommonPrefix(sourceHistory));
+    return state.takeover.ownEpochs.isEmpty()
+        ? cursor.skipThrough(state.coverage.getCompletePosition(shared))
+        : cursor;
   }
 
   private OfferReader getOfferReader() {

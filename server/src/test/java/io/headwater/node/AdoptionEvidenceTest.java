@@ -9,10 +9,13 @@ import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.partition.ChangeQueue;
 import io.headwater.record.Version;
+import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.state.EvidenceState;
 import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.WriteSelection;
 import io.headwater.simulation.SimulatedBottleneck;
 import io.headwater.storage.Table;
+import io.headwater.testing.ExpectedFailure;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,6 +58,67 @@ class AdoptionEvidenceTest {
                 "c",
                 "GET renewed;EXPIRETIME renewed;EXISTS deleted;SMEMBERS set;HKEYS hash;EXISTS token"))
         .containsExactly("2", ":4000000000", ":0", "*2 a c", "*1 b", ":0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void repeatsNoLostWriteAfterAFailback(boolean restartsDuringRejoin) {
+    promoteLaggingSite("", "SET key 1 EXAT 4000000000", "APPEND key 2");
+    runCommands("b", "PERSIST key");
+    sites.healLinksExcept("c");
+    sites.cutSites("b");
+    runCommands("b", "EXPIRE key 9000");
+    sites.promoteIsolatedSite("a");
+    if (restartsDuringRejoin) {
+      long epoch = sites.getReplica("a").getAppliedState().position().epoch();
+      sites.deployment.network.healAll();
+      sites.deployment.cutSite("c");
+      sites.deployment.simulator.runUntil(
+          () -> sites.getReplica("b").getAppliedState().position().epoch() == epoch,
+          CoreDeployment.TIMEOUT);
+      sites.restartSite("b");
+    }
+    sites.healLinksExcept("c");
+    assertThat(sites.discardWrites("b", WriteSelection.DEFAULT).lostWriteCount()).isOne();
+    promoteSite("b");
+
+    sites.healLinks("b");
+
+    assertThat(runCommands("c", "GET key;TTL key")).containsExactly("12", ":-1");
+  }
+
+  @Test
+  void applyingALostExpiryTakesNoAwaitedSinkBack() {
+    promoteLaggingSite(
+        "", "SET changed 1;SET deleted 1;SET written 1", "SET changed 2;DEL deleted");
+    sites.healLinksExcept("c");
+    sites.cutSites("b");
+    runCommands(
+        "b",
+        "EXPIRE changed 9000;EXPIRE deleted 9000;EXPIRE written 9000;SET written 3;EXPIRE written 9000");
+    sites.promoteIsolatedSite("a");
+    sites.healLinksExcept("c");
+
+    ApplyResult result =
+        sites.deployment.awaitResult(
+            sites.getLostWrites("b").applyWrites(WriteSelection.DEFAULT, false));
+    sites.healLinks("a");
+
+    assertThat(runCommands("c", "GET changed;EXISTS deleted;GET written"))
+        .containsExactly("2", ":0", "3");
+    assertThat(result).isEqualTo(new ApplyResult(1, 2, 0, 0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DEL key", "SUNIONSTORE key {key}input", "ZUNIONSTORE key 1 {key}input"})
+  void storeOfAnEmptyResultIsADelete(String command) {
+    promoteLaggingSite("", "SET other 1", "SADD key member");
+    runCommands("b", command);
+
+    sites.healLinks("b");
+
+    assertThat(runCommands("c", "EXISTS key")).containsExactly(":0");
+    assertThat(sites.listGroups("b", CONFLICT)).containsExactly("key");
   }
 
   @ParameterizedTest
@@ -439,10 +503,12 @@ class AdoptionEvidenceTest {
       sites.runTransaction("a", Arrays.copyOfRange(removals, start, start + 1000));
     }
 
-    assertThat(
-            sites.tryTransaction(
-                "a", new ReplyWriter(false), createLargestTransaction("EXPIRE {t}%d 9000")))
-        .isEqualTo(Failure.TOO_LARGE);
+    Failure failure =
+        sites.tryTransaction(
+            "a", new ReplyWriter(false), createLargestTransaction("EXPIRE {t}%d 9000"));
+
+    assertThat(failure).isIn(Failure.TOO_LARGE, null);
+    ExpectedFailure.assertStillFails(217, "TOO_LARGE", () -> assertThat(failure).isNull());
   }
 
   private static String[] createLargestTransaction(String format) {

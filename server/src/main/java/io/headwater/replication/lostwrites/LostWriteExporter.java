@@ -13,6 +13,7 @@ import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.UnresolvedWrite;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,9 +96,15 @@ public final class LostWriteExporter {
    * replication state with it.
    *
    * @param streamedBaseVersion for a streamed change, the version that it replaced at the source
+   * @param mayBeStale whether a lost write has kept a value of which an awaited sink may have a
+   *     newer one
    */
   public static void exportIfLost(
-      LeaderContext context, Key key, KeyState replacement, @Nullable Version streamedBaseVersion) {
+      LeaderContext context,
+      Key key,
+      KeyState replacement,
+      @Nullable Version streamedBaseVersion,
+      Predicate<KeyMetadata> mayBeStale) {
     KeyMetadata metadata = context.leader().getKeyMetadata(key);
     if (metadata == null) {
       return;
@@ -113,7 +120,8 @@ public final class LostWriteExporter {
               || metadata.version().equals(streamedBaseVersion);
       if (!replicated) {
         KeyState held = Objects.requireNonNull(context.leader().getKeyState(key));
-        exportWrite(context, progress, key, held, replacement.metadata());
+        exportWrite(
+            context, progress, key, held, replacement.metadata(), mayBeStale.test(metadata));
       }
     } else if (state.seeded
         && !state.restorePending
@@ -173,7 +181,8 @@ public final class LostWriteExporter {
       ExportProgress progress,
       Key key,
       KeyState lost,
-      KeyMetadata replacement) {
+      KeyMetadata replacement,
+      boolean stale) {
     if (progress.groupIds == null) {
       progress.groupIds = LostTransactions.loadGroups(context);
     }
@@ -195,7 +204,7 @@ public final class LostWriteExporter {
             lost.record(),
             marked,
             groupId,
-            isConcurrentChange(progress, replacement),
+            stale || isConcurrentChange(progress, replacement),
             replacement.isTombstone() ? null : replacement.version()));
   }
 

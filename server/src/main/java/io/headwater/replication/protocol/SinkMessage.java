@@ -80,7 +80,8 @@ public sealed interface SinkMessage extends Message {
    * @param heapShareBytes what the sink can hold of this session's {@link KeyReferences}, and of
    *     its fullsync requests
    * @param continuous if false, the sink may have had epochs that {@code history} omits
-   * @param evidenceCursor that of this epoch's last {@link SourceMessage.Evidence}
+   * @param evidenceCursor that of this epoch's last {@link SourceMessage.Evidence}, or past the
+   *     rows that the sink does not need
    * @param hasEvidenceOffer whether it may have replayable writes that the source lacks
    * @param epochKnownToSource whether the source has lost data if its history lacks the epoch of
    *     {@code position}

@@ -64,10 +64,12 @@ public final class EvidenceSender implements StreamSender.EvidenceSource {
   public boolean sendPage(Coverage coverage) {
     if (coverage.hasGap() && needsRows()) {
       Version complete = coverage.getCompletePosition(context.getAppliedState().position());
+      // Until the sink is complete in an own epoch, only its cursor tells which rows it needs.
+      boolean followed = context.state().takeover.isOwnEpoch(complete.epoch());
       AdoptionEvidence.Page page =
           AdoptionEvidence.readPage(
               context.getStore(),
-              cursor.skipThrough(complete),
+              followed ? cursor.skipThrough(complete) : cursor,
               context.state().evidence.pinnedSequence,
               window.hasCapacity(SiteLink.Traffic.REPAIR) ? MAX_PAGE_BYTES : 0);
       cursor = page.end();

@@ -5,6 +5,7 @@ import io.headwater.keyspace.ReplayableWrite;
 import io.headwater.partition.StagedChangePublisher;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.LostWriteExporter;
@@ -29,7 +30,13 @@ public record OverwrittenWrites(LeaderContext context) implements StagedChangePu
     if (incidents.export != null || next.metadata().origin().epoch() < incidents.currentEpoch) {
       listUnchangedWrites(key, next.record());
     }
-    LostWriteExporter.exportIfLost(context, key, next, streamedBaseVersion);
+    LostWriteExporter.exportIfLost(
+        context, key, next, streamedBaseVersion, held -> hasOnlyReplayableWrites(key, held));
+  }
+
+  private boolean hasOnlyReplayableWrites(Key key, KeyMetadata held) {
+    ReplayableRow row = ReplayableWrites.findRow(context, key);
+    return row != null && row.spans().stream().anyMatch(span -> span.hasProduced(held));
   }
 
   private void listUnchangedWrites(Key key, byte @Nullable [] replacement) {

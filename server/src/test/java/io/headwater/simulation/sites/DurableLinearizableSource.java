@@ -113,7 +113,7 @@ final class DurableLinearizableSource {
 
   /**
    * An adoption may write an earlier delete again, or an earlier payload with a client's expiry
-   * time.
+   * time. If those times precede the record that a site holds, it gives that record a new origin.
    */
   private boolean matchReplay(SourceWrite write) {
     write.replayed =
@@ -127,18 +127,26 @@ final class DurableLinearizableSource {
                 .map(operation -> Records.getExpiryMillis(operation.writtenRecords[0]))
                 .anyMatch(
                     expiryMillis ->
-                        write.key.writes.stream()
-                            .anyMatch(
-                                earlier ->
-                                    Arrays.equals(
-                                        write.record,
-                                        earlier.record == null
-                                            ? null
-                                            : Values.replaceExpiry(earlier.record, expiryMillis))));
+                        isHeldBySomeSite(write)
+                            || write.key.writes.stream()
+                                .anyMatch(
+                                    earlier ->
+                                        Arrays.equals(
+                                            write.record,
+                                            earlier.record == null
+                                                ? null
+                                                : Values.replaceExpiry(
+                                                    earlier.record, expiryMillis))));
     if (write.replayed) {
       history.log.countEvent("expiry times replayed");
     }
     return write.replayed;
+  }
+
+  private boolean isHeldBySomeSite(SourceWrite write) {
+    return Values.hasExpiry(write.record)
+        && history.partitions.get(write.key.partition).logs.stream()
+            .anyMatch(log -> Arrays.equals(write.record, write.key.getRecord(log.site)));
   }
 
   private boolean matchRecord(SourceWrite write) {
