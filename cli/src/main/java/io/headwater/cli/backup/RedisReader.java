@@ -14,7 +14,9 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -37,6 +39,9 @@ final class RedisReader {
     List<byte[]> elements = List.of();
     long expiryMillis;
 
+    /** Whether {@link #expiryMillis} may belong to another value than {@link #elements}. */
+    boolean expiryChanged;
+
     Entry(byte[] key, RedisType type) {
       this.key = key;
       this.type = type;
@@ -47,6 +52,9 @@ final class RedisReader {
   interface BatchHandler {
     void handleBatch(List<Entry> entries) throws IOException, InterruptedException;
   }
+
+  /** The reply to {@code PTTL} and {@code PEXPIRETIME} for a key that does not exist. */
+  private static final long ABSENT_KEY_EXPIRY = -2;
 
   private static final int MAX_PAGE_SIZE = 2000;
   private static final long MAX_BATCH_BYTES = 8 << 20;
@@ -71,6 +79,19 @@ final class RedisReader {
 
   /** LZF, which {@code list-compress-depth} uses, encodes up to 264 bytes in 3. */
   private static final int MAX_COMPRESSION_RATIO = 88;
+
+  /** Returns the bytes of a range of elements, and holds only one of them at a time. */
+  private static final String LIST_SIZE_SCRIPT =
+      """
+      local byte_count = 0
+      for index = tonumber(ARGV[1]), tonumber(ARGV[2]) do
+        byte_count = byte_count + #(redis.call('LINDEX', KEYS[1], index) or '')
+      end
+      return byte_count
+      """;
+
+  /** Limits the time for which {@link #LIST_SIZE_SCRIPT} blocks the server. */
+  private static final int ELEMENTS_PER_SCRIPT = 500;
 
   private static final Pattern DATABASE_LINE = Pattern.compile("db(\\d+):keys=(\\d+)");
   private static final Pattern FIELD_EXPIRY_COUNT =
@@ -243,9 +264,34 @@ final class RedisReader {
       long listBytes =
           dump.value() instanceof byte[] payload
               ? DumpCommands.measureList(payload).orElse(maxBytes)
-              : maxBytes;
+              : measureListByScript(entry.key, length).orElse(maxBytes);
       entry.estimatedBytes = Math.max(usage, listBytes) + length * REPLY_BYTES_PER_ENTRY;
     }
+  }
+
+  /**
+   * Returns nothing if the server refuses the script, or no size would make the import skip the
+   * list.
+   */
+  private OptionalLong measureListByScript(byte[] key, long length) {
+    if (!state.canEvict()) {
+      return OptionalLong.empty();
+    }
+    long byteCount = 0;
+    for (long start = 0;
+        start < length && byteCount <= getReplyLimit();
+        start += ELEMENTS_PER_SCRIPT) {
+      long end = Math.min(length, start + ELEMENTS_PER_SCRIPT) - 1;
+      byte[][] command =
+          encodeCommand(
+              "EVAL", LIST_SIZE_SCRIPT, "1", "", Long.toString(start), Long.toString(end));
+      command[3] = key;
+      if (!(client.sendCommand(node, command).join().value() instanceof Long rangeBytes)) {
+        return OptionalLong.empty();
+      }
+      byteCount += rangeBytes;
+    }
+    return OptionalLong.of(byteCount);
   }
 
   private long getReplyLimit() {
@@ -269,19 +315,7 @@ final class RedisReader {
   }
 
   private List<Entry> readValues(List<Entry> entries) throws IOException {
-    String expiryCommand = hasExpiryTime ? "PEXPIRETIME" : "PTTL";
-    var replies =
-        entries.stream()
-            .map(
-                entry ->
-                    client
-                        .sendTransaction(
-                            node,
-                            List.of(
-                                entry.type.createReadCommand(entry.key),
-                                createCommand(expiryCommand, entry.key)))
-                        .thenApply(reply -> storeValue(entry, reply)))
-            .toList();
+    var replies = entries.stream().map(this::requestValue).toList();
     List<Entry> accepted = new ArrayList<>();
     for (int index = 0; index < entries.size(); index++) {
       Entry entry = entries.get(index);
@@ -290,6 +324,9 @@ final class RedisReader {
       }
       if (entry.elements.isEmpty()) {
         report.countVanishedKey();
+      } else if (entry.expiryChanged) {
+        report.skipKey(
+            entry.key, "it changed its expiry time during the import; repeat the import");
       } else if (checkSize(entry, entry.type.computeValueBytes(entry.elements))
           && checkFieldExpiry(entry)) {
         accepted.add(entry);
@@ -298,14 +335,64 @@ final class RedisReader {
     return accepted;
   }
 
-  private Reply storeValue(Entry entry, Reply reply) {
-    if (reply.isSuccess()) {
-      entry.elements = convertElements(reply.getList().get(0));
-      long expiry = (Long) reply.getList().get(1);
-      entry.expiryMillis =
-          expiry < 0 || hasExpiryTime ? expiry : System.currentTimeMillis() + expiry;
-    }
-    return reply;
+  private CompletableFuture<Reply> requestValue(Entry entry) {
+    return client
+        .sendTransaction(
+            node, List.of(entry.type.createReadCommand(entry.key), createExpiryCommand(entry)))
+        .thenCompose(
+            reply -> {
+              if (reply.error().startsWith("OOM")) {
+                return requestValueWithoutTransaction(entry);
+              }
+              if (reply.isSuccess()) {
+                storeValue(entry, reply.getList().get(0), (Long) reply.getList().get(1));
+              }
+              return CompletableFuture.completedFuture(reply);
+            });
+  }
+
+  /** Above {@code maxmemory}, Redis 6.2 queues no command of a transaction, not even a read. */
+  private CompletableFuture<Reply> requestValueWithoutTransaction(Entry entry) {
+    long startNanos = System.nanoTime();
+    var requests =
+        Stream.of(
+                createExpiryCommand(entry),
+                entry.type.createReadCommand(entry.key),
+                createExpiryCommand(entry))
+            .map(command -> client.sendCommand(node, command))
+            .toList();
+    return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> {
+              List<Reply> replies = requests.stream().map(CompletableFuture::join).toList();
+              for (Reply reply : replies) {
+                if (!reply.isSuccess()) {
+                  return reply;
+                }
+              }
+              long firstExpiry = replies.getFirst().getLong();
+              long lastExpiry = replies.getLast().getLong();
+              long maxDecreaseMillis =
+                  hasExpiryTime || lastExpiry < 0
+                      ? 0
+                      : 1 + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+              entry.expiryChanged =
+                  lastExpiry > firstExpiry || firstExpiry - lastExpiry > maxDecreaseMillis;
+              storeValue(
+                  entry,
+                  lastExpiry == ABSENT_KEY_EXPIRY ? null : replies.get(1).value(),
+                  lastExpiry);
+              return replies.get(1);
+            });
+  }
+
+  private byte[][] createExpiryCommand(Entry entry) {
+    return createCommand(hasExpiryTime ? "PEXPIRETIME" : "PTTL", entry.key);
+  }
+
+  private void storeValue(Entry entry, @Nullable Object value, long expiry) {
+    entry.elements = convertElements(value);
+    entry.expiryMillis = expiry < 0 || hasExpiryTime ? expiry : System.currentTimeMillis() + expiry;
   }
 
   private boolean checkSize(Entry entry, long valueBytes) {
@@ -324,7 +411,7 @@ final class RedisReader {
     if (!fits) {
       report.skipKey(
           entry.key,
-          "low memory: reading about %d bytes could make %s evict keys; raise its maxmemory or set maxmemory-policy noeviction. For a list, this is the worst case unless DUMP is permitted"
+          "low memory: reading about %d bytes could make %s evict keys; raise its maxmemory or set maxmemory-policy noeviction. For a list, this is the worst case unless DUMP or EVAL is permitted"
               .formatted(entry.estimatedBytes, node));
     }
     return fits;

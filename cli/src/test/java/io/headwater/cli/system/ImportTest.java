@@ -22,11 +22,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imports from real Valkey servers. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
@@ -225,8 +228,10 @@ class ImportTest {
     assertThat(result.parseOutput().toString()).contains("low memory");
   }
 
-  @Test
-  void compressedListIsSkippedOnlyIfItsReplyExceedsTheOriginsFreeMemory() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"-@scripting", "-dump"})
+  void compressedListIsSkippedOnlyIfItsReplyExceedsTheOriginsFreeMemory(String rule)
+      throws IOException {
     String address =
         startValkey(
             "--maxmemory",
@@ -241,7 +246,7 @@ class ImportTest {
         "for i = 1, tonumber(ARGV[1]) do redis.call('rpush', KEYS[1], ('x'):rep(1000)) end";
     runCommand(valkey, "EVAL", script, "1", "large", "12000");
     runCommand(valkey, "EVAL", script, "1", "small", "3000");
-    runCommand(valkey, "ACL", "SETUSER", "default", "-@scripting");
+    runCommand(valkey, "ACL", "SETUSER", "default", rule);
 
     CommandResult result = runImport(address);
 
@@ -262,7 +267,7 @@ class ImportTest {
     runCommand(valkey, "EVAL", script, "0");
     runCommand(valkey, "RPUSH", "short", "x");
 
-    for (String rule : List.of("+@all", "-dump", "-memory")) {
+    for (String rule : List.of("+@all", "-dump", "-@scripting", "-memory")) {
       runCommand(valkey, "ACL", "SETUSER", "default", rule);
 
       var report = runImport(address, "--overwrite").parseOutput();
@@ -306,8 +311,64 @@ class ImportTest {
     assertThat(eviction.parseOutput().required("warnings").toString()).contains("from 0 to 3");
   }
 
+  /** The mock answers like Redis 6.2 above maxmemory. Valkey 9 queues reads in that state. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void importsFromAnOriginThatRefusesTransactions(boolean expiryChanges) throws IOException {
+    deployment.start(1, 1);
+    var queueing = new AtomicBoolean();
+    var valueRead = new AtomicBoolean();
+    String address =
+        startMockOrigin(
+            command -> {
+              if (queueing.get() && !command.equals("EXEC")) {
+                return "-OOM command not allowed when used memory > 'maxmemory'.";
+              }
+              queueing.set(command.equals("MULTI"));
+              valueRead.compareAndSet(false, command.equals("GET"));
+              return switch (command) {
+                case "INFO" -> "$8\r\nrun_id:a";
+                case "SCAN" -> "*2\r\n$1\r\n0\r\n*1\r\n$3\r\nkey";
+                case "TYPE" -> "+string";
+                case "STRLEN" -> ":5";
+                case "GET" -> "$5\r\nvalue";
+                case "PTTL" -> expiryChanges && valueRead.get() ? ":-1" : ":100000000";
+                case "PEXPIRETIME" -> "-ERR unknown command";
+                case "EXEC" -> "-EXECABORT Transaction discarded because of previous errors.";
+                default -> "+OK";
+              };
+            });
+
+    CommandResult result = runImport(address);
+
+    SiteClient site = deployment.getClient(SOURCE);
+    if (expiryChanges) {
+      assertThat(result.errors()).contains("skipped key: it changed its expiry time");
+      assertThat(runCommand(site, "EXISTS", "key")).isEqualTo("0");
+    } else {
+      result.assertSuccess();
+      assertThat(runCommand(site, "GET", "key")).isEqualTo("value");
+      assertThat(Long.parseLong(runCommand(site, "PTTL", "key"))).isPositive();
+    }
+  }
+
   /** Starts an empty server whose INFO is {@code run_id:a} until the first SCAN. */
   private String startMockOrigin(String infoAfterScan) throws IOException {
+    var scanned = new AtomicBoolean();
+    return startMockOrigin(
+        command -> {
+          scanned.compareAndSet(false, command.equals("SCAN"));
+          String info = scanned.get() ? infoAfterScan : "run_id:a";
+          return switch (command) {
+            case "INFO" -> "$" + info.length() + "\r\n" + info;
+            case "SCAN" -> "*2\r\n$1\r\n0\r\n*0";
+            default -> "+OK";
+          };
+        });
+  }
+
+  /** Starts a standalone server. {@code responder} returns the RESP reply for a command name. */
+  private String startMockOrigin(UnaryOperator<String> responder) throws IOException {
     var listener =
         deployment.registerResource(new ServerSocket(0, 8, InetAddress.getLoopbackAddress()));
     Thread.startVirtualThread(
@@ -315,7 +376,7 @@ class ImportTest {
           try {
             while (true) {
               Socket socket = listener.accept();
-              Thread.startVirtualThread(() -> serveMockOrigin(socket, infoAfterScan));
+              Thread.startVirtualThread(() -> serveMockOrigin(socket, responder));
             }
           } catch (IOException _) {
             // The test has closed the listener.
@@ -324,26 +385,20 @@ class ImportTest {
     return "127.0.0.1:" + listener.getLocalPort();
   }
 
-  private static void serveMockOrigin(Socket socket, String infoAfterScan) {
+  private static void serveMockOrigin(Socket socket, UnaryOperator<String> responder) {
     try (var input =
         new BufferedReader(
             new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII))) {
-      String info = "run_id:a";
       for (String line = input.readLine(); line != null; line = input.readLine()) {
         if (!line.startsWith("*")) {
           continue;
         }
         input.readLine();
+        String command = input.readLine();
         String reply =
-            switch (input.readLine()) {
-              case "INFO" -> "$" + info.length() + "\r\n" + info;
-              case "SCAN" -> {
-                info = infoAfterScan;
-                yield "*2\r\n$1\r\n0\r\n*0";
-              }
-              case "CLUSTER" -> "-ERR This instance has cluster support disabled";
-              default -> "+OK";
-            };
+            command.equals("CLUSTER")
+                ? "-ERR This instance has cluster support disabled"
+                : responder.apply(command);
         socket.getOutputStream().write((reply + "\r\n").getBytes(StandardCharsets.US_ASCII));
       }
     } catch (IOException e) {

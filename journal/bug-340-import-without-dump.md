@@ -1,0 +1,10 @@
+# Bug 340: `import` skipped lists if its origin forbade `DUMP`
+
+- **Found by** an independent model that tested the fix of [bug 126](bug-126-import-reply-estimate.md).
+- **Symptom.** Five uncompressed lists of 500 KB were skipped as `low memory`, with 50 MiB free.
+- **Cause.** A list that could not be measured was assumed to be compressed 88 times.
+- **Fix.** If `DUMP` is refused, a script adds up the elements' lengths. It holds one element at a time, and reads 500 per call.
+- **Rejected.** `list-compress-depth` says nothing about lists that were created under an earlier setting.
+- **Remains.** Without both `DUMP` and `EVAL`, such lists are still skipped and named, because even one element could make the origin evict keys.
+- **Test.** `ImportTest.compressedListIsSkippedOnlyIfItsReplyExceedsTheOriginsFreeMemory` failed with `expected: 3000L but was: 0L`.
+- **Cost.** One round trip per 500 elements, and one entry in the origin's script cache.
