@@ -47,9 +47,11 @@ class UpgradeCheck {
     data.writeKeys(keys.subList(3000, 23_000), 1000);
     awaitCondition()
         .until(() -> deployment.getSinkStatus("site-b").path("pending_writes").asInt(-1) == 0);
+    Map<String, String> sample = deployment.getClient(SOURCE).readValues(keys.subList(3000, 3500));
     runPreviousLocal("link", "set", "--link-mbps=5");
     runPreviousLocal("link", "heal");
-    awaitCondition().until(this::getRepairedFraction, fraction -> fraction > 0.1 && fraction < 0.6);
+    awaitCondition()
+        .until(() -> getRepairedFraction(sample), fraction -> fraction > 0.1 && fraction < 0.6);
     runPreviousLocal("link", "cut", "--site=site-c");
     runPreviousLocal("link", "set", "--link-mbps=1000");
     load =
@@ -57,7 +59,9 @@ class UpgradeCheck {
             new WriteLoad(
                 data, createKeys("live", 20_000), 200, 300, WriteLoad.Mix.SETS_AND_DELETES));
     load.awaitWrites(1000);
-    assertThat(getRepairedFraction()).isLessThan(1);
+    assertThat(getRepairedFraction(sample)).isLessThan(1);
+    assertThat(deployment.getSiteStatus("site-c").required("fullsync_progress").asDouble())
+        .isLessThan(1);
   }
 
   @Test
@@ -107,8 +111,12 @@ class UpgradeCheck {
     }
   }
 
-  private double getRepairedFraction() throws IOException {
-    return deployment.getSiteStatus("site-c").required("fullsync_progress").asDouble();
+  /** The {@code fullsync_progress} of 0.2.0 can stay 0 until the last second of the repair. */
+  private double getRepairedFraction(Map<String, String> expectedValues) throws IOException {
+    Map<String, String> values =
+        deployment.getClient("site-c").readValues(List.copyOf(expectedValues.keySet()));
+    return (double) values.entrySet().stream().filter(expectedValues.entrySet()::contains).count()
+        / expectedValues.size();
   }
 
   /**
