@@ -84,6 +84,7 @@ final class PromotionCoordinator {
       known = known.raiseEpoch(status.replication().epoch(), status.replication().sourceSite());
     }
     long knownEpoch = known.epoch();
+    String sourceSite = known.sourceSite();
     if (isLocalSource(known) && Epochs.getNumber(knownEpoch) <= 1 && options.aboveEpoch() == 0) {
       throw new OperationException(REFUSED, context.getSiteName() + " is already the source");
     }
@@ -107,15 +108,23 @@ final class PromotionCoordinator {
     if (isLocalSource(known) || options.force()) {
       return commitEpoch(
           knownEpoch,
-          current -> current.claimEpoch(claim),
+          current ->
+              current.claimEpoch(createClaim(current.raiseEpoch(knownEpoch, sourceSite), statuses)),
           isLocalSource(known) ? null : DrainResult.SKIPPED);
     }
-    return new SourceDrain(context, collector, calls, known)
+    var drain = new SourceDrain(context, collector, calls, known);
+    return drain
         .drainSource()
         .thenCompose(
             reply ->
                 commitEpoch(
-                    knownEpoch, current -> applyReply(current, claim, reply), reply.result()));
+                    knownEpoch,
+                    current ->
+                        applyReply(
+                            current.raiseEpoch(drain.getSourceEpoch(), sourceSite),
+                            statuses,
+                            reply),
+                    reply.result()));
   }
 
   private EpochClaim createClaim(SiteMetadata known, List<TakeoverStatus> statuses) {
@@ -150,10 +159,12 @@ final class PromotionCoordinator {
         && (current.isFollowed() || !stronger);
   }
 
-  private static SiteMetadata applyReply(SiteMetadata current, EpochClaim claim, Reply reply) {
+  private SiteMetadata applyReply(
+      SiteMetadata current, List<TakeoverStatus> statuses, Reply reply) {
     if (reply.result() == DrainResult.DRAINED) {
-      return current.raiseEpoch(reply.newEpoch(), claim.sourceSite());
+      return current.raiseEpoch(reply.newEpoch(), context.getSiteName());
     }
+    EpochClaim claim = createClaim(current, statuses);
     // A source that has lost data may still stream its other partitions to a sink.
     return current.claimEpoch(
         new EpochClaim(
@@ -164,20 +175,19 @@ final class PromotionCoordinator {
             claim.handoverEpoch()));
   }
 
-  /** Commits {@code change} unless the site has left {@code knownEpoch} meanwhile. */
+  /**
+   * Commits {@code change} unless the site has left {@code knownEpoch} meanwhile, other than by a
+   * raise of that epoch.
+   */
   private CompletableFuture<PromotionReport> commitEpoch(
       long knownEpoch, UnaryOperator<SiteMetadata> change, @Nullable DrainResult drain) {
     return metadata
         .updateDocument(
-            current -> {
-              // The source may have raised its epoch before it drained.
-              boolean drainedSource =
-                  drain == DrainResult.DRAINED
-                      && Epochs.hasSameIdentifier(current.epoch(), knownEpoch);
-              return current.epoch() <= knownEpoch || drainedSource
-                  ? change.apply(current)
-                  : current;
-            })
+            current ->
+                current.epoch() <= knownEpoch
+                        || Epochs.hasSameIdentifier(current.epoch(), knownEpoch)
+                    ? change.apply(current)
+                    : current)
         .thenCompose(
             committed -> {
               if (!isLocalSource(committed)) {

@@ -87,6 +87,13 @@ final class SourceDrain {
   }
 
   /**
+   * Returns the source's epoch, including the raises that partitions have seen during the drain.
+   */
+  long getSourceEpoch() {
+    return request.epoch();
+  }
+
+  /**
    * Sends no further request, and returns {@code refusal} unless the source hands over. Any of its
    * nodes that has received a request can do so until that request's lease expires.
    */

@@ -1,0 +1,10 @@
+# Bug 320: a raise of the source's epoch refused a `promote`, which then acted
+
+- **Found by** `EndedCommandNeverActs` in seed 745, and by an independent model whose `promote` failed at a sink that had missed another sink's reset.
+- **Symptom.** `promote` failed with "superseded: site-a is the source in the higher epoch", although site-a was the unreachable source. When the link returned within the lease, site-a handed over.
+- **Cause.** The command built its claim before the drain. Unless the source had been drained, it took any higher epoch for a rival's, even a raise of the same epoch.
+- **Fix.** The claim is built at the commit, from the source's latest epoch. A command that is superseded has therefore left the drained epoch, and its site accepts no late handover.
+- **Test.** `LateRequestTest.raisedEpochOfTheUnreachableSourceDoesNotRefuseAPromotion`, which failed with that message.
+- **Cost.** None.
+- **The checker was wrong in seed 1088.** A resumed source handed over to a site whose own promotion had succeeded meanwhile.
+  That names no new source, because the target rejects it. Such a handover is now checked when its target accepts it.
