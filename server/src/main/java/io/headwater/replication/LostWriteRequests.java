@@ -110,6 +110,16 @@ final class LostWriteRequests {
         });
   }
 
+  /** See {@link ReplicationControl#checkLostWriteChange}. */
+  void checkChange(CompletableFuture<Boolean> result) {
+    beginChange(result);
+    requireRejoined();
+    if (hasUnexportedWrites()) {
+      throw new RequestRefusedException(LostWriteRestore.NOT_REJOINED);
+    }
+    result.complete(true);
+  }
+
   void applyWrites(
       WriteSelection selection, boolean overwrite, CompletableFuture<ApplyResult> result) {
     beginChange(result);

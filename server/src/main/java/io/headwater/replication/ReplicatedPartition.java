@@ -148,6 +148,11 @@ public final class ReplicatedPartition implements ReplicationControl {
   }
 
   @Override
+  public CompletableFuture<Boolean> checkLostWriteChange() {
+    return submitRequest((leading, result) -> leading.getLostWrites().checkChange(result));
+  }
+
+  @Override
   public CompletableFuture<UnresolvedWrite.Counts> discardUnresolvedWrites(
       WriteSelection selection) {
     return submitRequest(

@@ -57,6 +57,11 @@ public interface ReplicationControl {
    */
   CompletableFuture<ApplyResult> applyLostWrites(WriteSelection selection, boolean overwrite);
 
+  /**
+   * Fails during a rejoin, an apply or a discard, which make the partition refuse both commands.
+   */
+  CompletableFuture<Boolean> checkLostWriteChange();
+
   /** Forgets the selected lost writes and conflicts, and returns their numbers. */
   CompletableFuture<UnresolvedWrite.Counts> discardUnresolvedWrites(WriteSelection selection);
 

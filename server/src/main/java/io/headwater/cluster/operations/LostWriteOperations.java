@@ -4,6 +4,7 @@ import io.headwater.cluster.metadata.MetadataGroup;
 import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.rpc.CallClient;
+import io.headwater.cluster.rpc.CallResults;
 import io.headwater.cluster.rpc.CallServer;
 import io.headwater.cluster.rpc.Procedure;
 import io.headwater.cluster.status.StatusCollector;
@@ -37,12 +38,14 @@ public final class LostWriteOperations {
 
   private static final Procedure<ListRequest, WritePage> LIST =
       new Procedure<>("list_unresolved_writes", ListRequest.class, WritePage.class);
+  private static final Procedure<String, Boolean> CHECK_CHANGE =
+      new Procedure<>("check_lost_write_change", String.class, Boolean.class);
   private static final Procedure<ApplyRequest, ApplyResult> APPLY =
       new Procedure<>(
           "apply_lost_write_groups",
           ApplyRequest.class,
           ApplyResult.class,
-          Procedure.Effect.MUTATION);
+          Procedure.Effect.CANCELLABLE_MUTATION);
   private static final Procedure<WriteSelection, UnresolvedWrite.Counts> DISCARD =
       new Procedure<>(
           "discard_unresolved_writes",
@@ -68,6 +71,8 @@ public final class LostWriteOperations {
             controls
                 .apply(partition)
                 .listUnresolvedWrites(request.kind, request.selection, request.cursor));
+    server.registerProcedure(
+        CHECK_CHANGE, (partition, _) -> controls.apply(partition).checkLostWriteChange());
     server.registerProcedure(
         APPLY,
         (partition, request) ->
@@ -125,13 +130,29 @@ public final class LostWriteOperations {
                                 UnresolvedWrite.Counts.ZERO, UnresolvedWrite.Counts::addCounts)));
   }
 
+  /** Starts {@code procedure} only if no partition would refuse it now. */
   private <A, R> CompletableFuture<R> sumOverPartitions(
       Procedure<A, R> procedure, A argument, BinaryOperator<R> adder) {
     return context.runOperation(
         () ->
             calls
-                .awaitLeaders(procedure, argument, getPartitions())
-                .thenApply(results -> results.requireAll().stream().reduce(adder).orElseThrow()));
+                .awaitLeaders(CHECK_CHANGE, "", getPartitions())
+                .thenApply(CallResults::requireAll)
+                .thenCompose(_ -> calls.awaitLeaders(procedure, argument, getPartitions()))
+                .thenApply(results -> sumResults(results, adder)));
+  }
+
+  private static <R> R sumResults(CallResults<R> results, BinaryOperator<R> adder) {
+    try {
+      return results.requireAll().stream().reduce(adder).orElseThrow();
+    } catch (OperationException failure) {
+      throw results.values().isEmpty()
+          ? failure
+          : new OperationException(
+              failure.getKind(),
+              "%s; %d other partitions have carried out the command"
+                  .formatted(failure.getMessage(), results.values().size()));
+    }
   }
 
   private CompletableFuture<Page> findNextPage(int partition, ListRequest request) {

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -53,6 +54,7 @@ public final class CallServer {
   private static final class Execution {
     final Map<Integer, Outcome> outcomes = new HashMap<>();
     final List<Outcome> unsentOutcomes = new ArrayList<>();
+    final List<CompletableFuture<?>> cancellableResults = new ArrayList<>();
     long expiryNanos;
     long retainedBytes;
   }
@@ -105,8 +107,12 @@ public final class CallServer {
         continue;
       }
       execution.outcomes.put(target, new Outcome(target, Code.RUNNING, EMPTY_BODY));
+      CompletableFuture<?> running = startProcedure(request, target);
+      if (registration != null && registration.effect() == Procedure.Effect.CANCELLABLE_MUTATION) {
+        execution.cancellableResults.add(running);
+      }
       var _ =
-          startProcedure(request, target)
+          running
               .thenApply(result -> new Outcome(target, Code.DONE, Json.encodeValue(result)))
               .exceptionally(failure -> describeFailure(target, failure))
               .thenAccept(
@@ -126,6 +132,7 @@ public final class CallServer {
       Execution execution = iterator.next();
       if (context.hasPassed(execution.expiryNanos)) {
         iterator.remove();
+        execution.cancellableResults.forEach(result -> result.cancel(false));
       } else {
         retainedBytes += execution.retainedBytes;
       }
@@ -156,7 +163,8 @@ public final class CallServer {
   private static Outcome describeFailure(int target, Throwable failure) {
     Throwable cause = OperationException.unwrapFailure(failure);
     String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
-    return cause instanceof NotLeaderException
+    // A caller that was only paused starts a cancelled procedure again.
+    return cause instanceof NotLeaderException || cause instanceof CancellationException
         ? new Outcome(target, Code.NOT_LEADER, EMPTY_BODY)
         : new Outcome(target, Code.FAILED, message.getBytes(UTF_8));
   }

@@ -10,7 +10,9 @@ public record Procedure<A, R>(
     /** It would change state unless the call has succeeded. It starts only under a lease. */
     COMPARE_AND_SET,
     /** It would change state. It starts only under a lease. */
-    MUTATION
+    MUTATION,
+    /** A long {@link #MUTATION}, whose future is cancelled once its caller sends no requests. */
+    CANCELLABLE_MUTATION
   }
 
   public Procedure(String name, Class<A> argumentType, Class<R> resultType) {

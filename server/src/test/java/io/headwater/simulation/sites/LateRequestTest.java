@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.command.PartitionScan;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.state.ReplicationStatus;
+import io.headwater.replication.state.WriteSelection;
 import io.headwater.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -111,6 +113,81 @@ final class LateRequestTest {
     ExpectedFailure.assertStillFails(
         27, sites.siteB.name, () -> assertThat(source).isEqualTo(sites.siteA.name));
     assertThat(sites.getStatus(sites.siteB).promotion().lossless()).isTrue();
+  }
+
+  /** Site B learns from site C, during its drain, that a reset has raised the source's epoch. */
+  @Test
+  void raisedEpochOfTheUnreachableSourceDoesNotRefuseAPromotion() {
+    sites.isolateSite(sites.siteB);
+    assertThat(operator.awaitResult(operator.resetSink(sites.siteA, sites.siteC))).isPresent();
+    sites.waitUntilPositionInEpoch(sites.siteC, 2);
+    sites.isolateAllSites();
+    sites.runForSeconds(5);
+    deployment.packets.filter = (_, target, _, _) -> target.equals(sites.siteB);
+    deployment.reconnectSite(sites.siteB);
+    sites.runForSeconds(5);
+    deployment.isolateSite(sites.siteA);
+
+    var promotion = operator.promoteSite(sites.siteB, 0);
+    sites.runForSeconds(0.2);
+    deployment.packets.filter = (_, _, _, _) -> false;
+    sites.waitUntil(promotion::isDone);
+
+    assertThat(promotion).isCompleted();
+    sites.waitUntilPositionInEpoch(sites.siteC, 3);
+    sites.checkConvergence();
+    assertThat(sites.getStatus(sites.siteA).source()).isEqualTo(sites.siteB.name);
+  }
+
+  @Test
+  void applyDoesNotResumeAfterItsNodeHasCrashed() {
+    sites.isolateSite(sites.siteA);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.promoteSite(sites.siteB, 0);
+    deployment.network.healAll();
+    sites.waitUntilStreaming();
+    deployment.history.lostWrites.recordRequest(sites.siteA, /* overwrite= */ true);
+    SiteNode caller = sites.siteA.nodes.get((sites.findLeader(sites.siteA).nodeId + 1) % 3);
+    sites.isolateSite(sites.siteA);
+    var _ = caller.core.getOperations().getLostWrites().applyWrites(WriteSelection.DEFAULT, true);
+    sites.runForSeconds(0.2);
+
+    caller.killProcess();
+    sites.runForSeconds(6);
+    int writeId = sites.writeKey(sites.siteB, sites.getKey(0));
+    deployment.network.healAll();
+    sites.runForSeconds(10);
+
+    assertThat(sites.readKey(sites.siteB, sites.getKey(0))).isEqualTo(writeId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commandThatOnePartitionRefusesRemovesNoLostWrite(boolean discards) {
+    var partitioned = ScriptedSites.startSites(RunParameters.createDefault(1, 2, 12));
+    Site formerSource = partitioned.siteA;
+    partitioned.isolateSite(formerSource);
+    int firstWriteId = partitioned.writeKey(formerSource, partitioned.getKey(0, 0));
+    int secondWriteId = partitioned.writeKey(formerSource, partitioned.getKey(1, 0));
+    partitioned.promoteSite(partitioned.siteB, 0);
+    partitioned.deployment.packets.filter =
+        (_, _, partition, message) -> partition == 1 && message instanceof SinkMessage.CheckReply;
+    partitioned.deployment.network.healAll();
+    partitioned.runForSeconds(10);
+    partitioned.deployment.history.lostWrites.recordRequest(formerSource, /* overwrite= */ false);
+
+    var lostWrites = formerSource.nodes.getFirst().core.getOperations().getLostWrites();
+    CompletableFuture<?> command =
+        discards
+            ? lostWrites.discardWrites(WriteSelection.DEFAULT)
+            : lostWrites.applyWrites(WriteSelection.DEFAULT, /* overwrite= */ false);
+    partitioned.waitUntil(command::isDone);
+
+    assertThat(command.exceptionNow()).hasMessageContaining("has not finished rejoining");
+    partitioned.deployment.packets.filter = (_, _, _, _) -> false;
+    partitioned.waitUntilStreaming();
+    assertThat(partitioned.listLostWrites(formerSource))
+        .containsExactly(firstWriteId, secondWriteId);
   }
 
   private void setSinkPaused(boolean paused) {
