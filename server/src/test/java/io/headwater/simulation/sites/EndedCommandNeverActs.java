@@ -1,26 +1,36 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.cluster.model.Member;
 import io.headwater.cluster.model.OperationException;
+import io.headwater.cluster.model.SiteEntry;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.record.Epochs;
+import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.state.SiteDirective.RemoteSite;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * A site's metadata names a new source, or pauses, resumes or resets a sink, only while a command
- * for that runs. A command with an unknown outcome may act until its lease ends, unless a later
- * command has succeeded in setting the opposite.
+ * Each {@link Action} takes effect only while a command for it runs. A command with an unknown
+ * outcome may act until its lease ends, unless a later command has succeeded in setting the
+ * opposite.
  */
 final class EndedCommandNeverActs {
   enum Action {
     PROMOTE,
     PAUSE,
     RESUME,
-    RESET
+    RESET,
+    ADD_SINK,
+    REMOVE_SINK,
+    ADD_NODE,
+    REMOVE_NODE,
+    APPLY_LOST_WRITES
   }
 
   /** One command for {@code targetName}, which an operator has submitted at {@code site}. */
@@ -43,9 +53,11 @@ final class EndedCommandNeverActs {
     void recordResult(Throwable failure) {
       endNanos = log.getNanoTime();
       succeeded = failure == null;
+      // A failed `lost-writes apply` may lack the reply to its last page.
       outcomeUnknown =
           OperationException.unwrapFailure(failure) instanceof OperationException exception
-              && exception.getKind() == OperationException.Kind.UNAVAILABLE;
+              && (exception.getKind() == OperationException.Kind.UNAVAILABLE
+                  || action == Action.APPLY_LOST_WRITES);
     }
 
     void recordCrash() {
@@ -76,6 +88,8 @@ final class EndedCommandNeverActs {
     }
   }
 
+  private record SinkChange(String name, long version, boolean removed) {}
+
   /** The longest lease, and one second for the commit. */
   private static final Duration MAX_DELAY = Duration.ofSeconds(6);
 
@@ -85,14 +99,16 @@ final class EndedCommandNeverActs {
   private final RunLog log;
   private final List<Command> commands = new ArrayList<>();
   private final Map<Long, SiteMetadata> documentsBySiteId = new HashMap<>();
+  private final Map<String, Long> epochsBySiteName = new HashMap<>();
   private final List<Long> epochs = new ArrayList<>();
+  private final Set<SinkChange> sinkChanges = new HashSet<>();
 
   EndedCommandNeverActs(RunLog log) {
     this.log = log;
   }
 
-  Command recordSubmission(Site site, Action action, Site target) {
-    commands.add(new Command(site, action, target.name));
+  Command recordSubmission(Site site, Action action, String targetName) {
+    commands.add(new Command(site, action, targetName));
     return commands.getLast();
   }
 
@@ -103,7 +119,11 @@ final class EndedCommandNeverActs {
       return;
     }
     documentsBySiteId.put(document.siteId(), document);
-    if (epochs.stream().noneMatch(epoch -> Epochs.hasSameIdentifier(epoch, document.epoch()))) {
+    epochsBySiteName.put(site.name, document.epoch());
+    checkSinks(site, previous, document);
+    checkNodes(site, previous, document);
+    if (!isObsoleteHandover(site, document.getClaim())
+        && epochs.stream().noneMatch(epoch -> Epochs.hasSameIdentifier(epoch, document.epoch()))) {
       epochs.add(document.epoch());
       if (Epochs.getNumber(document.epoch()) > 1) {
         checkAction(site, Action.PROMOTE, document.sourceSite());
@@ -121,6 +141,65 @@ final class EndedCommandNeverActs {
     }
   }
 
+  /** {@code source} has repeated a lost write of one of {@code formerSourceNames}. */
+  void checkRepeatedWrite(Site source, List<String> formerSourceNames) {
+    if (enabled) {
+      checkAction(source, Action.APPLY_LOST_WRITES, formerSourceNames.toArray(String[]::new));
+    }
+  }
+
+  /**
+   * Returns whether the target of {@code claim} has already left the drained epoch. The claim is
+   * then checked only if it makes that site the source nevertheless.
+   */
+  private boolean isObsoleteHandover(Site site, EpochClaim claim) {
+    long targetEpoch = epochsBySiteName.getOrDefault(claim.sourceSite(), Epochs.NONE);
+    return claim.isHandover()
+        && !claim.sourceSite().equals(site.name)
+        && targetEpoch > claim.baseEpoch()
+        && !Epochs.hasSameIdentifier(targetEpoch, claim.baseEpoch());
+  }
+
+  /** Checks each change at the first site that applies it. A restore renumbers earlier changes. */
+  private void checkSinks(Site site, SiteMetadata previous, SiteMetadata document) {
+    for (SiteEntry entry : document.sites()) {
+      SiteEntry before = previous.findSite(entry.name());
+      if (entry.version() > 0
+          && sinkChanges.add(new SinkChange(entry.name(), entry.version(), entry.removed()))
+          && (before == null
+              || !(entry.equals(before.assignEpoch(document.epoch()))
+                  || cancelsRemoval(document, before, entry)))) {
+        checkAction(site, entry.removed() ? Action.REMOVE_SINK : Action.ADD_SINK, entry.name());
+      }
+    }
+  }
+
+  /** A source cancels a removal that it has not made, and a sink cancels that of its source. */
+  private boolean cancelsRemoval(SiteMetadata document, SiteEntry before, SiteEntry after) {
+    return !after.removed()
+        && sinkChanges.contains(new SinkChange(after.name(), after.version() - 1, true))
+        && (!before.removed() || after.name().equals(document.sourceSite()));
+  }
+
+  private void checkNodes(Site site, SiteMetadata previous, SiteMetadata document) {
+    for (Member member : document.members()) {
+      Member before =
+          previous.layout().findNode(node -> node.nodeId() == member.nodeId()).orElse(null);
+      if (before == null || (isLeaving(before) && !isLeaving(member))) {
+        checkAction(site, Action.ADD_NODE, member.name());
+      } else if (isLeaving(member)
+          && !isLeaving(before)
+          && document.members().stream()
+              .noneMatch(other -> other.replacedNodeId() == member.nodeId())) {
+        checkAction(site, Action.REMOVE_NODE, member.name());
+      }
+    }
+  }
+
+  private static boolean isLeaving(Member member) {
+    return member.state() == Member.State.LEAVING;
+  }
+
   private void checkSettings(Site site, RemoteSite before, RemoteSite after) {
     if (before.paused() != after.paused()) {
       checkAction(site, after.paused() ? Action.PAUSE : Action.RESUME, after.name());
@@ -130,16 +209,18 @@ final class EndedCommandNeverActs {
     }
   }
 
-  private void checkAction(Site site, Action action, String targetName) {
+  private void checkAction(Site site, Action action, String... targetNames) {
+    List<String> targets = List.of(targetNames);
+    boolean actsRemotely = action == Action.PROMOTE || action == Action.APPLY_LOST_WRITES;
     log.countEvent("effects of commands checked");
     if (commands.stream()
-        .filter(command -> command.action == action && command.targetName.equals(targetName))
-        .filter(command -> action == Action.PROMOTE || command.site.equals(site))
+        .filter(command -> command.action == action && targets.contains(command.targetName))
+        .filter(command -> actsRemotely || command.site.equals(site))
         .noneMatch(command -> command.mayActAt(site))) {
       log.reportViolation(
           EndedCommandNeverActs.class,
           "%s applied action=%s for %s without a running command"
-              .formatted(site, action, targetName));
+              .formatted(site, action, String.join(" or ", targets)));
     }
   }
 }

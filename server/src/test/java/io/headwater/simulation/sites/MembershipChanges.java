@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.simulation.sites.EndedCommandNeverActs.Action;
 import java.time.Duration;
 import java.util.List;
 
@@ -34,8 +35,10 @@ final class MembershipChanges {
       deployment.log.traceEvent(() -> "remove " + node);
       node.leaving = true;
       var _ =
-          deployment.operator.submitCommand(
-              site,
+          deployment.operator.submitAction(
+              site.pickActiveNode(deployment.random),
+              Action.REMOVE_NODE,
+              node.name,
               operations -> operations.getMembership().removeNodes(List.of(node.name), false));
     }
   }
@@ -49,8 +52,10 @@ final class MembershipChanges {
     var _ =
         deployment
             .operator
-            .submitCommand(
-                site,
+            .submitAction(
+                site.pickActiveNode(deployment.random),
+                Action.ADD_NODE,
+                node.name,
                 operations ->
                     operations.getMembership().addNode(node.getClusterNode(), replacedName))
             .thenRun(() -> deployment.simulator.schedule(Duration.ZERO, () -> startNode(node)));

@@ -43,6 +43,7 @@ final class Operator {
   Operator(Deployment deployment) {
     this.deployment = deployment;
     endedCommands = new EndedCommandNeverActs(deployment.log);
+    deployment.history.lostWrites.repetitionListener = endedCommands::checkRepeatedWrite;
   }
 
   /** Returns the time until which a promotion or a switchover may have held writes back. */
@@ -71,19 +72,19 @@ final class Operator {
   <T> CompletableFuture<T> submitAction(
       SiteNode node,
       Action action,
-      Site target,
+      String targetName,
       Function<SiteOperations, CompletableFuture<T>> command) {
-    return submitCommand(node, recordAction(node, action, target, command), Duration.ZERO);
+    return submitCommand(node, recordAction(node, action, targetName, command), Duration.ZERO);
   }
 
   private <T> Function<SiteOperations, CompletableFuture<T>> recordAction(
       SiteNode node,
       Action action,
-      Site target,
+      String targetName,
       Function<SiteOperations, CompletableFuture<T>> command) {
     return operations -> {
       EndedCommandNeverActs.Command record =
-          endedCommands.recordSubmission(node.site, action, target);
+          endedCommands.recordSubmission(node.site, action, targetName);
       node.process.addCrashListener(record::recordCrash);
       return command.apply(operations).whenComplete((_, failure) -> record.recordResult(failure));
     };
@@ -185,7 +186,7 @@ final class Operator {
     return checkResult(
         trackTakeover(
             submitCommand(
-                node, recordAction(node, Action.PROMOTE, site, command), DRAIN_START_TIMEOUT)),
+                node, recordAction(node, Action.PROMOTE, site.name, command), DRAIN_START_TIMEOUT)),
         report -> {
           deployment.log.countEvent("promotions");
           deployment.log.traceEvent(() -> site + " reports " + report);
@@ -200,7 +201,7 @@ final class Operator {
             submitAction(
                 source.pickActiveNode(deployment.random),
                 Action.PROMOTE,
-                target,
+                target.name,
                 operations -> operations.switchSource(target.name, DRAIN_TIMEOUT))),
         _ -> deployment.log.countEvent("switchovers"));
   }
@@ -213,7 +214,7 @@ final class Operator {
         submitAction(
             source.pickActiveNode(deployment.random),
             Action.RESET,
-            sink,
+            sink.name,
             operations -> operations.resetSink(sink.name, true, true)));
   }
 
@@ -221,8 +222,10 @@ final class Operator {
     deployment.log.traceEvent(
         () -> "apply the lost writes of " + site + ", overwrite=" + overwrite);
     deployment.history.lostWrites.recordRequest(site, overwrite);
-    return submitCommand(
-        site,
+    return submitAction(
+        site.pickActiveNode(deployment.random),
+        Action.APPLY_LOST_WRITES,
+        site.name,
         operations -> operations.getLostWrites().applyWrites(WriteSelection.DEFAULT, overwrite));
   }
 
@@ -233,8 +236,11 @@ final class Operator {
     List<Address> addresses =
         sink.nodes.stream().map(node -> node.getClusterNode().addresses().link()).toList();
     var _ =
-        submitCommand(
-                source, operations -> operations.getMembership().addSink(sink.name, addresses))
+        submitAction(
+                source.pickActiveNode(deployment.random),
+                Action.ADD_SINK,
+                sink.name,
+                operations -> operations.getMembership().addSink(sink.name, addresses))
             .thenRun(() -> deployment.log.countEvent("sinks added"));
   }
 
@@ -243,7 +249,11 @@ final class Operator {
 
     sink.membershipChanged = true;
     var _ =
-        submitCommand(source, operations -> operations.getMembership().removeSink(sink.name))
+        submitAction(
+                source.pickActiveNode(deployment.random),
+                Action.REMOVE_SINK,
+                sink.name,
+                operations -> operations.getMembership().removeSink(sink.name))
             .thenRun(() -> deployment.log.countEvent("sinks removed"));
   }
 
@@ -260,7 +270,7 @@ final class Operator {
     return submitAction(
         node,
         paused ? Action.PAUSE : Action.RESUME,
-        sink,
+        sink.name,
         operations -> operations.setSinkPaused(sink.name, paused));
   }
 

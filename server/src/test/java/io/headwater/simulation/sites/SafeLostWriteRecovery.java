@@ -2,6 +2,7 @@ package io.headwater.simulation.sites;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /**
  * A source repeats a write only if its site ran {@code lost-writes apply} before it was the source
@@ -11,6 +12,9 @@ import java.util.List;
 final class SafeLostWriteRecovery {
   boolean applyRequested;
   boolean overwriteRequested;
+
+  /** Gets the source of each repetition, and the names of the sites whose write it may repeat. */
+  BiConsumer<Site, List<String>> repetitionListener = (_, _) -> {};
 
   private final CommitHistory history;
 
@@ -46,6 +50,8 @@ final class SafeLostWriteRecovery {
     }
     history.log.countEvent("lost writes repeated");
     write.repeated = true;
+    repetitionListener.accept(
+        write.site, candidates.stream().map(lost -> lost.site.name).distinct().toList());
     if (candidates.stream().noneMatch(this::wasRequested)) {
       history.log.reportViolation(
           SafeLostWriteRecovery.class,

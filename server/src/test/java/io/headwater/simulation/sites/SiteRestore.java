@@ -90,7 +90,10 @@ final class SiteRestore {
       process = node.process;
       attempt =
           deployment.operator.submitAction(
-              node, Action.PROMOTE, site, operations -> runSteps(operations.getDataOperations()));
+              node,
+              Action.PROMOTE,
+              site.name,
+              operations -> runSteps(operations.getDataOperations()));
     }
   }
 
