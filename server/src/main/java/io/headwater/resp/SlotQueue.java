@@ -1,5 +1,6 @@
 package io.headwater.resp;
 
+import io.headwater.command.TaskBatch;
 import io.headwater.command.TaskCodec;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Topology;
@@ -22,6 +23,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class SlotQueue {
   private static final int MAX_BATCH_TASK_COUNT = 256;
+
+  /**
+   * Bounds the tasks with several keys in a batch, so that it runs whole. Each run loads all keys
+   * of the batch, and even a read deletes those that have expired.
+   */
+  private static final long MAX_MULTI_KEY_BYTES = TaskBatch.MAX_WRITE_BYTES / 2;
 
   final Connection connection;
   final int slot;
@@ -107,8 +114,13 @@ final class SlotQueue {
 
   private List<RoutedTask> takeLocalTasks(Topology topology) {
     List<RoutedTask> tasks = new ArrayList<>(Math.min(waitingTasks.size(), MAX_BATCH_TASK_COUNT));
+    long multiKeyBytes = 0;
     while (!held && !waitingTasks.isEmpty() && tasks.size() < MAX_BATCH_TASK_COUNT) {
       RoutedTask routed = waitingTasks.getFirst();
+      multiKeyBytes += estimateMultiKeyBytes(routed);
+      if (multiKeyBytes > MAX_MULTI_KEY_BYTES && !tasks.isEmpty()) {
+        break;
+      }
       String error = null;
       switch (chooseRoute(topology, routed)) {
         case FORWARD -> {
@@ -141,6 +153,13 @@ final class SlotQueue {
     return tasks;
   }
 
+  private static long estimateMultiKeyBytes(RoutedTask routed) {
+    int keyCount = routed.task.getKeys().size();
+    return keyCount > 1
+        ? routed.request.argumentBytes + keyCount * TaskBatch.KEY_OVERHEAD_BYTES
+        : 0;
+  }
+
   private Routing.Route chooseRoute(Topology topology, RoutedTask routed) {
     routed.followerAllowed |=
         !routed.task.isWrite() && connection.session.transaction.allowsFollowerReads(topology);
@@ -170,10 +189,13 @@ final class SlotQueue {
   private List<RoutedTask> takeForwardedTasks() {
     List<RoutedTask> tasks = new ArrayList<>(List.of(waitingTasks.removeFirst()));
     long argumentBytes = tasks.getFirst().request.argumentBytes;
+    long multiKeyBytes = estimateMultiKeyBytes(tasks.getFirst());
     while (!waitingTasks.isEmpty() && tasks.size() < MAX_BATCH_TASK_COUNT) {
       RoutedTask next = waitingTasks.getFirst();
       argumentBytes += next.request.argumentBytes;
+      multiKeyBytes += estimateMultiKeyBytes(next);
       if (argumentBytes > ForwardedRequestBatch.MAX_ARGUMENT_BYTES
+          || multiKeyBytes > TaskBatch.MAX_WRITE_BYTES
           || tasks.getFirst().isolated
           || !TaskCodec.isEncodable(next.task)) {
         break;

@@ -77,6 +77,27 @@ class RequestCostTest {
         .isLessThan(Request.REPLY_ALLOWANCE_BYTES);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"MGET", "DEL"})
+  void pipelineOfMultiKeyCommandsIsSubmittedInBatchesThatRunWhole(String name) throws IOException {
+    List<String> commands = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      commands.add(name + joinNumbers(100).replace(" ", " {a}" + index + ":"));
+    }
+    server.service.holding = true;
+    client.sendCommands(commands.toArray(String[]::new));
+
+    for (int keyCount = 0; keyCount < 4000; ) {
+      MemoryService.Submission submission = server.service.takeSubmission();
+      int batchKeyCount = submission.operation().getKeys().size();
+      assertThat(batchKeyCount).isLessThanOrEqualTo(1024);
+      keyCount += batchKeyCount;
+      server.service.completeSubmission(submission);
+    }
+
+    assertThat(client.readReplies(40)).noneMatch(reply -> reply.startsWith("-"));
+  }
+
   @Test
   void costlyTransactionAcrossSlotsIsRefused() throws IOException {
     server.connectClient().callWithArguments("PSUBSCRIBE", SLOW_PATTERN);
