@@ -16,3 +16,8 @@
 - **Fix.** Each skip starts a generation of the index, and a pass reads only those since its last one. An overflow keeps the index in a first fullsync too. Each group chooses its method.
 - **Test.** `FullsyncProgressTest.repeatsOnlyTheChangesOfEachOverflow`
 - **Cost.** A key is indexed once per generation, so the index reaches its bound sooner. Generations are not stored; a new leader reads the whole index once.
+
+## The remaining limit
+
+In the expected failure, each overflow changes 8 MiB of records, which the source reads in 4 s. The sink did not stream with overflows every 1, 2, 3 or 4 s, and did
+with 5, 6, 7, 8 or 10 s (`endsIfTheSourceCanReadEachOverflowBeforeTheNext`). So the protocol adds less than 1 s there, and was left unchanged.

@@ -10,3 +10,5 @@
   `WriteAheadLogTest.startsDespiteAnUnreadableSegment` is the expected failure.
 - **Test.** `WriteAheadLogTest.resumesAfterAFailedAccess` and `continuesWithoutASpareSegment`; `RocksEngineTest.deviceErrorAtOpenIsDamageButALackOfDescriptorsIsNot`
 - **Cost.** A transient `EIO` from `CURRENT` costs a copy of that replica.
+- **Rejected, by reading the code.** Skipping an unreadable segment whose entries the stores already have. Their positions are known only after the log has opened,
+  and after a crash the entries are usually needed. A full fix must run a node without its log until each group has a leader, and was not tried.

@@ -16,6 +16,7 @@ import io.headwater.replication.backup.BackupDescriptor;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
 import io.headwater.simulation.PartitionBackup;
+import io.headwater.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -236,11 +237,14 @@ class AdoptionHorizonTest {
         "b", status -> status.sinks().getLast().progress().cause().contains("key undecidable;"));
 
     assertThat(listConflicts("b")).containsExactly("undecidable=1");
+    assertThat(sites.readKeys("c", "undecidable")).containsExactly("1");
     sites.deployment.awaitResult(sites.deployment.getOperations("b-1").resetSink("c", true, true));
     sites.deployment.wipeNode("a-1");
     sites.setSinkPaused("b", "a", false);
     sites.waitUntilStreaming("b");
     assertThat(keys).allMatch(key -> sites.readKeys("c", key).equals(List.of(value)));
+    ExpectedFailure.assertStillFails(
+        10, ABSENT, () -> assertThat(sites.readKeys("c", "undecidable")).containsExactly("1"));
   }
 
   @Test

@@ -139,7 +139,20 @@ class FullsyncProgressTest {
   }
 
   @Test
+  void endsIfTheSourceCanReadEachOverflowBeforeTheNext() {
+    assertThat(runOverflows(Duration.ofSeconds(5))).contains(State.STREAMING);
+  }
+
+  @Test
   void endsAlthoughOverflowsRecurBeforeTheirChangesAreRepaired() {
+    List<State> states = runOverflows(Duration.ofSeconds(1));
+
+    ExpectedFailure.assertStillFails(
+        85, "could not find", () -> assertThat(states).contains(State.STREAMING));
+  }
+
+  /** Returns the state after each of ten overflows, whose records take at least 4 s to read. */
+  private static List<State> runOverflows(Duration interval) {
     var sites =
         new SitePair(1, NO_TOMBSTONES, process -> process.setBackgroundBytesPerSecond(2 << 20));
     List<String> keys = createKeys("{slot}", 5_000, 100);
@@ -151,12 +164,10 @@ class FullsyncProgressTest {
       sites.writeKeys(List.of("{slot}a", "{slot}b", "{slot}c"), SitePair.createRecord(2 << 20));
       sites.writeKeys(keys, SitePair.createRecord(burst));
       sites.writeKeys(List.of("{slot}" + burst), SitePair.createRecord(2 << 20));
-      sites.deployment.simulator.runFor(Duration.ofSeconds(1));
+      sites.deployment.simulator.runFor(interval);
       states.add(sites.deployment.getStatus("a-1").sinks().getFirst().progress().state());
     }
-
-    ExpectedFailure.assertStillFails(
-        85, "could not find", () -> assertThat(states).contains(State.STREAMING));
     sites.assertConvergence();
+    return states;
   }
 }
