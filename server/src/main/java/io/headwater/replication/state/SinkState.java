@@ -39,6 +39,12 @@ public final class SinkState {
 
   /** Returns whether {@link #coveredSites} includes every remote site of {@code directive}. */
   public boolean coversAllSites(SiteDirective directive) {
+    if (coveredSites.isEmpty()) {
+      // Releases before 0.3.0 stored no names. Only an added site can be newer than their last
+      // mark.
+      return directive.changedSites().stream()
+          .allMatch(site -> directive.findRemoteSite(site) == null);
+    }
     return directive.remoteSites().stream()
         .allMatch(
             site -> coveredSites.stream().anyMatch(covered -> covered.name().equals(site.name())));
