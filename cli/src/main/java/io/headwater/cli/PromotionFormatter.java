@@ -60,7 +60,7 @@ final class PromotionFormatter {
                 start,
                 window.path("end").asText(),
                 window.path("source_fenced").asBoolean()
-                    ? "every earlier source is fenced"
+                    ? "every earlier source is fenced or was removed"
                     : "provisional until every other site has been reached");
     return completeThrough.equals(start)
         ? text
