@@ -9,6 +9,8 @@
 - **Second redirect.** An independent model showed that an unrelated write consumed the one error, and the next write's `MOVED` updated the slot map.
   Later redirects are now `ASK`, which applies to one command, and `CLUSTERDOWN` becomes `TRYAGAIN`.
   The latter ends after `clients.stall_timeout`, or a library with a forgotten watch would never leave a node that is cut off from its peers.
+- **Blocking pops.** The polls of a waiting pop also ran at the follower, so the leader change did not end the wait. They now count as writes.
+  `BlockingCommandsTest.endsTheWaitOfAConnectionWithAMovedWatch` failed with `Read timed out`.
 - **Test.** `WatchFailureTest.servesReadsAsAFollowerUntilTheTransactionOfAMovedWatchEnds` and `reportsAMovedWatchOnceInPlaceOfAnErrorThatRefreshesTheTopology`,
   which failed with `"MOVED 15495 127.0.0.1:1" to start with: "ASK"`.
 - **Cost.** A connection that has left a watch open can get one error at a leader change. Its redirected commands then take two round trips until the library refreshes its map.

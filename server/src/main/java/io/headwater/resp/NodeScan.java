@@ -215,7 +215,8 @@ final class NodeScan {
     uncountedPartitionCount = ranges.size();
     finishCountIfComplete();
     for (SlotRange range : ranges) {
-      readPartition(range.partition(), Keyspace::getKeyCount, count -> addCount(range, count));
+      readPartition(
+          range.partition(), false, Keyspace::getKeyCount, count -> addCount(range, count));
     }
   }
 
@@ -274,7 +275,7 @@ final class NodeScan {
     connection.postponeTimeout();
     int slot = Slots.getFirstSlot(partition, partitionCount);
     if (Routing.chooseNode(topology, slot, true) != Routing.Route.REDIRECT) {
-      readPartition(partition, scan::readPage, continuation);
+      readPartition(partition, true, scan::readPage, continuation);
       return;
     }
     var _ =
@@ -321,7 +322,10 @@ final class NodeScan {
 
   /** Passes the result of {@code reader} to {@code continuation}, or finishes with the error. */
   private <T> void readPartition(
-      int partition, Function<Keyspace, T> reader, Consumer<T> continuation) {
+      int partition,
+      boolean retriedAtFollower,
+      Function<Keyspace, T> reader,
+      Consumer<T> continuation) {
     PartitionTask<T> task = new PartitionTask<>(reader);
     Request partitionRequest = new Request(request.reply.isResp3(), System.nanoTime());
     Runnable completionHandler =
@@ -336,8 +340,8 @@ final class NodeScan {
           }
         };
     // A follower may answer, in case the leadership has moved since the command started.
-    connection.submitTask(
-        Slots.getFirstSlot(partition, partitionCount),
-        new RoutedTask(partitionRequest, task, true, completionHandler));
+    var routed = new RoutedTask(partitionRequest, task, true, completionHandler);
+    routed.retriedAtFollower = retriedAtFollower;
+    connection.submitTask(Slots.getFirstSlot(partition, partitionCount), routed);
   }
 }

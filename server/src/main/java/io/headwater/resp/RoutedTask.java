@@ -15,6 +15,9 @@ final class RoutedTask {
   boolean followerAllowed;
   boolean held;
 
+  /** Whether a failed attempt is repeated at a follower, because no client can be redirected. */
+  boolean retriedAtFollower;
+
   /** Whether the task must not start once its connection is ending. */
   boolean cancelledByClose;
 
@@ -32,5 +35,10 @@ final class RoutedTask {
     this.task = task;
     this.followerAllowed = followerAllowed && !task.isWrite();
     this.completionHandler = completionHandler;
+  }
+
+  /** Returns whether the task is a write, or the poll of a blocking pop. */
+  boolean belongsToWrite() {
+    return task.isWrite() || cancelledByClose;
   }
 }

@@ -162,7 +162,7 @@ final class SlotQueue {
 
   private Routing.Route chooseRoute(Topology topology, RoutedTask routed) {
     routed.followerAllowed |=
-        !routed.task.isWrite() && connection.session.transaction.allowsFollowerReads(topology);
+        !routed.belongsToWrite() && connection.session.transaction.allowsFollowerReads(topology);
     return Routing.chooseRoute(
         connection.server.limits, topology, slot, routed.task, routed.followerAllowed);
   }
@@ -342,7 +342,8 @@ final class SlotQueue {
       // The partition has become a sink, and the write is forwarded once the topology shows that.
       routed.failure = Failure.SOURCE_UNAVAILABLE;
     }
-    routed.followerAllowed &= failure == null;
+    routed.followerAllowed &=
+        failure == null || (routed.retriedAtFollower && failure != Failure.LOADING);
     if (retryTasks == null) {
       retryTasks = new ArrayList<>();
     }
@@ -352,9 +353,7 @@ final class SlotQueue {
   private void failTask(RoutedTask routed, String error) {
     boolean reachesClient = !routed.request.abandoned && routed.request.arguments != null;
     routed.request.reply.setError(
-        reachesClient
-            ? connection.session.transaction.replaceRoutingError(routed.task, error)
-            : error);
+        reachesClient ? connection.session.transaction.replaceRoutingError(routed, error) : error);
     routed.completionHandler.run();
   }
 }

@@ -298,7 +298,7 @@ final class TransactionState {
    * first replacement reaches the application. Libraries handle the later ones without updating
    * their slot map, so that a connection with a forgotten watch remains usable.
    */
-  String replaceRoutingError(Task task, String error) {
+  String replaceRoutingError(RoutedTask routed, String error) {
     if (watchedKeys.isEmpty() || !(error.startsWith("MOVED") || error.startsWith("CLUSTERDOWN"))) {
       return error;
     }
@@ -308,7 +308,7 @@ final class TransactionState {
       movedWatchReportNanos = System.nanoTime();
       return "ERR the command did not run: the leader changed after WATCH; repeat the transaction from its WATCH";
     }
-    writeRedirected |= task.isWrite();
+    writeRedirected |= routed.belongsToWrite();
     if (!watchMoved) {
       return error;
     }

@@ -177,6 +177,16 @@ class BlockingCommandsTest {
     assertThat(consumer.readReply().text()).startsWith("MOVED ");
   }
 
+  @Test
+  void endsTheWaitOfAConnectionWithAMovedWatch() throws IOException {
+    WireClient consumer = startConsumer("WATCH q", "BLPOP q 0");
+    consumer.readReply();
+    server.setLeaders(false, _ -> 1);
+
+    assertThat(consumer.readReply().text()).contains("the leader changed after WATCH");
+    assertThat(consumer.callCommands("BLPOP q 0").getFirst()).startsWith("-ASK ");
+  }
+
   /** Sends {@code commands}, and returns the client once the first attempt has found no element. */
   private WireClient startConsumer(String... commands) throws IOException {
     long writeCount = server.metrics.getCount(ClientMetrics.Counter.WRITES);

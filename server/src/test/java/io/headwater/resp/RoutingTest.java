@@ -115,6 +115,20 @@ class RoutingTest {
   }
 
   @Test
+  void repeatsAScanAsAFollowerAfterALeaderChangeInterruptsIt() throws IOException {
+    client.callCommand("SET a 1");
+    server.service.holding = true;
+    client.sendCommands("KEYS *");
+    MemoryService.Submission page = server.service.takeSubmission();
+    server.service.holding = false;
+
+    server.setLeaders(false, _ -> 1);
+    page.operation().onFailure(Failure.UNAVAILABLE);
+
+    assertThat(client.readReplies(1)).containsExactly("*[$a]");
+  }
+
+  @Test
   void countsThePartitionsThatTheNodeLeadsAndAlsoScansThoseThatItLed() throws IOException {
     List<String> keys = IntStream.range(0, 500).mapToObj(index -> "key" + index).toList();
     client.callCommands(keys.stream().map(key -> "SET " + key + " 1").toArray(String[]::new));
