@@ -65,6 +65,34 @@ final class RestoreMembershipTest {
     assertThat(deployment.getStatus("a-1").sinks()).map(SiteStatus.Sink::name).containsExactly("b");
   }
 
+  /** The resets raise the sinks' epoch above the one with which the restore begins. */
+  @Test
+  void outdatedRemovalFromAHigherEpochDoesNotExcludeASink() {
+    sites.writeKeys("a", "key=old");
+    Backup backup = sites.createBackup("a");
+    for (int count = 0; count < 2; count++) {
+      deployment.awaitResult(deployment.getOperations("a-1").resetSink("b", true, true));
+      sites.runForSeconds(10);
+    }
+    removeSink("c");
+    deployment.crashNode("b-1");
+    addSink("c");
+    sites.writeKeys("a", "key=new");
+    sites.runForSeconds(5);
+    deployment.crashNode("c-1");
+    deployment.wipeNode("a-1");
+    deployment.startNode("b-1");
+    sites.runForSeconds(20);
+
+    sites.restoreEmptySource("a", backup, 0);
+    sites.runForSeconds(20);
+
+    assertThat(sites.readKeys("a", "key")).isEmpty();
+    deployment.startNode("c-1");
+    sites.waitUntilStreaming("a");
+    assertThat(sites.readKeys("a", "key")).containsExactly("new");
+  }
+
   @Test
   void emptySiteOtherThanTheInitialSourceAcceptsASink() {
     sites.cutSites("b");

@@ -138,6 +138,12 @@ public final class SiteGossip {
       // The sender may be outdated, and an empty site may yet be restored as the source. It must
       // then adopt from every site that can have newer data.
       boolean deferred = document.epoch() == Epochs.NONE && (known != null || entry.removed());
+      // A source, such as a restored one, may yet raise its epoch above the sender's.
+      deferred |=
+          entry.removed()
+              && known != null
+              && isLocalSource(document)
+              && document.epoch() < message.epoch();
       if (newer && !deferred && !entry.name().equals(context.getSiteName())) {
         result =
             result.putSite(
@@ -179,9 +185,13 @@ public final class SiteGossip {
    * A removal that it has not made may come from a source that had already been replaced.
    */
   private boolean isAuthority(SiteMetadata document, Message message) {
-    return document.sourceSite().equals(context.getSiteName())
+    return isLocalSource(document)
         && document.epoch() != Epochs.NONE
         && document.epoch() >= message.epoch();
+  }
+
+  private boolean isLocalSource(SiteMetadata document) {
+    return document.sourceSite().equals(context.getSiteName());
   }
 
   private static List<Address> listLinkAddresses(Stream<Member> members) {
