@@ -5,4 +5,6 @@
 - **Cause.** Each leader counted the 6 s of silence from 0, so repeated leader changes could extend the wait without limit.
 - **Fix.** The silence is part of the sink's stored record. A new leader continues from the last checkpoint.
 - **Test.** `AdoptionBarrierTest.leaderChangeDoesNotRestartTheTimeout`
+- **The same mistake elsewhere.** In seed 200000336, the rejection of a rival raised the epoch, which also restarted the count. A raise now keeps it.
+  `raisedEpochDoesNotRestartTheTimeout` found no writes accepted 7 s after the promotion.
 - **Cost.** At most two bytes per sink in the replication state of a promotion that has ended its wait.

@@ -179,7 +179,9 @@ public final class EpochTransitions {
       // A source that raises its epoch may pass that of another site, which its sinks have
       // followed.
       record.awaitingAdoption = true;
-      record.adoptionSilence = Duration.ZERO;
+      if (!raisesEpoch) {
+        record.adoptionSilence = Duration.ZERO;
+      }
       record.backlogDropped |= !keepsQueue;
       record.closeRuns(partition.position());
       if (state.takeover.lacksAdoptedChange(record)) {

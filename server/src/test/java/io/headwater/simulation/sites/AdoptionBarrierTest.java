@@ -65,6 +65,22 @@ final class AdoptionBarrierTest {
   }
 
   @Test
+  void raisedEpochDoesNotRestartTheTimeout() {
+    startPromotion(1);
+    sites.deployment.packets.filter =
+        (_, target, _, message) ->
+            target.equals(sites.siteC) && message instanceof SourceMessage.Open;
+    sites.deployment.healLink(sites.siteA, sites.siteB);
+    sites.runForSeconds(5);
+    var _ = sites.deployment.operator.resetSink(sites.siteB, sites.siteA);
+    sites.waitUntilEpochEntered(sites.siteB, 3);
+    assertThat(sites.getStatus(sites.siteB).acceptingWrites()).isFalse();
+    sites.runForSeconds(2);
+
+    assertThat(sites.getStatus(sites.siteB).acceptingWrites()).isTrue();
+  }
+
+  @Test
   void expiresNoKeyAfterAReconnection() {
     startPromotion(1);
     sites.isolateSite(sites.siteC);
