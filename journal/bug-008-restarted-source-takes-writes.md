@@ -26,6 +26,14 @@
 - **Test.** The four `READ` cases of `resumedFormerSourceRunsNoOperation`, which failed before.
 - **Cost.** One clock reading per batch of reads. By design, not measured: 5 s into a storage stall of a source with sinks, reads wait once for 3 s.
 
+## Writes after a pause of 1.5 to 5 s
+
+- **Symptom.** `promote` replaces a source after 2 s of silence, but a resumed source asked its sinks only after 5 s.
+- **Fix.** `PauseDetector` notices when the whole process has not run for 1.5 s. The leader then waits as after a restart, and so does a resumed follower that is elected before the next checkpoint.
+- **Rejected.** A lower limit for the age of the last checkpoint: ordinary elections would wait for sinks. A lower limit for the partition's thread: each slow disk would close sessions.
+- **Test.** `SourceRestartTest.formerSourceAcknowledgesNoWriteAfterAPauseOfTwoSeconds`; all three cases acknowledged writes before.
+- **Cost.** After such a pause, writes resume one handshake later, or 1.5 s later if a sink's link is down.
+
 ## What remains
 
 `UndetectedFaultTest` has an expected failure for each row.
@@ -36,4 +44,4 @@
 | A cut-off source on older disks serves them | Impossible: it equals a source that lost power during a cut. |
 | A paused leader replies after `loss_window.end` | Impossible: the pause can follow any last check. |
 | A lost delete beyond the tombstone bound is not listed | Impossible in bounded space, since deletes must succeed in a cut. |
-| A former source acknowledges writes after a pause below 5 s | Any threshold leaves shorter pauses, and `promote --force` needs no time. Without one, each write waits for the sinks. |
+| A former source acknowledges writes after a pause below 1.5 s | Any threshold leaves shorter pauses, and `promote --force` needs no time. Without one, each write waits for the sinks. The threshold stays 5 s for reads, and for a new leader that was not paused itself. |

@@ -179,7 +179,8 @@ public final class NodeCore implements KeyValueService {
                 new RepairCache(config.node().memoryBytes() / 64),
                 new ReplyCredit(),
                 new OfferPageCounts(),
-                resources.siteMarker().getServedIncarnations()));
+                resources.siteMarker().getServedIncarnations(),
+                stallMonitor.getPauseDetector()));
     mesh.listen(config.node().listenAddresses().peer().toString());
     links.listen(config.node().listenAddresses().link().toString());
     controlPlane.start();

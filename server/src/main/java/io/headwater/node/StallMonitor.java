@@ -1,5 +1,6 @@
 package io.headwater.node;
 
+import io.headwater.runtime.PauseDetector;
 import io.headwater.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,9 +27,11 @@ final class StallMonitor {
   private record Probe(String threadName, Scheduler scheduler, AtomicInteger pendingTickCount) {}
 
   private final List<Probe> probes = new ArrayList<>();
+  private final PauseDetector pauseDetector;
   private volatile @Nullable String stall;
 
   StallMonitor(NodeResources resources) {
+    pauseDetector = new PauseDetector(resources.logEnvironment().clock());
     for (Scheduler scheduler : resources.partitionSchedulers()) {
       probes.add(new Probe("partition-" + probes.size(), scheduler, new AtomicInteger()));
     }
@@ -42,7 +45,12 @@ final class StallMonitor {
     return stall;
   }
 
+  PauseDetector getPauseDetector() {
+    return pauseDetector;
+  }
+
   private void handleTick() {
+    pauseDetector.recordTick();
     String description = null;
     for (Probe probe : probes) {
       int tickCount = probe.pendingTickCount.getAndIncrement();

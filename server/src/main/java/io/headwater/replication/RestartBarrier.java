@@ -4,6 +4,7 @@ import io.headwater.partition.RestartReadGate;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.runtime.Clock;
+import io.headwater.runtime.PauseDetector;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -34,7 +35,12 @@ final class RestartBarrier {
   RestartBarrier(LeaderContext context, long replicaStartMillis) {
     this.context = context;
     lastTickNanos = context.getNanoTime();
-    releasePending = precedesOutage(context.state(), replicaStartMillis, context.getClock());
+    long resumeMillis =
+        context.getClock().getWallTimeMillis()
+            - context.site().pauseDetector().getTimeSinceResume().toMillis();
+    releasePending =
+        precedesOutage(
+            context.state(), Math.max(replicaStartMillis, resumeMillis), context.getClock());
     if (context.getDirective().remoteSites().isEmpty()) {
       // Without a sink to ask, reads need not wait for the first tick.
       runTick(List.of());
@@ -93,8 +99,12 @@ final class RestartBarrier {
     }
   }
 
+  /** A short stall of this thread alone does not count: the node still answers a promotion. */
   private boolean wasPaused() {
-    return context.hasElapsed(RestartReadGate.MIN_OUTAGE, lastTickNanos);
+    return context.hasElapsed(PauseDetector.MIN_PAUSE, lastTickNanos)
+        && (context.hasElapsed(RestartReadGate.MIN_OUTAGE, lastTickNanos)
+            || context.hasElapsed(
+                context.site().pauseDetector().getTimeSinceResume(), lastTickNanos));
   }
 
   private boolean isAwaited(SinkTracker sink) {

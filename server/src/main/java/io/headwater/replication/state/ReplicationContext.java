@@ -2,6 +2,7 @@ package io.headwater.replication.state;
 
 import io.headwater.link.SiteLink;
 import io.headwater.replication.protocol.EpochClaim;
+import io.headwater.runtime.PauseDetector;
 import io.headwater.runtime.PeerClocks;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,7 +28,8 @@ public record ReplicationContext(
     RepairCache repairCache,
     ReplyCredit replyCredit,
     OfferPageCounts offerPages,
-    ServedIncarnations served) {
+    ServedIncarnations served,
+    PauseDetector pauseDetector) {
   /** Learns of epochs above that of the directive. */
   public interface EpochListener {
     /** Called on any thread, and again until the directive has caught up. */

@@ -70,6 +70,29 @@ final class SourceRestartTest {
     assertNoOperationSucceeds(sites, kind);
   }
 
+  /** An unforced promotion needs 2 s of silence. A follower that resumes can become the leader. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "3, true", "3, false"})
+  void formerSourceAcknowledgesNoWriteAfterAPauseOfTwoSeconds(
+      int nodeCount, boolean leaderResumes) {
+    var sites = ScriptedSites.startSites(nodeCount);
+    sites.deployment.setLatency(sites.siteA, sites.siteB, 150);
+    sites.deployment.setLatency(sites.siteA, sites.siteC, 150);
+    SiteNode leader = sites.findLeader(sites.siteA);
+    sites.siteA.nodes.forEach(node -> node.process.pause());
+    sites.isolateSite(sites.siteA);
+    var promotion = sites.deployment.operator.promoteSite(sites.siteB, 0);
+    sites.runForSeconds(2);
+    assertThat(promotion).isCompleted();
+
+    sites.deployment.network.healAll();
+    sites.siteA.nodes.stream()
+        .filter(node -> leaderResumes || !node.equals(leader))
+        .forEach(node -> node.process.resume());
+
+    assertNoOperationSucceeds(sites, Kind.UPDATE);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "1, false, false",
