@@ -5,4 +5,4 @@
 - **Cause.** The second promotion removed the first epoch from the site's own epochs, so its flush counted as another site's.
 - **Fix.** A site offers a flush only if that epoch is in its history, and was never its own.
 - **Test.** `FlushAdoptionTest.rivalThatLosesTwiceOffersNoFlush`
-- **Cost.** A flush that was adopted from an abandoned epoch is not offered again.
+- **Cost.** A sink with a gap does not offer a flush from an abandoned epoch ([bug 302](bug-302-flush-of-abandoned-epoch.md)).

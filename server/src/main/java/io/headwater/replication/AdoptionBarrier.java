@@ -1,6 +1,7 @@
 package io.headwater.replication;
 
 import io.headwater.link.SiteLink;
+import io.headwater.record.Epochs;
 import io.headwater.replication.protocol.EvidenceCursor;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.session.SessionOwner;
@@ -85,11 +86,21 @@ final class AdoptionBarrier {
     if (!isPending() || state.source.barrier == BarrierCause.RESTORE) {
       return isPending();
     }
-    // The operator has replaced the previous source, so its silence is expected.
     return !refused
-        && (answering || !sinkName.equals(state.takeover.previousSource))
+        && (answering || !isFollowedPredecessor())
         && record.adoptionSilence.compareTo(SILENCE_TIMEOUT) < 0
         && link.getDowntime().compareTo(SILENCE_TIMEOUT) < 0;
+  }
+
+  /**
+   * Returns whether the sink is the replaced source, and this site had caught up with its epoch.
+   * Its silence is then expected, and what only it holds are lost writes.
+   */
+  private boolean isFollowedPredecessor() {
+    ReplicationState state = context.state();
+    return sinkName.equals(state.takeover.previousSource)
+        && Epochs.getNumber(state.history.getTakeoverPosition().epoch()) + 1
+            >= Epochs.getNumber(state.takeover.ownEpochs.getFirst());
   }
 
   /** A promotion must ask a silent sink several times before it stops waiting. */

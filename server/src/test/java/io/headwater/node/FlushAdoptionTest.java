@@ -39,20 +39,46 @@ class FlushAdoptionTest {
     UnchangedWriteTest.flushSite(sites, "c");
     sites.writeKeys("a", "key=1");
     sites.runForSeconds(5);
-    long epoch = sites.getReplica("c").getAppliedState().position().epoch();
-    sites.deployment.network.setLatency("a-1", "c-1", Duration.ofMillis(100), Duration.ZERO);
-    sites.deployment.network.healAll();
-    sites.deployment.simulator.runUntil(
-        () -> sites.getReplica("c").getAppliedState().position().epoch() != epoch,
-        CoreDeployment.TIMEOUT);
-    sites.cutSites("c");
-    sites.deployment.awaitResult(sites.deployment.getOperations("c-1").promoteSite(false, 0));
+    promoteSiteCDuringItsRejoin(sites, "a-1");
 
     sites.deployment.network.healAll();
     sites.runForSeconds(20);
     sites.waitUntilStreaming("a");
 
     assertThat(sites.readKeys("b", "key")).containsExactly("1");
+  }
+
+  @Test
+  void sinkOffersAFlushFromAnAbandonedEpochOfItsSource() {
+    var sites = new TakeoverScript("");
+    sites.cutSites("a");
+    sites.writeKeys("a", "flushed=1");
+    sites.deployment.crashNode("a-1");
+    sites.promoteIsolatedSite("c");
+    sites.deployment.awaitResult(sites.deployment.getOperations("b-1").forcePromotion(false, 2));
+    UnchangedWriteTest.flushSite(sites, "c");
+    promoteSiteCDuringItsRejoin(sites, "b-1");
+    sites.deployment.awaitResult(sites.deployment.getOperations("c-1").forcePromotion(false, 5));
+    sites.healLinksExcept("a");
+    sites.deployment.crashNode("c-1");
+    sites.deployment.startNode("a-1");
+    sites.runForSeconds(10);
+    sites.deployment.awaitResult(sites.deployment.getOperations("a-1").forcePromotion(false, 9));
+
+    sites.healLinksExcept("c");
+
+    assertThat(sites.readKeys("b", "flushed")).containsExactly(TakeoverScript.ABSENT);
+  }
+
+  private static void promoteSiteCDuringItsRejoin(TakeoverScript sites, String sourceNode) {
+    long epoch = sites.getReplica("c").getAppliedState().position().epoch();
+    sites.deployment.network.setLatency(sourceNode, "c-1", Duration.ofMillis(100), Duration.ZERO);
+    sites.deployment.network.healAll();
+    sites.deployment.simulator.runUntil(
+        () -> sites.getReplica("c").getAppliedState().position().epoch() != epoch,
+        CoreDeployment.TIMEOUT);
+    sites.cutSites("c");
+    sites.deployment.awaitResult(sites.deployment.getOperations("c-1").promoteSite(false, 0));
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.headwater.node.TakeoverScript.Backup;
 import io.headwater.record.Version;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.simulation.SimulatedBottleneck;
+import io.headwater.testing.ExpectedFailure;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Random;
@@ -46,6 +47,36 @@ class RestoreBesideGapTest {
     assertThat(KEYS.stream().filter(key -> sites.readKeys("b", key).contains(ABSENT)).count())
         .as("missing keys")
         .isZero();
+  }
+
+  /** The record of the backup is in the gap, and the streamed delete leaves no tombstone. */
+  @Test
+  void revivesNoKeyWhoseDeleteTheSinkHasPurgedInItsGap() {
+    startTwoSites(SMALL_QUEUE + NO_TOMBSTONES);
+    sites.cutSites("b");
+    writeLargeRecords();
+    Backup backup = sites.createBackup("a");
+    sites.deployment.network.setBottleneck(
+        "a-1", "b-1", new SimulatedBottleneck(sites.deployment.simulator, 1 << 18));
+    sites.deployment.network.healAll();
+    sites.deployment.simulator.runUntil(
+        () -> sites.getReplica("b").getStore().getKeyCount() > 0, CoreDeployment.TIMEOUT);
+    String deletedKey =
+        KEYS.stream()
+            .filter(key -> !sites.readKeys("b", key).contains(ABSENT))
+            .findFirst()
+            .orElseThrow();
+    sites.writeKeys("a", deletedKey);
+    BooleanSupplier absent = () -> sites.readKeys("b", deletedKey).contains(ABSENT);
+    crashSourceWhen("a", absent);
+
+    sites.restoreSource("a", backup, 0);
+    sites.waitUntilStreaming("a");
+
+    ExpectedFailure.assertStillFails(
+        350,
+        "the deleted key is absent",
+        () -> assertThat(absent.getAsBoolean()).as("the deleted key is absent").isTrue());
   }
 
   @Test
@@ -93,6 +124,33 @@ class RestoreBesideGapTest {
 
     assertThat(sites.runTransaction("c", "TTL item")).isEqualTo(":-1");
     assertThat(sites.listGroups("a", LOST)).contains("item");
+  }
+
+  @Test
+  void lostWritesInABackupReplaceNothingAtASinkWithAGap() {
+    sites = new TakeoverScript(SMALL_QUEUE);
+    sites.writeKeys("a", "{t}from=item");
+    sites.runForSeconds(5);
+    sites.cutSites("c");
+    writeLargeRecords();
+    sites.promoteIsolatedSite("b");
+    sites.writeKeys("a", "{t}from", "{t}to=item");
+    Backup backup = sites.createBackup("a");
+    sites.deployment.crashNode("a-1");
+    sites.writeKeys("b", "other=1");
+    sites.deployment.network.healAll();
+    crashSourceWhen("b", () -> sites.getReplica("c").getStore().getKeyCount() > 1);
+
+    sites.restoreSource("b", backup, 2);
+    sites.removeSink("b", "a");
+    sites.waitUntilStreaming("b");
+
+    List<String> values = sites.readKeys("c", "{t}from", "{t}to");
+    assertThat(values).containsExactlyInAnyOrder("item", ABSENT);
+    ExpectedFailure.assertStillFails(
+        363,
+        "values at the sink",
+        () -> assertThat(values).as("values at the sink").containsExactly("item", ABSENT));
   }
 
   @ParameterizedTest

@@ -5,6 +5,7 @@ import static io.headwater.replication.state.UnresolvedWrite.Kind.CONFLICT;
 import static io.headwater.replication.state.UnresolvedWrite.Kind.LOST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.config.Address;
 import io.headwater.node.TakeoverScript.Backup;
 import java.util.HexFormat;
 import java.util.List;
@@ -182,6 +183,31 @@ class RestoreOfferTest {
     assertThat(keptCount).isEqualTo(receivedCount);
     assertThat(keys).noneMatch(key -> sites.readKeys("a", key).contains(ABSENT));
     assertThat(sites.listWrites("a", CONFLICT)).hasSize((int) receivedCount);
+  }
+
+  @Test
+  void adoptsFromASinkThatWasRebuiltAfterItsEvidenceWasDiscarded() {
+    var sites = new TakeoverScript("tombstone_max_bytes = \"16KiB\"");
+    sites.promoteIsolatedSite("b");
+    sites.healLinksExcept("c");
+    sites.removeSink("b", "c");
+    IntStream.range(0, 1500)
+        .forEach(index -> sites.runTransaction("b", "SREM key" + index + " " + "x".repeat(1000)));
+    sites.runForSeconds(5);
+    Backup backup = sites.createBackup("b");
+    sites.deployment.wipeNode("c-1");
+    var address = Address.parse(sites.deployment.configs.addresses().apply("c-1/link"));
+    sites.deployment.awaitResult(
+        sites.deployment.getOperations("b-1").getMembership().addSink("c", List.of(address)));
+    sites.healLinks("b");
+    sites.cutSites("a");
+    sites.writeKeys("b", "key=new");
+    sites.runForSeconds(5);
+
+    sites.restoreSource("b", backup, 2);
+    sites.runForSeconds(30);
+
+    assertThat(sites.readKeys("b", "key")).containsExactly("new");
   }
 
   private static TakeoverScript startTwoSites() {

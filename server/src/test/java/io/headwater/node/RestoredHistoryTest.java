@@ -53,23 +53,7 @@ class RestoredHistoryTest {
       sites.runForSeconds(5);
     }
     sites.restoreSource("a", backup, aboveEpoch);
-    for (String sink : List.of("b-1", "c-1")) {
-      sites.deployment.network.setBottleneck(
-          "a-1", sink, new SimulatedBottleneck(sites.deployment.simulator, 1 << 20));
-    }
-    sites.deployment.simulator.runUntil(
-        () ->
-            sites.getReplica("b").getAppliedState().position().epoch()
-                    == sites.getReplica("a").getAppliedState().position().epoch()
-                && ReplicationState.decodeState(sites.getReplica("c").getAppliedReplicationState())
-                    .inheritedHorizon
-                    .isAfter(Version.ZERO),
-        CoreDeployment.TIMEOUT);
-    // The reset drops the repairs that are still in the bottleneck.
-    sites.deployment.network.resetConnections("a-1", "b-1");
-    sites.deployment.network.resetConnections("a-1", "c-1");
-    sites.deployment.crashNode("a-1");
-    sites.cutSites("a");
+    crashSourceDuringFullsync();
     assertThat(sites.getReplica("c").getStore().getKeyCount()).isLessThan(keys.size());
 
     sites.promoteIsolatedSite(target);
@@ -147,6 +131,35 @@ class RestoredHistoryTest {
     sites.waitUntilStreaming("b");
     assertThat(readAllKeys("b")).containsExactly("old", ABSENT, "item", ABSENT);
     assertThat(listConflicts("b")).containsExactly("undecidable=1");
+  }
+
+  @Test
+  void failoverDuringTheFullsyncAfterARestoreRefusesNoResumedSink() {
+    sites = new TakeoverScript("queue_max_bytes = \"16KiB\"");
+    sites.writeKeys("a", "deleted=1");
+    Backup backup = sites.createBackup("a");
+    sites.removeSink("a", "c");
+    List<String> keys = IntStream.range(0, 200).mapToObj(index -> "key" + index).toList();
+    keys.forEach(key -> sites.writeKeys("a", key + "=" + createValue(key)));
+    sites.writeKeys("a", "deleted");
+    sites.runForSeconds(10);
+    sites.deployment.crashNode("b-1");
+    sites.restoreSource("a", backup, 3);
+    sites.setSinkPaused("a", "b", true);
+    sites.runForSeconds(20);
+    sites.deployment.startNode("b-1");
+    sites.setSinkPaused("a", "b", false);
+    crashSourceDuringFullsync();
+
+    sites.promoteIsolatedSite("c");
+    sites.healLinksExcept("a");
+
+    long keyCount = sites.getReplica("c").getStore().getKeyCount();
+    assertThat(keyCount + sites.listWrites("c", CONFLICT).size())
+        .as("adopted or listed keys")
+        .isEqualTo(keys.size());
+    ExpectedFailure.assertStillFails(
+        216, "adopted keys", () -> assertThat(keyCount).as("adopted keys").isEqualTo(keys.size()));
   }
 
   @Test
@@ -251,6 +264,27 @@ class RestoredHistoryTest {
     sites.waitForStatus(
         "a",
         status -> status.sinks().getFirst().progress().cause().contains("wait for those of c"));
+  }
+
+  /** Crashes site a once it streams to site b, and site c has inherited a tombstone horizon. */
+  private void crashSourceDuringFullsync() {
+    for (String sink : List.of("b-1", "c-1")) {
+      sites.deployment.network.setBottleneck(
+          "a-1", sink, new SimulatedBottleneck(sites.deployment.simulator, 1 << 20));
+    }
+    sites.deployment.simulator.runUntil(
+        () ->
+            sites.getReplica("b").getAppliedState().position().epoch()
+                    == sites.getReplica("a").getAppliedState().position().epoch()
+                && ReplicationState.decodeState(sites.getReplica("c").getAppliedReplicationState())
+                    .inheritedHorizon
+                    .isAfter(Version.ZERO),
+        CoreDeployment.TIMEOUT);
+    // The reset drops the repairs that are still in the bottleneck.
+    sites.deployment.network.resetConnections("a-1", "b-1");
+    sites.deployment.network.resetConnections("a-1", "c-1");
+    sites.deployment.crashNode("a-1");
+    sites.cutSites("a");
   }
 
   private static String createValue(String key) {

@@ -66,7 +66,20 @@ public final class Adoption {
     this.firstHash = checkpoint.findFirstHash(hello);
     this.onFinished = onFinished;
     this.table = new OfferTable(context, sink.getName());
+    forgetOutdatedRemoval();
     window.sendMessage(new SourceMessage.Pull(firstHash));
+  }
+
+  /** A sink that has all changes of a backup needs no evidence that its removal had discarded. */
+  private void forgetOutdatedRemoval() {
+    ReplicationState state = context.state();
+    Version backupPosition = state.history.getTakeoverPosition();
+    if (state.isAdoptingOverBackup()
+        && hello.history().containsVersion(backupPosition)
+        && !backupPosition.isAfter(hello.coverage().getCompletePosition(hello.position()))) {
+      AdoptionEvidence.setBounds(
+          context, state.evidence.bounds.withRemovedSink(sink.getName(), null));
+    }
   }
 
   public void receiveOffer(SinkMessage.Offer offer, List<Statement> statements) {

@@ -92,7 +92,7 @@ public final class OfferReader {
     boolean offersFlush =
         state.seeded
             && state.takeover.flushEpoch > open.flushEpoch()
-            && state.history.containsEpoch(state.takeover.flushEpoch)
+            && (state.history.containsEpoch(state.takeover.flushEpoch) || !state.coverage.hasGap())
             && !hasOwnFlush();
     this.flushEpoch = offersFlush ? state.takeover.flushEpoch : Epochs.NONE;
     this.listsKeys =
@@ -134,11 +134,12 @@ public final class OfferReader {
             export.ownHistory.findCommonPrefix(sourceHistory));
   }
 
-  /** Returns whether any key may be absent only because of this former source's lost flush. */
+  /** Returns whether any key of a backup may be absent only because of this site's lost flush. */
   private boolean mayHavePurgedLostFlush(SourceMessage.Open open, PartitionState applied) {
     ExportProgress export = state.incidents.export;
     History ownHistory = export == null ? state.history : export.ownHistory;
-    return hasOwnFlush()
+    return (open.restored() || open.restorePending())
+        && hasOwnFlush()
         && state.takeover.flushEpoch > open.flushEpoch()
         && applied.purgedThrough().isAfter(ownHistory.findCommonPrefix(successorHistory));
   }

@@ -384,7 +384,8 @@ final class CommitHistory {
       previous.tombstoneReplaced = true;
     }
     boolean clientWrite = write != null && !write.replayed && write.version.equals(version);
-    // A restored source shows nothing while it adopts.
+    // A restored source shows nothing while it adopts. One batch can end that and hold a write.
+    previous.hidden &= partitionLog.hasData || !(sourceChange && clientWrite);
     state.hidden = hidden && !(sourceChange && (partitionLog.hasData || clientWrite));
     if (!state.hidden) {
       monotonicReads.checkShownState(partitionLog, key, previous.record != null, state);

@@ -85,8 +85,10 @@ final class MonotonicSinkReads {
     EpochHistory epoch = partition.epochs.get(log.position.epoch());
     SourceWrite shown = partition.writes.get(key.getTimeline(log.site).shownVersion);
     return shown != null
-        && ((shown.record != null
-                && Arrays.equals(shown.record, epoch.findRecord(key, log.position)))
+        && ((shown.record == null
+                ? log.storedState.history.containsVersion(shown.version)
+                    || shown.equals(key.getTimeline(log.site).currentWrite)
+                : Arrays.equals(shown.record, epoch.findRecord(key, log.position)))
             || partition.logs.stream()
                 .filter(holder -> shown.equals(key.getTimeline(holder.site).currentWrite))
                 .anyMatch(
