@@ -7,6 +7,7 @@ import io.headwater.record.Key;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 
 /**
  * Deletes the expired keys of a source partition. Beyond keeping up with the expiring records that
@@ -14,6 +15,9 @@ import java.util.function.Consumer;
  */
 final class KeyExpirer {
   private static final int BATCH_SIZE = 64;
+
+  /** This many keys of the greatest length fit in one write. */
+  private static final int MAX_DELETION_KEYS = 256;
 
   private final Leader leader;
   private final LeaderListener listener;
@@ -34,6 +38,14 @@ final class KeyExpirer {
 
   void addExpiringRecords(int recordCount) {
     allowance += recordCount;
+  }
+
+  /** Returns operations that delete those of {@code keys} that have expired. */
+  static List<Operation> createDeletions(List<Key> keys) {
+    return keys.stream()
+        .gather(Gatherers.windowFixed(MAX_DELETION_KEYS))
+        .<Operation>map(Deletion::new)
+        .toList();
   }
 
   private void deleteExpiredKeys() {
@@ -59,10 +71,10 @@ final class KeyExpirer {
   }
 
   /** Reads keys, which deletes those that have expired. */
-  private final class Batch implements Operation {
+  private static class Deletion implements Operation {
     private final List<Key> keys;
 
-    Batch(List<Key> keys) {
+    Deletion(List<Key> keys) {
       this.keys = keys;
     }
 
@@ -87,11 +99,24 @@ final class KeyExpirer {
     }
 
     @Override
+    public void onSuccess() {}
+
+    @Override
+    public void onFailure(Failure failure) {}
+  }
+
+  /** A deletion of the background expiry. */
+  private final class Batch extends Deletion {
+    Batch(List<Key> keys) {
+      super(keys);
+    }
+
+    @Override
     public void onSuccess() {
       leader.execute(
           () -> {
             finishBatch();
-            if (keys.size() == BATCH_SIZE) {
+            if (getKeys().size() == BATCH_SIZE) {
               deleteExpiredKeys();
             }
           });

@@ -1,6 +1,7 @@
 package io.headwater.partition;
 
 import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Operation;
 import io.headwater.keyspace.TimeSliceException;
 import io.headwater.record.Key;
@@ -26,8 +27,7 @@ final class LargeOperations {
 
   private sealed interface Outcome {}
 
-  private record Result(OptimisticReads reads, @Nullable WriteKeyspace keyspace)
-      implements Outcome {}
+  private record Result(@Nullable WriteKeyspace keyspace) implements Outcome {}
 
   private record LimitExceeded(RequestLane nextLane) implements Outcome {}
 
@@ -36,6 +36,7 @@ final class LargeOperations {
     final Operation operation;
     final RequestLane lane;
     boolean running;
+    @Nullable OptimisticReads reads;
     @Nullable Result result;
 
     /** Whether expiries in its slot wait, so that they cannot outdate its result again. */
@@ -66,6 +67,17 @@ final class LargeOperations {
     this.resumeOperations = resumeOperations;
   }
 
+  /** Returns whether {@code operation} has too many keys for the partition's scheduler to read. */
+  static boolean exceedsKeyLimit(Operation operation) {
+    return operation.getKeys().size() > KeyValueService.MAX_OPERATION_KEYS;
+  }
+
+  /** Returns whether the partition's scheduler reads the keys of {@code operation} in its turn. */
+  boolean needsKeyReads(Operation operation) {
+    return !exceedsKeyLimit(operation)
+        && (hasResult(operation) || (findRequiredLane(operation) == null && !isBlocked(operation)));
+  }
+
   boolean isIdle() {
     return executions.isEmpty();
   }
@@ -74,11 +86,11 @@ final class LargeOperations {
   boolean tryDefer(Operation operation) {
     Execution execution = findExecution(operation);
     if (execution != null) {
-      boolean outdated = !Objects.requireNonNull(execution.result).reads.areCurrent();
+      boolean outdated = !Objects.requireNonNull(execution.reads).areCurrent();
       if (outdated) {
         execution.result = null;
         execution.repeated = true;
-        getPermit(execution).releasePermit(leader);
+        releaseResources(execution);
         requestPermit(execution);
       }
       return outdated;
@@ -89,6 +101,7 @@ final class LargeOperations {
     }
     RequestLane lane = selectLane(operation);
     if (lane != null) {
+      requiredLanes.put(operation, lane);
       enterLane(operation, lane);
     }
     return lane != null;
@@ -172,6 +185,14 @@ final class LargeOperations {
 
   private void removeExecution(Execution execution) {
     executions.remove(execution);
+    releaseResources(execution);
+  }
+
+  private void releaseResources(Execution execution) {
+    if (execution.reads != null) {
+      leader.closeReads(execution.reads);
+      execution.reads = null;
+    }
     getPermit(execution).releasePermit(leader);
   }
 
@@ -190,9 +211,15 @@ final class LargeOperations {
             .anyMatch(key -> blockedSlots.get(Slots.computeSlot(key.getBytes())));
   }
 
+  /** Returns the lane that {@code operation} needs whatever its records are, or null. */
+  private @Nullable RequestLane findRequiredLane(Operation operation) {
+    RequestLane lane = requiredLanes.isEmpty() ? null : requiredLanes.get(operation);
+    return lane == null && exceedsKeyLimit(operation) ? RequestLane.SLOW : lane;
+  }
+
   /** Returns null if {@code operation} may run on the partition's scheduler. */
   private @Nullable RequestLane selectLane(Operation operation) {
-    RequestLane requiredLane = requiredLanes.isEmpty() ? null : requiredLanes.get(operation);
+    RequestLane requiredLane = findRequiredLane(operation);
     if (requiredLane != null || !operation.readsRecords()) {
       return requiredLane;
     }
@@ -210,19 +237,20 @@ final class LargeOperations {
       return;
     }
     execution.running = true;
+    OptimisticReads reads = leader.openReads();
+    execution.reads = reads;
     Replica replica = leader.getReplica();
     replica
         .getContext()
         .readExecutor()
         .execute(
             () -> {
-              Outcome outcome = executeOperation(execution.operation, execution.lane);
+              Outcome outcome = executeOperation(execution.operation, execution.lane, reads);
               replica.getScheduler().execute(() -> finishExecution(execution, outcome));
             });
   }
 
-  private Outcome executeOperation(Operation operation, RequestLane lane) {
-    var reads = new OptimisticReads(leader);
+  private Outcome executeOperation(Operation operation, RequestLane lane, OptimisticReads reads) {
     var keyspace =
         new WriteKeyspace(
             leader,
@@ -239,12 +267,12 @@ final class LargeOperations {
               keyspace.encodeChanges();
             }
           });
-      return new Result(reads, keyspace);
+      return new Result(keyspace);
     } catch (TimeSliceException | LargeAllocations.RefusedException cause) {
       return new LimitExceeded(lane.selectNextLane(cause instanceof TimeSliceException));
     } catch (RuntimeException _) {
       // The partition's scheduler repeats the operation, and handles the exception if it recurs.
-      return new Result(reads, null);
+      return new Result(null);
     }
   }
 

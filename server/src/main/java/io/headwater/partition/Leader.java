@@ -46,6 +46,7 @@ public final class Leader implements KeyStates {
   private final UnappliedRows unappliedRows = new UnappliedRows();
   private final LoadedStates loadedStates;
   private final InflatedDeltas inflatedDeltas = new InflatedDeltas();
+  private final List<OptimisticReads> openReads = new ArrayList<>();
   private volatile PartitionState state;
   private boolean stopped;
 
@@ -200,6 +201,9 @@ public final class Leader implements KeyStates {
             inflatedDelta);
     mutations.add(mutation);
     unappliedChanges.addMutation(mutation, pendingEntry);
+    for (int index = 0; index < openReads.size(); index++) {
+      openReads.get(index).recordChange(key);
+    }
     entryBytes += key.getBytes().length + recordBytes;
   }
 
@@ -399,6 +403,16 @@ public final class Leader implements KeyStates {
     return pendingEntry;
   }
 
+  /** The result learns of every change until {@link #closeReads}. */
+  OptimisticReads openReads() {
+    openReads.add(new OptimisticReads(this));
+    return openReads.getLast();
+  }
+
+  void closeReads(OptimisticReads reads) {
+    openReads.remove(reads);
+  }
+
   Proposal takeProposal() {
     return proposals.remove();
   }
@@ -409,6 +423,9 @@ public final class Leader implements KeyStates {
     proposal.entry().rows().forEach(unappliedRows::removeChange);
     unappliedChanges.removeMutations(proposal.mutations(), proposal.pendingEntry());
     loadedStates.clear();
+    if (proposal.entry().restoredCopyId() != 0) {
+      openReads.forEach(OptimisticReads::recordStoreReplacement);
+    }
   }
 
   void stopLeading() {

@@ -5,16 +5,29 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.storage.PartitionStore;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a leader's evaluated state on another thread, and remembers what each key was. */
+/**
+ * Reads a leader's evaluated state on another thread, and remembers what each key was. The leader
+ * reports its changes meanwhile, so validation reads only the keys that it has changed.
+ */
 final class OptimisticReads implements KeyStates {
   private final Leader leader;
   private final PartitionStore store;
-  private final Map<Key, Optional<KeyMetadata>> firstResults = new HashMap<>();
+
+  /**
+   * Guarded by this. A key is added with null before it is read, so each change either precedes the
+   * read or reaches {@link #changedKeys}.
+   */
+  private final Map<Key, @Nullable Optional<KeyMetadata>> firstResults = new HashMap<>();
+
+  private final Set<Key> changedKeys = new HashSet<>();
+  private boolean storeReplaced;
 
   OptimisticReads(Leader leader) {
     this.leader = leader;
@@ -23,33 +36,55 @@ final class OptimisticReads implements KeyStates {
 
   @Override
   public @Nullable KeyState getKeyState(Key key) {
+    recordRead(key, null);
     Mutation mutation = leader.getUnappliedChanges().findNewestMutation(key);
     KeyState state = mutation != null ? mutation.next() : store.getState(key);
-    firstResults.putIfAbsent(key, Optional.ofNullable(state).map(KeyState::metadata));
+    recordRead(key, Optional.ofNullable(state).map(KeyState::metadata));
     return state;
   }
 
   @Override
   public @Nullable KeyMetadata getKeyMetadata(Key key) {
+    recordRead(key, null);
     Mutation mutation = leader.getUnappliedChanges().findNewestMutation(key);
     Optional<KeyMetadata> metadata =
         mutation != null
             ? Optional.ofNullable(mutation.next()).map(KeyState::metadata)
             : Optional.ofNullable(store.getMetadata(key));
-    firstResults.putIfAbsent(key, metadata);
+    recordRead(key, metadata);
     return metadata.orElse(null);
   }
 
+  private synchronized void recordRead(Key key, @Nullable Optional<KeyMetadata> result) {
+    firstResults.putIfAbsent(key, result);
+  }
+
+  /** Call this on the partition's scheduler, once other threads can read the change. */
+  synchronized void recordChange(Key key) {
+    if (firstResults.containsKey(key)) {
+      changedKeys.add(key);
+    }
+  }
+
+  /** Like {@link #recordChange}, for all keys. */
+  void recordStoreReplacement() {
+    storeReplaced = true;
+  }
+
   /** On the partition's scheduler, returns whether no key has changed since its first read. */
-  boolean areCurrent() {
-    return firstResults.entrySet().stream()
-        .allMatch(
-            read ->
-                isUnchanged(read.getValue().orElse(null), leader.getKeyMetadata(read.getKey())));
+  synchronized boolean areCurrent() {
+    return !storeReplaced && changedKeys.stream().allMatch(this::isUnchanged);
   }
 
   /** The purge of a tombstone changes nothing that an operation sees. */
-  private static boolean isUnchanged(@Nullable KeyMetadata first, @Nullable KeyMetadata current) {
+  private boolean isUnchanged(Key key) {
+    Optional<KeyMetadata> result = firstResults.get(key);
+    if (result == null) {
+      // The read has thrown an exception, so nothing depends on it.
+      return true;
+    }
+    KeyMetadata first = result.orElse(null);
+    KeyMetadata current = leader.getKeyMetadata(key);
     return Objects.equals(first, current)
         || (current == null && first != null && first.isTombstone());
   }

@@ -53,7 +53,11 @@ final class Prefetcher {
       return;
     }
     KeyReads reads = new KeyReads();
-    operations.forEach(operation -> addReads(operation, reads));
+    for (Operation operation : operations) {
+      if (!LargeOperations.exceedsKeyLimit(operation)) {
+        addReads(operation, reads);
+      }
+    }
     CompletableFuture<Void> prefetch = store.prefetchKeys(reads);
     waitingTasks.add(new WaitingTask(prefetch, task));
     if (prefetch.isDone()) {

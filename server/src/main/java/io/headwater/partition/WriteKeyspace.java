@@ -12,6 +12,7 @@ import io.headwater.record.Version;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -182,6 +183,11 @@ final class WriteKeyspace implements Keyspace {
   /** Returns the log entry that {@link #writeChanges} has added to. */
   UnappliedChanges.PendingEntry getEntry() {
     return Objects.requireNonNull(entry);
+  }
+
+  /** Returns the keys that the operation has found expired. */
+  List<Key> getExpiredKeys() {
+    return stagedRecords.keySet().stream().filter(expiredKeyIndexes::containsKey).toList();
   }
 
   int getChangeCount() {

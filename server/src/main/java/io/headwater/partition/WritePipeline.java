@@ -4,6 +4,7 @@ import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Operation;
 import io.headwater.keyspace.TimeSliceException;
 import io.headwater.keyspace.WorkMeter;
+import io.headwater.record.Key;
 import io.headwater.runtime.Clock;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.KeyReads;
@@ -31,6 +32,7 @@ final class WritePipeline {
 
   private static final int MIN_PIPELINED_OPERATIONS = 8;
   private static final int MAX_ENTRY_OPERATIONS = 64;
+  private static final int MAX_ENTRY_KEY_READS = 2048;
   private static final long MAX_ENTRY_HEAP_BYTES = 3 << 20;
   private static final int MAX_WAITING_OPERATIONS = 1 << 15;
 
@@ -161,24 +163,51 @@ final class WritePipeline {
     scheduleProposal();
   }
 
-  private void proposeEntry() {
+  /** Loads the keys of the next entry. */
+  private void prefetchKeys() {
     KeyReads reads = new KeyReads();
+    int keyCount = 0;
     Iterator<Operation> upcoming = waitingOperations.iterator();
-    for (int count = 0; count < MAX_ENTRY_OPERATIONS && upcoming.hasNext(); count++) {
-      Prefetcher.addReads(upcoming.next(), reads);
+    for (int count = 0;
+        count < MAX_ENTRY_OPERATIONS && keyCount < MAX_ENTRY_KEY_READS && upcoming.hasNext();
+        count++) {
+      Operation operation = upcoming.next();
+      if (largeOperations.needsKeyReads(operation)) {
+        keyCount += operation.getKeys().size();
+        Prefetcher.addReads(operation, reads);
+      }
     }
     leader.prefetchKeys(reads);
+  }
+
+  /**
+   * Repeats the first waiting operation after other operations have deleted {@code expiredKeys}, so
+   * that those deletes do not count toward its limits.
+   */
+  private void repeatAfterExpiry(List<Key> expiredKeys) {
+    Operation operation = waitingOperations.remove();
+    largeOperations.releaseResult(operation);
+    operation.onDeferred();
+    waitingOperations.addFirst(operation);
+    KeyExpirer.createDeletions(expiredKeys).forEach(waitingOperations::addFirst);
+  }
+
+  private void proposeEntry() {
+    prefetchKeys();
     Clock clock = leader.getReplica().getContext().clock();
     long timeMillis = clock.getWallTimeMillis();
     Queue<Operation> accepted = new ConcurrentLinkedQueue<>();
     int acceptedCount = 0;
+    int keyCount = 0;
     long entryUnits = 0;
     proposedOperations.add(accepted);
     while (!waitingOperations.isEmpty()
         && acceptedCount < MAX_ENTRY_OPERATIONS
+        && keyCount < MAX_ENTRY_KEY_READS
         && entryUnits < WorkMeter.SHARED_THREAD_UNITS
         && leader.getEntryHeapBytes() < MAX_ENTRY_HEAP_BYTES) {
       Operation operation = waitingOperations.element();
+      keyCount += largeOperations.needsKeyReads(operation) ? operation.getKeys().size() : 0;
       if (largeOperations.tryDefer(operation)) {
         waitingOperations.remove();
         continue;
@@ -214,6 +243,11 @@ final class WritePipeline {
         // Stopping the node would let one command stop each leader in turn.
         LOGGER.error("a write operation failed and changed nothing", exception);
         failure = Failure.UNAVAILABLE;
+      }
+      List<Key> expiredKeys = failure == Failure.TOO_LARGE ? keyspace.getExpiredKeys() : List.of();
+      if (!expiredKeys.isEmpty()) {
+        repeatAfterExpiry(expiredKeys);
+        break;
       }
       if (failure != null) {
         waitingOperations.remove().onFailure(failure);

@@ -12,6 +12,7 @@ import io.headwater.storage.EngineNodeStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,17 @@ class PrefetcherTest {
 
     deviceReads.forEach(Runnable::run);
     assertThat(finishedTasks).containsExactly(1, 2);
+  }
+
+  @Test
+  void startsNoReadsForAnOperationOfTheSlowLane() {
+    engines.openEngine(0).setReadingFromDevice(true);
+    List<Key> keys = Collections.nCopies(100_000, new Key(new byte[1]));
+
+    prefetcher.runAfterPrefetch(List.of(new KeyAccess(keys)), () -> finishedTasks.add(1));
+
+    assertThat(finishedTasks).containsExactly(1);
+    assertThat(deviceReads).isEmpty();
   }
 
   private void submitTask(int number) {

@@ -85,6 +85,7 @@ public final class MemoryEngine implements Engine {
   private final SplittableRandom random;
   private final Executor flushExecutor;
   private final LongAdder recordReadCount = new LongAdder();
+  private final LongAdder pointReadCount = new LongAdder();
   private final MemoryRestoreArea restoreArea = new MemoryRestoreArea();
   private volatile Image current;
   private Image durable;
@@ -140,8 +141,14 @@ public final class MemoryEngine implements Engine {
 
   @Override
   public byte[] getValue(Family family, byte[] key) {
+    pointReadCount.increment();
     recordReadCount.add(family == Family.RECORDS ? 1 : 0);
     return current.getRows(family).getValue(key);
+  }
+
+  /** Counts the point reads of all families outside snapshots. */
+  public long getPointReadCount() {
+    return pointReadCount.sum();
   }
 
   /** Counts the point reads of the RECORDS family outside snapshots. */
