@@ -14,7 +14,6 @@ import io.headwater.storage.Table;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -239,19 +238,7 @@ public final class Leader implements KeyStates {
     if (change != null) {
       return change.kind() == LogEntry.RowChange.Kind.PUT ? change.argument() : null;
     }
-    List<byte[]> values = new ArrayList<>(1);
-    replica
-        .getStore()
-        .scanTable(
-            table,
-            key,
-            (rowKey, value) -> {
-              if (Arrays.equals(rowKey, key)) {
-                values.add(value);
-              }
-              return false;
-            });
-    return values.isEmpty() ? null : values.getFirst();
+    return replica.getStore().findRow(table, key);
   }
 
   /** Returns the size of the keys, records and rows that the uncommitted entry writes. */

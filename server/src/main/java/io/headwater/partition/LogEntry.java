@@ -89,7 +89,11 @@ record LogEntry(
   }
 
   byte[] encodeEntry() {
-    ByteWriter writer = new ByteWriter(changes.length + 256).writeByte(FORMAT_VERSION);
+    int capacity = changes.length + 256;
+    for (RowChange row : rows) {
+      capacity += row.key.length + row.argument.length + 32;
+    }
+    ByteWriter writer = new ByteWriter(capacity).writeByte(FORMAT_VERSION);
     state.writeTo(writer);
     writer.writeNullableBytes(replicationState).writeList(rows, RowChange::writeTo);
     writer.writeBoolean(queued).writeSizedBytes(changes);
