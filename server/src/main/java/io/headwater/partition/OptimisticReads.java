@@ -20,12 +20,10 @@ final class OptimisticReads implements KeyStates {
   private final Leader leader;
   private final PartitionStore store;
 
-  /**
-   * Guarded by this. A key is added with null before it is read, so each change either precedes the
-   * read or reaches {@link #changedKeys}.
-   */
-  private final Map<Key, @Nullable Optional<KeyMetadata>> firstResults = new HashMap<>();
+  /** Set before a read, so that each change either precedes it or reaches {@link #changedKeys}. */
+  private @Nullable Key lastKey;
 
+  private final Map<Key, Optional<KeyMetadata>> firstResults = new HashMap<>();
   private final Set<Key> changedKeys = new HashSet<>();
   private boolean storeReplaced;
 
@@ -36,7 +34,7 @@ final class OptimisticReads implements KeyStates {
 
   @Override
   public @Nullable KeyState getKeyState(Key key) {
-    recordRead(key, null);
+    beginRead(key);
     Mutation mutation = leader.getUnappliedChanges().findNewestMutation(key);
     KeyState state = mutation != null ? mutation.next() : store.getState(key);
     recordRead(key, Optional.ofNullable(state).map(KeyState::metadata));
@@ -45,7 +43,7 @@ final class OptimisticReads implements KeyStates {
 
   @Override
   public @Nullable KeyMetadata getKeyMetadata(Key key) {
-    recordRead(key, null);
+    beginRead(key);
     Mutation mutation = leader.getUnappliedChanges().findNewestMutation(key);
     Optional<KeyMetadata> metadata =
         mutation != null
@@ -55,13 +53,17 @@ final class OptimisticReads implements KeyStates {
     return metadata.orElse(null);
   }
 
-  private synchronized void recordRead(Key key, @Nullable Optional<KeyMetadata> result) {
+  private synchronized void beginRead(Key key) {
+    lastKey = key;
+  }
+
+  private synchronized void recordRead(Key key, Optional<KeyMetadata> result) {
     firstResults.putIfAbsent(key, result);
   }
 
   /** Call this on the partition's scheduler, once other threads can read the change. */
   synchronized void recordChange(Key key) {
-    if (firstResults.containsKey(key)) {
+    if (key.equals(lastKey) || firstResults.containsKey(key)) {
       changedKeys.add(key);
     }
   }
