@@ -196,13 +196,6 @@ final class NodeScan {
 
   /** Reads all partitions at once, so that they share one round trip to the peers. */
   private void countKeys() {
-    // GLIDE adds up the replies of the nodes that it is connected to, and silently omits the
-    // others.
-    if (connection.session.libraryName.startsWith("Glide")
-        && connection.server.scanScope.hasNewOwnerSince(connection.session.startNanos)) {
-      finishWithError("TRYAGAIN DBSIZE could omit a node that has recently taken over partitions");
-      return;
-    }
     List<SlotRange> ranges =
         new ClusterLayout(topology)
             .ranges.stream()
@@ -232,10 +225,18 @@ final class NodeScan {
   }
 
   private void finishCountIfComplete() {
-    if (uncountedPartitionCount == 0) {
-      request.reply.writeInteger(keyCount);
-      connection.finishRequest(request);
+    if (uncountedPartitionCount > 0) {
+      return;
     }
+    // GLIDE adds up the replies of the nodes that it is connected to, and silently omits the
+    // others. Such a node can have won an election during the count.
+    if (connection.session.libraryName.startsWith("Glide")
+        && connection.server.scanScope.hasNewOwnerSince(connection.session.startNanos)) {
+      finishWithError("TRYAGAIN DBSIZE could omit a node that has recently taken over partitions");
+      return;
+    }
+    request.reply.writeInteger(keyCount);
+    connection.finishRequest(request);
   }
 
   private void startScan(KeyScan scan, BitSet partitions) {

@@ -226,6 +226,18 @@ class RoutingTest {
   }
 
   @Test
+  void refusesDbsizeToGlideIfAReturnedNodeWinsAnElectionDuringTheCount() throws IOException {
+    client.callCommand("CLIENT SETINFO LIB-NAME GlideJS");
+    server.setLeaders(false, partition -> partition == 1 ? TestServer.NO_LEADER : 0);
+    client.sendCommands("DBSIZE");
+    await().until(() -> server.metrics.getCount(Counter.HELD_COMMANDS) > 0);
+
+    server.setLeaders(false, partition -> partition == 1 ? 1 : 0);
+
+    assertThat(client.readReplies(1).getFirst()).startsWith("-TRYAGAIN");
+  }
+
+  @Test
   void failedNodeWithoutSlotsIsNotListedAsAPrimary() throws IOException {
     server.setLeaders(false, _ -> 0, 1);
 
