@@ -1,4 +1,4 @@
-# Stalled subscribers got a reading one closed
+# Bug 214: stalled subscribers got a reading one closed
 
 - **Found by** an independent model that tested clients.
 - **Symptom.** Beside 60 stalled subscribers, one with at most four unread messages of 4 KB was closed, while most of the others stayed connected.

@@ -1,4 +1,4 @@
-# `import` failed at a nearly full origin with `noeviction`
+# Bug 207: `import` failed at a nearly full origin with `noeviction`
 
 - **Found by** an independent model that tested import.
 - **Symptom.** From a Redis 6.2 at 90% of `maxmemory`, the import copied no key and ended with `OOM`.
