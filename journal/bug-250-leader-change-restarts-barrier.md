@@ -7,4 +7,6 @@
 - **Test.** `AdoptionBarrierTest.leaderChangeDoesNotRestartTheTimeout`
 - **The same mistake elsewhere.** In seed 200000336, the rejection of a rival raised the epoch, which also restarted the count. A raise now keeps it.
   `raisedEpochDoesNotRestartTheTimeout` found no writes accepted 7 s after the promotion.
+  In seed 400000276, a raise started a new count for a sink that had already offered. Such a sink now continues the longest count
+  (`AdoptionEvidenceTest.raisedEpochDoesNotExtendTheWaitToASinkThatHasOffered`).
 - **Cost.** At most two bytes per sink in the replication state of a promotion that has ended its wait.

@@ -175,13 +175,19 @@ public final class EpochTransitions {
     state.takeover.unreachedSites.addAll(state.source.sinks.keySet());
     // The predecessor can have started another epoch only after the window's start.
     state.takeover.unreachedSites.remove(state.sourceSite);
+    // A raise does not extend the wait for offers.
+    Duration longestSilence =
+        state.source.sinks.values().stream()
+            .map(record -> record.adoptionSilence)
+            .max(Duration::compareTo)
+            .orElse(Duration.ZERO);
     for (SinkRecord record : state.source.sinks.values()) {
       // A source that raises its epoch may pass that of another site, which its sinks have
       // followed.
-      record.awaitingAdoption = true;
-      if (!raisesEpoch) {
-        record.adoptionSilence = Duration.ZERO;
+      if (!raisesEpoch || !record.awaitingAdoption) {
+        record.adoptionSilence = raisesEpoch ? longestSilence : Duration.ZERO;
       }
+      record.awaitingAdoption = true;
       record.backlogDropped |= !keepsQueue;
       record.closeRuns(partition.position());
       if (state.takeover.lacksAdoptedChange(record)) {
