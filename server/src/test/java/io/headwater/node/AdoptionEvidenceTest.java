@@ -1,6 +1,7 @@
 package io.headwater.node;
 
 import static io.headwater.replication.state.UnresolvedWrite.Kind.CONFLICT;
+import static io.headwater.replication.state.UnresolvedWrite.Kind.LOST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.command.ReplyWriter;
@@ -538,6 +539,135 @@ class AdoptionEvidenceTest {
     sites.healLinks(changeSource(SourceChange.FAILOVER));
 
     assertThat(sites.getReplica("c").getStore().getKeyCount()).isOne();
+  }
+
+  @Test
+  void lostUnchangedWriteDoesNotHideAnEarlierExpiryOnlyWrite() {
+    promoteLaggingSite("", "SADD k a", "SADD k b");
+    runCommands("b", "EXPIREAT k 4000000000");
+    changeSource(SourceChange.FAILOVER);
+    sites.cutSites("a", "b");
+    runCommands("a", "SREM k b");
+    forcePromotion("c", 3);
+
+    sites.healLinksExcept("b");
+
+    assertThat(runCommands("c", "SMEMBERS k;EXPIRETIME k"))
+        .containsExactly("*2 a b", ":4000000000");
+  }
+
+  /** Site b is promoted with a gap that hides the write of site c, and adopts from site d. */
+  @Test
+  void lostExpiryOnlyWriteDoesNotReplaceANewerValue() {
+    startFourSites("");
+    sites.cutSites("b", "c");
+    runCommands("a", "MSET {s}k old {s}other old");
+    sites.runForSeconds(5);
+    sites.cutSites("a", "d");
+    promoteSite("c");
+    runCommands("c", "SET {s}k new");
+    Version position = sites.getReplica("c").getAppliedState().position();
+    sites.deployment.network.heal(List.of("b-1"), List.of("c-1"));
+    sites.deployment.simulator.runUntil(
+        () -> sites.getReplica("b").getAppliedState().position().epoch() == position.epoch(),
+        CoreDeployment.TIMEOUT);
+    sites.cutSites("c");
+    sites.deployment.network.heal(List.of("b-1"), List.of("d-1"));
+    forcePromotion("b", 2);
+    sites.runForSeconds(20);
+    sites.cutSites("d");
+    assertThat(runCommands("b", "GETEX {s}k EX 9000")).containsExactly("old");
+    forcePromotion("c", 3);
+
+    sites.deployment.network.heal(List.of("b-1"), List.of("c-1"));
+    sites.runForSeconds(20);
+
+    assertThat(runCommands("c", "GET {s}k;GET {s}other")).containsExactly("new", "old");
+    assertThat(sites.listGroups("b", LOST)).anyMatch(group -> group.contains("{s}k"));
+  }
+
+  /** Site d has the row with the adopted delete of site c, but not yet that delete. */
+  @Test
+  void rowThatIsAheadOfItsRecordRevivesNoPurgedKey() {
+    startFourSites("tombstone_max_bytes = \"1B\"\nqueue_max_bytes = \"16KiB\"");
+    runCommands("a", "SET k 1");
+    sites.runForSeconds(5);
+    sites.cutSites("d");
+    promoteLaggingSite("GET k", "DEL k");
+    for (String node : List.of("c-1", "d-1")) {
+      sites.deployment.network.setLatency("b-1", node, Duration.ofMillis(100), Duration.ZERO);
+    }
+    sites.deployment.network.heal(List.of("b-1"), List.of("d-1"));
+    runCommands("b", "EXPIRE k 9000");
+    sites.runForSeconds(20);
+    sites.cutSites("d");
+    sites.deployment.network.heal(List.of("b-1"), List.of("c-1"));
+    sites.deployment.simulator.runUntil(
+        () -> sites.getReplica("b").getStore().getKeyCount() == 0, CoreDeployment.TIMEOUT);
+    sites.cutSites("c");
+    runCommands("b", repeatCommand("SET key%d 1"));
+    long sequence = getEvidenceSequence("d");
+    sites.deployment.network.heal(List.of("b-1"), List.of("d-1"));
+    sites.deployment.simulator.runUntil(
+        () -> getEvidenceSequence("d") > sequence, CoreDeployment.TIMEOUT);
+    sites.cutSites("b");
+    assertThat(runCommands("d", "GET k")).containsExactly("1");
+    forcePromotion("c", 2);
+
+    sites.deployment.network.heal(List.of("c-1"), List.of("d-1"));
+    sites.runForSeconds(20);
+
+    assertThat(runCommands("c", "EXISTS k")).containsExactly(":0");
+    assertThat(runCommands("d", "EXISTS k")).containsExactly(":0");
+  }
+
+  /** Site c repeats the expiry on value 2, which then has a higher origin than value 3. */
+  @Test
+  void repeatedExpiryDoesNotReplaceAValueThatWasWrittenAfterIt() {
+    startFourSites("");
+    sites.cutSites("d");
+    promoteLaggingSite("SET k 1", "SET k 2");
+    sites.deployment.network.heal(List.of("b-1"), List.of("d-1"));
+    sites.runForSeconds(20);
+    sites.healLinksExcept("c");
+    runCommands("b", "EXPIRE k 9000");
+    sites.runForSeconds(5);
+    sites.cutSites("d");
+    runCommands("b", "SET k 3");
+    sites.runForSeconds(5);
+    sites.cutSites("a", "b");
+    sites.deployment.network.heal(List.of("c-1"), List.of("d-1"));
+    forcePromotion("c", 2);
+    sites.runForSeconds(20);
+    sites.cutSites("c");
+    forcePromotion("a", 3);
+
+    sites.deployment.network.heal(List.of("a-1"), List.of("d-1"));
+    sites.runForSeconds(20);
+
+    assertThat(runCommands("a", "GET k;TTL k")).containsExactly("3", ":-1");
+    assertThat(runCommands("d", "GET k")).containsExactly("3");
+  }
+
+  @Test
+  void raisedEpochDoesNotExtendTheWaitToASinkThatHasOffered() {
+    startFourSites("");
+    sites.deployment.cutSite("c");
+    var _ = sites.deployment.getOperations("b-1").forcePromotion(false, 0);
+    sites.runForSeconds(5);
+    assertThat(sites.deployment.getStatus("b-1").acceptingWrites()).isFalse();
+
+    sites.deployment.cutSite("d");
+    var _ = sites.deployment.getOperations("b-1").resetSink("a", true, true);
+    sites.runForSeconds(2);
+
+    assertThat(sites.deployment.getStatus("b-1").epoch()).isEqualTo(3);
+    assertThat(sites.deployment.getStatus("b-1").acceptingWrites()).isTrue();
+  }
+
+  private void forcePromotion(String site, int aboveEpoch) {
+    sites.deployment.awaitResult(
+        sites.deployment.getOperations(site + "-1").forcePromotion(false, aboveEpoch));
   }
 
   private int countRows(String site) {

@@ -172,7 +172,8 @@ public sealed interface SinkMessage extends Message {
    * @param nextHash where the next {@code Pull} starts; 0 after the last key
    * @param keyHashes if the sink has purged tombstones that the source lacks, all its keys of this
    *     part
-   * @param lostWrites the indexes of the statements that are the sink's lost writes
+   * @param lostWrites the indexes of the statements that are the sink's lost writes. If one has
+   *     changed only an expiry, its base version is the origin of its value.
    * @param ownEpochs the epochs in which the sink made those writes
    * @param lastForeignPosition it made them without any change of another site with a later origin
    * @param flushEpoch that of a flush that the source lacks, or {@code Epochs.NONE}

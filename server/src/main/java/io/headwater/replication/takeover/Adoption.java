@@ -111,7 +111,10 @@ public final class Adoption {
               statement.origin(),
               Statements.getWholeRecord(statement),
               offer.lostWrites().get(index));
-      receiveChange(rule, change, statement.transactional());
+      receiveChange(
+          rule,
+          rule.resolveOrigin(context, change, statement.baseVersion()),
+          statement.transactional());
     }
     OfferPublisher current = publisher;
     List<Long> keyHashes = offer.keyHashes();

@@ -157,7 +157,14 @@ public final class AdoptionEvidence {
 
   /** Returns a reader of the evaluated value that {@link #putRow} has stored, or null. */
   static @Nullable ByteReader findRow(LeaderContext context, Table table, byte[] key) {
-    byte[] stored = context.leader().findRow(table, encodeRowKey(key));
+    return skipToValue(context.leader().findRow(table, encodeRowKey(key)));
+  }
+
+  static @Nullable ByteReader findRow(PartitionView view, Table table, byte[] key) {
+    return skipToValue(view.findRow(table, encodeRowKey(key)));
+  }
+
+  private static @Nullable ByteReader skipToValue(byte @Nullable [] stored) {
     if (stored == null) {
       return null;
     }

@@ -84,6 +84,22 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
     return current != null && takeover.isOwnEpoch(current.origin().epoch());
   }
 
+  /**
+   * A lost {@code change} that has only altered the expiry must not replace a newer state with its
+   * value, which is from {@code valueOrigin}. In that case it gets that origin.
+   */
+  OfferedChange resolveOrigin(
+      LeaderContext context, OfferedChange change, @Nullable Version valueOrigin) {
+    if (valueOrigin == null) {
+      return change;
+    }
+    var value =
+        new OfferedChange(change.key(), change.version(), valueOrigin, change.record(), true);
+    KeyMetadata local = ReplayableWrites.findBaseMetadata(context, value);
+    boolean sameValue = local != null && !local.isTombstone() && local.origin().equals(valueOrigin);
+    return sameValue || compareChange(context, value).isAdopted() ? change : value;
+  }
+
   private Decision compareChange(LeaderContext context, OfferedChange change) {
     if (ReplayableWrites.hasRepeatedChange(context, change) && !replacesAllKeys(context)) {
       return Decision.KNOWN;

@@ -20,6 +20,8 @@ import io.headwater.replication.takeover.ReplayableRow.Span;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,10 +71,14 @@ public record EvidenceAdoption(
     }
     ReplayableRow row = own == null ? offered : own.mergeRow(offered, current);
     KeyMetadata base = row.findBase(current);
-    if (isWrittenAfter(key, base, offered.end())) {
+    if (isWrittenAfter(key, base, offered)) {
       return;
     }
     KeyMetadata offeredBase = offered.spans().getLast().base();
+    if (lacksOrigin(base) && offeredBase != null && offeredBase.isTombstone()) {
+      // A sink's row can be ahead of its record, which then still has the deleted value.
+      offeredBase = findLastKnownValue(offered).orElse(offeredBase);
+    }
     PurgedKeys.Purge purge = PurgedKeys.findLastPurge(context, key);
     if (lacksOrigin(base)
         && purge.ownDelete()
@@ -111,11 +117,23 @@ public record EvidenceAdoption(
         ReplayableWrite.NONE);
   }
 
-  /** Returns whether the value {@code base} of {@code key} may be newer than {@code position}. */
-  private boolean isWrittenAfter(Key key, @Nullable KeyMetadata base, Version position) {
+  /**
+   * Returns whether the value {@code base} of {@code key} may be newer than {@code row}. An
+   * adoption at its last change can have given an older value that origin.
+   */
+  private boolean isWrittenAfter(Key key, @Nullable KeyMetadata base, ReplayableRow row) {
+    Version position = row.end();
     return context.state().takeover.flushEpoch > position.epoch()
-        || (base != null && base.origin().isAfter(position))
+        || (base != null && base.origin().isAfter(row.getLastChange()))
         || (lacksOrigin(base) && PurgedKeys.getHorizon(context, key).isAfter(position));
+  }
+
+  /** Returns the last base of {@code row} that is a record in this source's history. */
+  private Optional<KeyMetadata> findLastKnownValue(ReplayableRow row) {
+    return row.spans().reversed().stream()
+        .flatMap(span -> Stream.ofNullable(span.base()))
+        .filter(base -> !base.isTombstone() && context.state().history.containsChange(base))
+        .findFirst();
   }
 
   private static boolean lacksOrigin(@Nullable KeyMetadata metadata) {

@@ -26,6 +26,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.BiPredicate;
 
@@ -145,8 +146,7 @@ public final class OfferReader {
   }
 
   private boolean hasOwnFlush() {
-    return state.takeover.isOwnEpoch(state.takeover.flushEpoch)
-        || state.takeover.unexportedEpochs.contains(state.takeover.flushEpoch);
+    return wasSource(state.takeover.flushEpoch);
   }
 
   /** Returns the position through which an offered absence may stand for a purged delete. */
@@ -169,7 +169,7 @@ public final class OfferReader {
     return new Reply(
         new SinkMessage.EvidenceOffer(
             page.truncated() ? page.end() : null,
-            page.rows().stream().filter(row -> isRowOffered(view, row)).toList()),
+            page.rows().stream().flatMap(row -> findOfferedRow(view, row).stream()).toList()),
         List.of());
   }
 
@@ -183,16 +183,31 @@ public final class OfferReader {
   }
 
   /** A former source's own writes are lost writes, and are not adopted. */
-  private boolean isRowOffered(PartitionView view, EvidenceRow encoded) {
+  private Optional<EvidenceRow> findOfferedRow(PartitionView view, EvidenceRow encoded) {
     if (encoded.kind() == EvidenceRow.Kind.PURGES) {
-      return false;
+      return Optional.empty();
     }
     ReplayableRow row = ReplayableRow.readFrom(new ByteReader(encoded.value()));
-    return !sourceHistory.containsVersion(row.getLastChange())
-        && (sourceHistory.containsVersion(row.end())
-            || !(state.takeover.isOwnEpoch(row.end().epoch())
-                || state.takeover.unexportedEpochs.contains(row.end().epoch())))
-        && row.isCurrent(view.getMetadata(new Key(encoded.key())), state.history);
+    KeyMetadata metadata = view.getMetadata(new Key(encoded.key()));
+    if (sourceHistory.containsVersion(row.getLastChange())
+        || !row.isCurrent(metadata, state.history)) {
+      return Optional.empty();
+    }
+    if (sourceHistory.containsVersion(row.end()) || !wasSource(row.end().epoch())) {
+      return Optional.of(encoded);
+    }
+    // Without the span that has produced it, an offered record would count as a write of its value.
+    return row.truncateAtEpoch(this::wasSource)
+        .filter(
+            prefix ->
+                metadata != null
+                    && prefix.containsVersion(metadata.origin())
+                    && !sourceHistory.containsVersion(metadata.origin()))
+        .map(prefix -> new EvidenceRow(encoded.kind(), encoded.key(), prefix.encodeRow()));
+  }
+
+  private boolean wasSource(long epoch) {
+    return state.takeover.isOwnEpoch(epoch) || state.takeover.unexportedEpochs.contains(epoch);
   }
 
   /** Returns the offer for the keys from {@code firstHash}. Thread-safe. */
@@ -288,10 +303,18 @@ public final class OfferReader {
         if ((record == null) != metadata.isTombstone()) {
           throw new DamagedDataException("the record of key=" + key + " contradicts its metadata");
         }
-        lostWrites.set(statements.size(), state.takeover.isLostWrite(metadata, successorHistory));
+        boolean lost = state.takeover.isLostWrite(metadata, successorHistory);
+        lostWrites.set(statements.size(), lost);
+        Version valueOrigin =
+            lost && record != null ? ReplayableWrites.findValueOrigin(view, key, metadata) : null;
         statements.add(
             Statements.createWhole(
-                    key, metadata.version(), metadata.origin(), null, OptionalInt.empty(), record)
+                    key,
+                    metadata.version(),
+                    metadata.origin(),
+                    valueOrigin,
+                    OptionalInt.empty(),
+                    record)
                 .withTransactional(isMarked(key, metadata)));
         byteCount += statements.getLast().estimateBytes();
       }

@@ -11,8 +11,10 @@ import io.headwater.record.Version;
 import io.headwater.replication.protocol.History;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -195,6 +197,19 @@ record ReplayableRow(Version start, Version end, List<Span> spans) {
   /** Returns whether this row includes all changes of {@code other}. */
   boolean containsChanges(ReplayableRow other) {
     return other.spans.stream().allMatch(span -> containsRange(span.first, span.last));
+  }
+
+  boolean containsVersion(Version version) {
+    return containsRange(version, version);
+  }
+
+  /** Returns the spans before the first whose epoch is {@code excluded}, if they have a write. */
+  Optional<ReplayableRow> truncateAtEpoch(LongPredicate excluded) {
+    List<Span> kept = spans.stream().takeWhile(span -> !excluded.test(span.first.epoch())).toList();
+    return kept.reversed().stream()
+        .filter(span -> !span.write.equals(ReplayableWrite.NONE))
+        .findFirst()
+        .map(span -> new ReplayableRow(Version.min(start, span.first), span.last, kept));
   }
 
   private boolean containsRange(Version first, Version last) {

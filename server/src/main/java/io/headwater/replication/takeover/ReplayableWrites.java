@@ -15,6 +15,7 @@ import io.headwater.replication.protocol.History;
 import io.headwater.replication.state.EvidenceState;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.takeover.ReplayableRow.Span;
+import io.headwater.storage.PartitionView;
 import io.headwater.storage.Table;
 import java.util.Arrays;
 import java.util.List;
@@ -141,6 +142,15 @@ public final class ReplayableWrites {
     KeyMetadata current = context.leader().getKeyMetadata(change.key());
     ReplayableRow row = findMissingWrites(context, change);
     return row == null ? current : row.findBase(current);
+  }
+
+  /**
+   * Returns the origin of the value of {@code key}, if these writes have produced {@code current}.
+   */
+  static @Nullable Version findValueOrigin(PartitionView view, Key key, KeyMetadata current) {
+    ByteReader reader = AdoptionEvidence.findRow(view, Table.REPLAYABLE_WRITES, key.getBytes());
+    KeyMetadata base = reader == null ? null : ReplayableRow.readFrom(reader).findBase(current);
+    return base == null || base.isTombstone() || base.equals(current) ? null : base.origin();
   }
 
   /**
