@@ -8,3 +8,6 @@
 - **Test.** `AdoptionEvidenceTest.repeatsNoLostWriteAfterAFailback` failed with a `TTL` of 8944 instead of -1.
 - **Cost.** While an offer is awaited across two failovers, a rejoin transfers the whole table. Not measured.
   A resent row also replaces a lost write that changed no byte, which is then [not listed](bug-330-unlisted-unchanged-write.md).
+
+A second model found the same at a losing rival. Its complete position lies in the source's own epoch, so the source skipped the older rows.
+The source now skips by that position only once the sink has advanced in the session. `LostExpiryTest.adoptionRepeatsNoWriteOfALosingRival` failed with a `TTL` of 8959.

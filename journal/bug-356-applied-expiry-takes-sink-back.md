@@ -6,3 +6,6 @@
 - **Fix.** A record that only replayable writes have produced is exported as `superseded`.
 - **Test.** `AdoptionEvidenceTest.applyingALostExpiryTakesNoAwaitedSinkBack` failed with `["1", ":1", "3"]` instead of `["2", ":0", "3"]`.
 - **Cost.** Such writes need `--overwrite`, even if the awaited sink has nothing newer.
+
+A second model found that a lost `EXPIRE` and `PERSIST` leave a record equal to the source's, which `apply` rewrote although it was `superseded`.
+That is now a conflict too. `LostExpiryTest.applyingAnEqualStaleRecordTakesNoSinkBack` failed with `1` instead of `12`.

@@ -5,6 +5,7 @@
 - **Cause.** `IncarnationGuard` took a promotion after the flushed state for proof that the other replicas had caught up. The replay of the old log produced one.
 - **Fix.** A sink must also have confirmed that epoch's writes since this node started. Comparing log indexes would not do, since another replica's former log can be longer.
 - **Test.** `RemountedSourceDiskTest.promotionInTheReplayedLogProvesNothing`, seen failing.
+- **Open.** A sink that has been cut off since before the failover also confirms the replayed epoch (`outdatedSinkAdmitsTheFormerDisks`). The marker would have to store the epoch that the node has served.
 - **Cost.** A node that was down while its remounted site caught up and was promoted answers only once a sink is reachable, or its marker is deleted.
 
 The same model found that the marker refuses current disks after an upgrade from 0.1.0, a restore, a return to 0.1.0 and a second upgrade:

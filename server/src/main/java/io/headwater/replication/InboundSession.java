@@ -150,10 +150,20 @@ final class InboundSession {
     entryMemory.closeReservation();
   }
 
-  /** Lets {@code attached} send in this session and receive its replies. */
+  /**
+   * Lets {@code attached} send in this session and receive its replies, unless a cancelled restore
+   * still awaits one.
+   */
   void attachRestore(LostWriteRestore attached) {
+    if (isAwaitingRestoreReply()) {
+      return;
+    }
     restore = attached;
     attached.attachSession(channel, scope);
+  }
+
+  boolean isAwaitingRestoreReply() {
+    return restore != null && restore.isAwaitingReply();
   }
 
   void receiveMessage(Packet packet, SourceMessage message) {

@@ -117,6 +117,10 @@ final class LostWriteRequests {
     if (hasUnexportedWrites()) {
       throw new RequestRefusedException(LostWriteRestore.NOT_REJOINED);
     }
+    InboundSession session = currentSession.get();
+    if (session != null && session.getLiveness().isLive() && session.isAwaitingRestoreReply()) {
+      throw new RequestRefusedException("the source has not answered an interrupted apply yet");
+    }
     result.complete(true);
   }
 

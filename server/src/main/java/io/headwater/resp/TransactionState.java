@@ -15,12 +15,12 @@ import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Topology;
 import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.Key;
-import io.headwater.record.Slots;
 import io.headwater.resp.ServerCommands.AsyncHandler;
 import io.headwater.resp.ServerCommands.QueryHandler;
 import io.headwater.resp.ServerCommands.SessionHandler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,6 +53,9 @@ final class TransactionState {
 
   /** Whether a {@code WATCH} ran while this node led its slot. */
   private boolean watchedAtLeader;
+
+  /** The slots of {@link #watchedKeys}; several if a library has sent an UNWATCH elsewhere. */
+  private final BitSet watchedSlots = new BitSet();
 
   private boolean movedWatchReported;
   private long movedWatchReportNanos;
@@ -186,6 +189,7 @@ final class TransactionState {
     unguardedKeys.removeAllKeys();
     queued = null;
     watchedAtLeader = false;
+    watchedSlots.clear();
     movedWatchReported = false;
     writeRedirected = false;
     aborted = false;
@@ -272,25 +276,21 @@ final class TransactionState {
    * WATCH}.
    */
   private boolean isWatchedAtLeader(int slot) {
-    return watchedAtLeader && !watchedKeys.isEmpty() && getWatchedSlot() == slot;
+    return watchedAtLeader && watchedSlots.get(slot);
   }
 
   boolean allowsFollowerReads(Topology topology) {
     return !writeRedirected && hasWatchMoved(topology);
   }
 
-  private int getWatchedSlot() {
-    return Slots.computeSlot(watchedKeys.keySet().iterator().next().getBytes());
-  }
-
   /**
-   * Returns whether this node has stopped leading the slot of the watched keys. A library that
-   * learns this sends the transaction to the new leader, without its {@code WATCH}.
+   * Returns whether this node has stopped leading the slot of a watched key. A library that learns
+   * this sends the transaction to the new leader, without its {@code WATCH}.
    */
   private boolean hasWatchMoved(Topology topology) {
     return watchedAtLeader
-        && !watchedKeys.isEmpty()
-        && Routing.chooseNode(topology, getWatchedSlot(), false) != Routing.Route.LOCAL;
+        && watchedSlots.stream()
+            .anyMatch(slot -> Routing.chooseNode(topology, slot, false) != Routing.Route.LOCAL);
   }
 
   /**
@@ -485,6 +485,7 @@ final class TransactionState {
             watchFailed = failedBefore;
             unguardedKeys.removeKeys(keys);
             watchedAtLeader |= sentToLeader || isLocalLeader(slot);
+            watchedSlots.set(slot);
             task.result.forEach(watched -> watchedKeys.putIfAbsent(watched.key(), watched));
           }
           connection.finishRequest(request);

@@ -170,6 +170,18 @@ class WatchFailureTest {
     assertThat(client.callCommand(command).text()).startsWith(expectedCode);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void forgottenWatchOfAnotherSlotLetsNoTransactionBeRedirected(boolean watchesBeforeTheMove)
+      throws IOException {
+    client.callCommands("WATCH a", watchesBeforeTheMove ? "WATCH b" : "PING");
+    server.setLeaders(false, _ -> 1);
+    client.callCommand(watchesBeforeTheMove ? "PING" : "WATCH b");
+
+    assertThat(client.callCommands("MULTI", "SET b 1")).containsExactly("+OK", "+QUEUED");
+    assertThat(client.callCommand("EXEC").text()).startsWith("CROSSSLOT");
+  }
+
   @Test
   void redirectsAReadBehindARedirectedWriteOfAMovedWatch() throws IOException {
     client.callCommand("WATCH a");

@@ -115,17 +115,19 @@ public final class LostWriteReceiver {
         restore.overwrite()
             ? !unconfirmed || group.stream().allMatch(this::hasBaseRecord)
             : !superseded && group.stream().allMatch(write -> isUnchanged(write, restore.fork()));
-    if (!equal && !permitted) {
+    // An equal record needs a new origin too, or adoption could replace it with an earlier write.
+    List<Statement> writes =
+        group.stream()
+            .filter(write -> !equal || write.version().isAfter(getOrigin(write)))
+            .toList();
+    if (!permitted && (!equal || (superseded && !restore.overwrite() && !writes.isEmpty()))) {
       return false;
     }
-    for (Statement write : group) {
-      // An equal record needs a new origin too, or adoption could replace it with an earlier write.
-      if (!equal || write.version().isAfter(getOrigin(write))) {
-        context
-            .leader()
-            .writeRecord(
-                Statements.getKey(write), Statements.getWholeRecord(write), null, group.size() > 1);
-      }
+    for (Statement write : writes) {
+      context
+          .leader()
+          .writeRecord(
+              Statements.getKey(write), Statements.getWholeRecord(write), null, group.size() > 1);
     }
     context.leader().changeRow(Table.APPLIED_GROUPS, rowKey, new byte[0]);
     return true;

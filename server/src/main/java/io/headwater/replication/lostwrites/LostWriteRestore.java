@@ -80,6 +80,11 @@ public final class LostWriteRestore {
     return session == null || session.scope.isClosed();
   }
 
+  /** Returns whether a page is unanswered. A reply does not name its page. */
+  public boolean isAwaitingReply() {
+    return sentPage != null;
+  }
+
   public boolean isDone() {
     return result.isDone();
   }
@@ -117,7 +122,7 @@ public final class LostWriteRestore {
     Session current = Objects.requireNonNull(session);
     RestorePage page = sentPage;
     sentPage = null;
-    if (!reply.accepted() || page == null) {
+    if (!reply.accepted() || page == null || isDone()) {
       current.memory.releasePage();
       failRestore("the source stopped accepting writes");
       return;
@@ -177,6 +182,10 @@ public final class LostWriteRestore {
   }
 
   private void sendPage(Session current, Groups groups, RestorePage page) {
+    if (isDone()) {
+      current.memory.releasePage();
+      return;
+    }
     List<List<Row>> sentGroups = page.groups;
     if (sentGroups.isEmpty()) {
       finishPage(page);

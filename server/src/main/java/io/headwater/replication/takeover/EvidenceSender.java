@@ -24,6 +24,7 @@ public final class EvidenceSender implements StreamSender.EvidenceSource {
 
   private final LeaderContext context;
   private final SendWindow window;
+  private final Version startPosition;
   private EvidenceCursor cursor;
 
   /** The stream carries the writes after this cursor. */
@@ -36,6 +37,7 @@ public final class EvidenceSender implements StreamSender.EvidenceSource {
   public EvidenceSender(LeaderContext context, SendWindow window, EvidenceCursor cursor) {
     this.context = context;
     this.window = window;
+    this.startPosition = context.getAppliedState().position();
     this.skippedThrough = AdoptionEvidence.pinIndex(context);
     this.cursor = cursor.isAfter(skippedThrough) ? EvidenceCursor.ZERO : cursor;
     this.sentBounds = context.state().history.branches().size() > 1 ? null : EvidenceBounds.NONE;
@@ -64,8 +66,9 @@ public final class EvidenceSender implements StreamSender.EvidenceSource {
   public boolean sendPage(Coverage coverage) {
     if (coverage.hasGap() && needsRows()) {
       Version complete = coverage.getCompletePosition(context.getAppliedState().position());
-      // Until the sink is complete in an own epoch, only its cursor tells which rows it needs.
-      boolean followed = context.state().takeover.isOwnEpoch(complete.epoch());
+      // Until the sink has advanced in this session, only its cursor tells which rows it needs. A
+      // former rival has changed rows from before its complete position.
+      boolean followed = complete.isAfter(startPosition);
       AdoptionEvidence.Page page =
           AdoptionEvidence.readPage(
               context.getStore(),

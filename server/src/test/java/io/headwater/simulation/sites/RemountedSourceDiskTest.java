@@ -3,6 +3,7 @@ package io.headwater.simulation.sites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.simulation.sites.ClientOperation.Kind;
+import io.headwater.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -14,21 +15,7 @@ final class RemountedSourceDiskTest {
 
   @Test
   void promotionInTheReplayedLogProvesNothing() {
-    sites.writeKey(sites.siteA, key);
-    sites.runForSeconds(30);
-    var flushedDisks = nodes.stream().map(SiteNode::copyData).toList();
-    sites.switchSource(sites.siteA, sites.siteC);
-    sites.writeKey(sites.siteC, key);
-    sites.runForSeconds(1);
-    sites.deployment.history.recording = false;
-    nodes.forEach(SiteNode::losePower);
-    var formerDisks =
-        nodes.stream()
-            .map(
-                node ->
-                    new SiteNode.DataDirectory(
-                        node.copyData().disk(), flushedDisks.get(node.nodeId).image()))
-            .toList();
+    var formerDisks = crashBeforeFlushingAPromotion();
     sites.promoteSite(sites.siteA, 0);
     int shownWrite = refillAndRemount(formerDisks);
 
@@ -65,6 +52,42 @@ final class RemountedSourceDiskTest {
     sites.runForSeconds(10);
 
     assertThat(nodes.getLast().core.findPartition(0).getReplica().isServing()).isTrue();
+  }
+
+  @Test
+  void outdatedSinkAdmitsTheFormerDisks() {
+    var formerDisks = crashBeforeFlushingAPromotion();
+    sites.isolateSite(sites.siteB);
+    sites.promoteSite(sites.siteA, 0);
+    sites.runCommand(
+        sites.siteA, operations -> operations.getMembership().removeSink(sites.siteB.name));
+    refillAndRemount(formerDisks);
+
+    sites.connectOnly(sites.siteB, sites.siteC);
+    sites.deployment.startNodes();
+    sites.runForSeconds(20);
+
+    boolean serving = nodes.getFirst().core.findPartition(0).getReplica().isServing();
+    ExpectedFailure.assertStillFails(
+        370, "old values", () -> assertThat(serving).as("old values").isFalse());
+  }
+
+  /** Returns the disks of site C. */
+  private List<SiteNode.DataDirectory> crashBeforeFlushingAPromotion() {
+    sites.writeKey(sites.siteA, key);
+    sites.runForSeconds(30);
+    var flushedDisks = nodes.stream().map(SiteNode::copyData).toList();
+    sites.switchSource(sites.siteA, sites.siteC);
+    sites.writeKey(sites.siteC, key);
+    sites.runForSeconds(1);
+    sites.deployment.history.recording = false;
+    nodes.forEach(SiteNode::losePower);
+    return nodes.stream()
+        .map(
+            node ->
+                new SiteNode.DataDirectory(
+                    node.copyData().disk(), flushedDisks.get(node.nodeId).image()))
+        .toList();
   }
 
   /** Leaves site C stopped on {@code formerDisks}, and returns the last write that it showed. */

@@ -1,0 +1,53 @@
+package io.headwater.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.headwater.replication.ReplicationControl;
+import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.state.UnresolvedWrite;
+import io.headwater.replication.state.WriteSelection;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CancelledApplyTest {
+  private final TakeoverScript sites = new TakeoverScript("");
+  private final ReplicationControl partition = sites.deployment.getCore("a-1").findPartition(0);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5, 20, 60})
+  void nextApplyTakesNoReplyOfTheCancelledOne(int cancelAfterMillis) {
+    cancelApply(cancelAfterMillis);
+
+    ApplyResult result =
+        sites.deployment.awaitResult(partition.applyLostWrites(WriteSelection.DEFAULT, false));
+
+    assertThat(sites.listGroups("a", UnresolvedWrite.Kind.LOST)).containsExactly("conflicting");
+    assertThat(result.conflictCount()).isOne();
+  }
+
+  @Test
+  void discardIsRefusedUntilTheSentPageIsAnswered() {
+    cancelApply(20);
+
+    assertThatThrownBy(() -> sites.deployment.awaitResult(partition.checkLostWriteChange()))
+        .hasMessageContaining("interrupted apply");
+    sites.runForSeconds(5);
+    assertThat(sites.deployment.awaitResult(partition.checkLostWriteChange())).isTrue();
+  }
+
+  /** Each lost write fills a page, and the source accepts only the first. */
+  private void cancelApply(int cancelAfterMillis) {
+    sites.cutSites("a");
+    sites.writeKeys("a", "applicable=" + "v".repeat(1 << 20));
+    sites.writeKeys("a", "conflicting=" + "v".repeat(1 << 20));
+    sites.promoteIsolatedSite("b");
+    sites.writeKeys("b", "conflicting=newer");
+    sites.healLinks("b");
+    var cancelled = partition.applyLostWrites(WriteSelection.DEFAULT, false);
+    sites.deployment.simulator.runFor(Duration.ofMillis(cancelAfterMillis));
+    assertThat(cancelled.cancel(false)).isTrue();
+  }
+}
