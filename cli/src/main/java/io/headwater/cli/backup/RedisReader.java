@@ -274,7 +274,8 @@ final class RedisReader {
    * list.
    */
   private OptionalLong measureListByScript(byte[] key, long length) {
-    if (!state.canEvict()) {
+    // Before Redis 7, which added PEXPIRETIME, LINDEX leaves a compressed list decompressed.
+    if (!state.canEvict() || !hasExpiryTime) {
       return OptionalLong.empty();
     }
     long byteCount = 0;
@@ -411,7 +412,7 @@ final class RedisReader {
     if (!fits) {
       report.skipKey(
           entry.key,
-          "low memory: reading about %d bytes could make %s evict keys; raise its maxmemory or set maxmemory-policy noeviction. For a list, this is the worst case unless DUMP or EVAL is permitted"
+          "low memory: reading about %d bytes could make %s evict keys; raise its maxmemory or set maxmemory-policy noeviction. For a list, this is the worst case unless DUMP or, from Redis 7, EVAL is permitted"
               .formatted(entry.estimatedBytes, node));
     }
     return fits;

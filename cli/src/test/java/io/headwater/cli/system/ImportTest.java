@@ -311,6 +311,28 @@ class ImportTest {
     assertThat(eviction.parseOutput().required("warnings").toString()).contains("from 0 to 3");
   }
 
+  @Test
+  void measuresNoListByScriptAtAnOriginBeforeRedis7() throws IOException {
+    String address =
+        startValkey(
+            "--maxmemory",
+            "12mb",
+            "--maxmemory-policy",
+            "allkeys-lru",
+            "--rename-command",
+            "PEXPIRETIME",
+            "RENAMED");
+    deployment.start(1, 1);
+    SiteClient valkey = deployment.registerResource(new SiteClient(List.of(address)));
+    runCommand(valkey, "RPUSH", "list", "x".repeat(250_000), "y".repeat(250_000));
+    runCommand(valkey, "ACL", "SETUSER", "default", "-dump");
+
+    CommandResult result = runImport(address);
+
+    assertThat(runCommand(valkey, "INFO", "commandstats")).doesNotContain("cmdstat_lindex");
+    assertThat(result.errors()).contains("low memory");
+  }
+
   /** The mock answers like Redis 6.2 above maxmemory. Valkey 9 queues reads in that state. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
