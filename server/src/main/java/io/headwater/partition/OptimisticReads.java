@@ -63,7 +63,7 @@ final class OptimisticReads implements KeyStates {
 
   /** Call this on the partition's scheduler, once other threads can read the change. */
   synchronized void recordChange(Key key) {
-    if (key.equals(lastKey) || firstResults.containsKey(key)) {
+    if (Objects.equals(key, lastKey) || firstResults.containsKey(key)) {
       changedKeys.add(key);
     }
   }
