@@ -262,7 +262,10 @@ public final class ReplicationState {
         && source.isAwaitingOffer(sinkName)
         && !replacedSource
         && !evidence.bounds.removedSinks().containsKey(sinkName)) {
-      evidence.bounds = evidence.bounds.withRemovedSink(sinkName, Version.ZERO);
+      // Deletes may have left no tombstone during an earlier removal.
+      Version horizon =
+          takeover.hasMissedRemoval() ? source.getAdditionPosition(sinkName) : Version.ZERO;
+      evidence.bounds = evidence.bounds.withRemovedSink(sinkName, horizon);
     }
     if (takeover.unreachedSites.contains(sinkName)) {
       takeover.unfencedSinceMillis.putIfAbsent(sinkName, takeover.earliestRivalMillis);

@@ -258,7 +258,9 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
         Version.max(
             PurgedKeys.getHorizon(context, key),
             context.state().evidence.bounds.removedSinks().getOrDefault(sinkName, Version.ZERO));
-    if (context.state().takeover.hasMissedRemoval()) {
+    // The horizon of an awaited removed sink covers the deletes that have left no tombstone.
+    if (context.state().takeover.hasMissedRemoval()
+        && !context.state().evidence.bounds.removedSinks().containsKey(sinkName)) {
       horizon = Version.max(horizon, context.state().source.getAdditionPosition(sinkName));
     }
     // A sink that is complete through a horizon has applied every delete below it.

@@ -219,6 +219,11 @@ final class CommitHistory {
     if (!wasAdopting && !partitionLog.storedState.isAdoptingOverBackup()) {
       adoptedWrites.clear();
       partitionLog.writesBeforeAdoption.clear();
+    } else if (!wasAdopting) {
+      // An earlier sink's offer that has left a bank whole is not part of a later conflict.
+      var banks = partitionLog.writesBeforeAdoption.keySet();
+      banks.removeIf(bank -> bank.validSums.contains(bank.computeSum(partitionLog.site)));
+      adoptedWrites.removeIf(write -> !banks.contains(write.key.bank));
     }
     List<KeyHistory> changedKeys = new ArrayList<>();
     for (KeyChange change : newChanges) {
