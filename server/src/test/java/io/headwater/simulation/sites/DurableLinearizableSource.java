@@ -143,10 +143,11 @@ final class DurableLinearizableSource {
     return write.replayed;
   }
 
+  /** A record without an expiry time counts only if the source holds it already. */
   private boolean isHeldBySomeSite(SourceWrite write) {
-    return Values.hasExpiry(write.record)
-        && history.partitions.get(write.key.partition).logs.stream()
-            .anyMatch(log -> Arrays.equals(write.record, write.key.getRecord(log.site)));
+    return history.partitions.get(write.key.partition).logs.stream()
+        .filter(log -> log.site.equals(write.site) || Values.hasExpiry(write.record))
+        .anyMatch(log -> Arrays.equals(write.record, write.key.getRecord(log.site)));
   }
 
   private boolean matchRecord(SourceWrite write) {
