@@ -8,4 +8,11 @@
   Time on a working relay shortens the next suspension; that part has no test.
 - **Test.** `PartialLinkFailureTest.keepsTheRelayAfterAnOutageOfTheSink`
 - **Cost.** Five probes per second and partition during the silence.
-- **Limit, by reasoning.** A sink that answers probes for 3 s but commits nothing, and recovers in the next 2.5 s, still suspends the relay.
+
+## A sink whose disk stalls
+
+- **Symptom.** In the simulation, log syncs that stalled for 4.2, 5, 6 or 14 s suspended the relay.
+- **Cause.** A probe's reply needed no sync, whereas a session's replies did.
+- **Fix.** A sink that is receiving a session's packets answers a probe after an empty log entry. A paused sink still needs no disk to reveal its source's rollback.
+- **Test.** `keepsTheRelayAfterADiskStallAtTheSink`: "[the relay is in use] Expecting value to be true but was false".
+- **Cost.** One log entry per probe while a session is silent.

@@ -485,23 +485,28 @@ final class PartitionReplicator implements LeaderListener {
       }
       return;
     }
-    // A deposed leader would report less than its successor has confirmed.
-    context
-        .leader()
-        .confirmLeadership(
-            () -> {
-              Version position = context.getAppliedState().position();
-              sendReply(
-                  remoteSite,
-                  packet,
-                  foreign
-                      ? new SinkMessage.ProbeReply(Version.ZERO, Version.ZERO, 0, false)
-                      : new SinkMessage.ProbeReply(
-                          state.coverage.getCompletePosition(position),
-                          position,
-                          state.sink.runId,
-                          state.isLastEpochKnownTo(remoteSite, probe.epoch())));
-            });
+    Runnable sendPosition =
+        () -> {
+          Version position = context.getAppliedState().position();
+          sendReply(
+              remoteSite,
+              packet,
+              foreign
+                  ? new SinkMessage.ProbeReply(Version.ZERO, Version.ZERO, 0, false)
+                  : new SinkMessage.ProbeReply(
+                      state.coverage.getCompletePosition(position),
+                      position,
+                      state.sink.runId,
+                      state.isLastEpochKnownTo(remoteSite, probe.epoch())));
+        };
+    if (role instanceof SinkRole sink && sink.isReceivingSession()) {
+      // The session's replies wait for the disk. An earlier reply would blame the relay for a
+      // stall.
+      context.leader().commitEntry(sendPosition);
+    } else {
+      // A deposed leader would report less than its successor has confirmed.
+      context.leader().confirmLeadership(sendPosition);
+    }
   }
 
   private void receiveOpen(String remoteSite, Packet packet, SourceMessage.Open open) {

@@ -6,6 +6,7 @@ import io.headwater.link.LinkLoad.Result;
 import io.headwater.link.LinkLoad.Sender;
 import io.headwater.link.SiteLink.Traffic;
 import io.headwater.simulation.Seeds;
+import io.headwater.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -79,12 +80,27 @@ class LinkPacingTest {
 
   @Test
   void keepsTheDelayWithinTwoSecondsAfterThePathGetsLonger() {
+    assertThat(measureMaxLagSeconds(600, 1)).isLessThan(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1400, 1", "600, 30"})
+  void keepsTheDelayWithinTwoSecondsOnAMuchLongerPathOrWithJitter(
+      int roundTripMillis, int jitterMillis) {
+    double maxLagSeconds = measureMaxLagSeconds(roundTripMillis, jitterMillis);
+
+    ExpectedFailure.assertStillFails(
+        31, "maxLagSeconds", () -> assertThat(maxLagSeconds).as("maxLagSeconds").isLessThan(2));
+  }
+
+  /** Changes the latency of a link that carries a quarter of its capacity. */
+  private static double measureMaxLagSeconds(int roundTripMillis, int jitterMillis) {
     var sites = startSites(MBPS);
     var load = new LinkLoad(sites, PACKET_BYTES);
     Sender sender = load.startSender("a0", "c", Traffic.STREAM);
     sender.bytesPerSecond = SimulatedSites.toBytesPerSecond(MBPS) / 4.0;
     load.runSeconds(6);
-    sites.setRoundTrip("a", "c", 600);
+    sites.setRoundTrip("a", "c", roundTripMillis, jitterMillis);
 
     double maxLagSeconds = 0;
     for (int step = 1; step <= 200; step++) {
@@ -92,7 +108,7 @@ class LinkPacingTest {
       maxLagSeconds =
           Math.max(maxLagSeconds, 6 + step / 10.0 - sender.deliveredBytes / sender.bytesPerSecond);
     }
-    assertThat(maxLagSeconds).isLessThan(2);
+    return maxLagSeconds;
   }
 
   /** Neither a pause of the sink nor idle time after a burst tells the link's capacity. */

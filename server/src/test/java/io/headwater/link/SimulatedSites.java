@@ -65,10 +65,17 @@ public final class SimulatedSites {
   }
 
   void setRoundTrip(String site, String remoteSite, int roundTripMillis) {
+    setRoundTrip(site, remoteSite, roundTripMillis, /* jitterMillis= */ 1);
+  }
+
+  void setRoundTrip(String site, String remoteSite, int roundTripMillis, int jitterMillis) {
     for (String host : getHosts(site)) {
       for (String remoteHost : getHosts(remoteSite)) {
         network.setLatency(
-            host, remoteHost, Duration.ofMillis(roundTripMillis / 2), Duration.ofMillis(1));
+            host,
+            remoteHost,
+            Duration.ofMillis(roundTripMillis / 2),
+            Duration.ofMillis(jitterMillis));
       }
     }
   }

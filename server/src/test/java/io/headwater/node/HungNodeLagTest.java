@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.config.NodeConfig;
 import io.headwater.runtime.Scheduler;
+import io.headwater.testing.ExpectedFailure;
 import io.headwater.transport.Network;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -40,6 +42,20 @@ class HungNodeLagTest {
                 deployment.configs.getNodeNames("b").stream()
                     .filter(name -> !name.equals(gateway))
                     .toList()));
+  }
+
+  @Test
+  void staysWithinTwoSecondsAfterASilentCutBetweenTwoSinkNodes() {
+    Consumer<CoreDeployment> fault =
+        deployment -> {
+          // The other source nodes then lead partitions that their gateways must forward.
+          deployment.crashNode("a-3");
+          deployment.simulator.runFor(Duration.ofSeconds(10));
+          deployment.network.partition(List.of("b-2"), List.of("b-3"));
+        };
+
+    ExpectedFailure.assertStillFails(
+        209, "maxLagSeconds", () -> assertLagWithinTwoSeconds(1, fault));
   }
 
   /** Announcements still arrive, so the gateway knows every leader. */
@@ -125,6 +141,7 @@ class HungNodeLagTest {
     }
 
     System.out.printf("seed=%d maxLagSeconds=%.2f%n", seed, maxLagSeconds);
-    assertThat(maxLagSeconds).isBetween(0.5, 2.0);
+    assertThat(maxLagSeconds).isGreaterThanOrEqualTo(0.5);
+    assertThat(maxLagSeconds).as("maxLagSeconds").isLessThanOrEqualTo(2.0);
   }
 }

@@ -121,6 +121,14 @@ public final class SimulatedProcess {
     return new SimulatedScheduler(syncDelayNanos);
   }
 
+  /**
+   * Delays the later turns of {@code scheduler}, one of this process's, until {@code duration} has
+   * passed.
+   */
+  public void stallScheduler(Scheduler scheduler, Duration duration) {
+    ((SimulatedScheduler) scheduler).stallEndNanos = simulator.getNanoTime() + duration.toNanos();
+  }
+
   /** Returns a simulated thread pool, whose tasks run in any order. */
   public Executor createExecutor() {
     return task -> runAfterNanos(drawDelayNanos(), task);
@@ -213,6 +221,7 @@ public final class SimulatedProcess {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final long turnDelayNanos;
     private boolean turnScheduled;
+    private long stallEndNanos;
 
     SimulatedScheduler(long turnDelayNanos) {
       this.turnDelayNanos = turnDelayNanos;
@@ -240,7 +249,8 @@ public final class SimulatedProcess {
     private void scheduleTurn() {
       if (!turnScheduled && !tasks.isEmpty()) {
         turnScheduled = true;
-        runAfterNanos(turnDelayNanos + drawDelayNanos(), this::runTurn);
+        long stallNanos = Math.max(0, stallEndNanos - simulator.getNanoTime());
+        runAfterNanos(stallNanos + turnDelayNanos + drawDelayNanos(), this::runTurn);
       }
     }
 

@@ -3,6 +3,7 @@ package io.headwater.simulation.sites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.replication.protocol.SourceMessage;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +84,21 @@ final class PartialLinkFailureTest {
     sites.runForSeconds(outageSeconds);
     sites.deployment.packets.filter = (_, _, _, _) -> false;
     sites.runForSeconds(15);
+
+    assertThat(isRelayed(sites)).as("the relay is in use").isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {2, 3, 3.6, 4.2, 5, 6, 7.5, 10, 14})
+  void keepsTheRelayAfterADiskStallAtTheSink(double stallSeconds) {
+    ScriptedSites sites =
+        new ScriptedSites(RELAY_SEED, RunParameters.createDefault(1, 1, 12)).startNodes();
+    sites.runForSeconds(10);
+    SiteNode sink = sites.findLeader(sites.siteC);
+    sink.process.stallScheduler(
+        sink.syncScheduler, Duration.ofMillis((long) (stallSeconds * 1000)));
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(stallSeconds + 15);
 
     assertThat(isRelayed(sites)).as("the relay is in use").isTrue();
   }

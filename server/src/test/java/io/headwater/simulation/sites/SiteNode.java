@@ -43,6 +43,7 @@ final class SiteNode {
   final int nodeId;
   final String name;
   SimulatedProcess process;
+  Scheduler syncScheduler;
   NodeCore core;
   MemoryEngineProvider engine;
   SimulatedDisk disk = new SimulatedDisk();
@@ -104,6 +105,7 @@ final class SiteNode {
     }
     process.addCrashListener(() -> image = engine.getDurableImage());
     clientScheduler = process.createScheduler();
+    syncScheduler = process.createScheduler();
     NodeResources resources =
         new NodeResources(
             deployment.parameters.tinyLog() ? TINY_RAFT_CONFIG : SMALL_RAFT_CONFIG,
@@ -112,7 +114,7 @@ final class SiteNode {
                 mark,
                 process.getClock(),
                 process.createScheduler(),
-                process.createScheduler(),
+                syncScheduler,
                 process.createExecutor()),
             ObservedStores.observeStore(new EngineNodeStore(engine), site, deployment),
             new SimulatedSiteMarker(served),
