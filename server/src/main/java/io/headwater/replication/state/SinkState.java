@@ -50,7 +50,13 @@ public final class SinkState {
             site -> coveredSites.stream().anyMatch(covered -> covered.name().equals(site.name())));
   }
 
+  /**
+   * Returns whether a new source may inherit the progress of {@code siteName}. Any site without
+   * progress lowers {@link #confirmedSequence}, which then cannot reveal another site's loss of
+   * data.
+   */
   public boolean isProgressKnown(String siteName) {
-    return coveredSites.contains(new CoveredSite(siteName, /* progressKnown= */ true));
+    return coveredSites.contains(new CoveredSite(siteName, /* progressKnown= */ true))
+        && coveredSites.stream().allMatch(CoveredSite::progressKnown);
   }
 }

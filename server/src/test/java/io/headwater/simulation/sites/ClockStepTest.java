@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import static io.headwater.testing.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
@@ -82,6 +83,25 @@ final class ClockStepTest {
     sites.restoreSource(sites.siteA, backup);
 
     assertThat(sites.getStatus(sites.siteA).promotion().completeThrough()).isEqualTo(Instant.EPOCH);
+  }
+
+  @Test
+  void restoreWithASlowerClockCoversTheWritesAfterItsBackup() {
+    sites = ScriptedSites.startSites(1);
+    sites.findLeader(sites.siteA).jumpClock(-STEP_MILLIS);
+    Backups.Backup backup = sites.createBackup(sites.siteA);
+    sites.isolateSite(sites.siteA);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    Instant writeTime = sites.getWallTime(sites.siteA).plusMillis(STEP_MILLIS);
+    sites.runForSeconds(OUTAGE_SECONDS);
+
+    sites.restoreSource(sites.siteA, backup);
+
+    Instant completeThrough = sites.getStatus(sites.siteA).promotion().completeThrough();
+    assertStillFails(
+        13,
+        "completeThrough",
+        () -> assertThat(completeThrough).as("completeThrough").isBeforeOrEqualTo(writeTime));
   }
 
   @Test

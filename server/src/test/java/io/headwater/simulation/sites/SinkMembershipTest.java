@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.config.Address;
+import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.testing.ExpectedFailure;
 import java.time.Instant;
 import java.util.List;
@@ -191,6 +192,34 @@ final class SinkMembershipTest {
     SiteStatus.Progress progress = sites.getSinkProgress(sites.siteB, sites.siteC);
 
     assertThat(progress.completeThrough()).isEqualTo(Instant.EPOCH);
+  }
+
+  @Test
+  void newSourceReportsTheLagOfASeededSinkWhileAnotherIsEmpty() {
+    var fourSites =
+        ScriptedSites.startSites(RunParameters.createDefault(1, 1, 12).withFourthSite());
+    Site emptySite = fourSites.deployment.sites.getLast();
+    fourSites.writeKey(fourSites.siteA, fourSites.getKey(0));
+    Backups.Backup backup = fourSites.createBackup(fourSites.siteA);
+    fourSites.writeKey(fourSites.siteA, fourSites.getKey(1));
+    Instant writeTime = fourSites.getWallTime(fourSites.siteB);
+    fourSites.runForSeconds(3);
+    fourSites.deployment.packets.filter =
+        (_, _, _, message) -> message instanceof SourceMessage.Start;
+    fourSites.wipeSite(emptySite);
+    fourSites.runForSeconds(10);
+    fourSites.wipeSite(fourSites.siteC);
+    fourSites.isolateAllSites();
+    fourSites.startRestore(fourSites.siteC, backup, /* asSource= */ false);
+    fourSites.promoteSite(fourSites.siteB, 0);
+    fourSites.runForSeconds(10);
+
+    fourSites.deployment.healLink(fourSites.siteB, fourSites.siteC);
+    fourSites.runForSeconds(5);
+
+    assertThat(fourSites.getSinkProgress(fourSites.siteB, fourSites.siteC).completeThrough())
+        .as("completeThrough")
+        .isBefore(writeTime);
   }
 
   @ParameterizedTest
