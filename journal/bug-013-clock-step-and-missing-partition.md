@@ -29,4 +29,4 @@ after a leader change, and at the successor of a source whose clock had stepped.
 - **Cost.** 16 bytes in each heartbeat, within control format 3. A forward difference is not compensated, so each return of leadership to a faster clock during a cut overstates the lag by it.
 - **Open** if the new leader's process has not heard from the boot that stored the times, as after a power loss of the site or in a restore on other machines. Offsets are not stored, and a reboot can step either clock.
   For a restore no fix exists except a window from 1970: a backup from a clock that is 10 s ahead equals one that was taken 10 s later.
-  Seeds 400002330 and 400002901 at 6bc5d19 fail for that reason, with leads of 2.3 and 12.3 s. Expected failure: `restoreWithASlowerClockCoversTheWritesAfterItsBackup`.
+  Seeds 400002330 and 400002901 at 6bc5d19 fail for that reason, with leads of 2.3 and 12.3 s, and 400000050 just before ff7a4ba with 0.7 s. Expected failure: `restoreWithASlowerClockCoversTheWritesAfterItsBackup`.
