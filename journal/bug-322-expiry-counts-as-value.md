@@ -13,3 +13,5 @@
 
 - **Cost.** One row lookup for each offered lost write.
 - **Not covered, by the code.** 325, if the source's state is a flush or a purged delete.
+- **Not changed.** In seed 200001353, a former source was promoted during its rejoin, and an adopted change of expiry replaced its own lost write.
+  No row was sent, because every offer had been adopted. The rejoin would have taken that write back too. The checker still reports this, since an exemption would have hidden 322 and 323.

@@ -143,10 +143,8 @@ final class DurableLinearizableSource {
     return write.replayed;
   }
 
-  /** A record without an expiry time counts only if the source holds it already. */
   private boolean isHeldBySomeSite(SourceWrite write) {
     return history.partitions.get(write.key.partition).logs.stream()
-        .filter(log -> log.site.equals(write.site) || Values.hasExpiry(write.record))
         .anyMatch(log -> Arrays.equals(write.record, write.key.getRecord(log.site)));
   }
 
