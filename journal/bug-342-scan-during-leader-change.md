@@ -5,6 +5,8 @@
 - **Cause.** After a failed attempt, a read may no longer run at a follower, so that its client is redirected. A page of a scan cannot be redirected.
 - **Fix.** Such a page is repeated at the follower, unless that is loading. `DBSIZE` still fails, because the new leader may count the partition too.
 - **Test.** `RoutingTest.repeatsAScanAsAFollowerAfterALeaderChangeInterruptsIt` failed with that error.
+- **Second cause.** An independent model still got the error, because the node was redirected while the topology did not list it as a replica. Such a page now goes to the leader
+  (`forwardsAnInterruptedScanIfTheNewLeaderDoesNotListThisReplicaYet`).
 - **Cost.** At a follower that keeps failing, the error comes after `clients.hold_timeout` instead of at once.
 
 The same run showed two faults of libraries. Each also appeared in one run against Valkey 9.1.0.

@@ -209,7 +209,7 @@ final class NodeScan {
     finishCountIfComplete();
     for (SlotRange range : ranges) {
       readPartition(
-          range.partition(), false, Keyspace::getKeyCount, count -> addCount(range, count));
+          range.partition(), null, Keyspace::getKeyCount, count -> addCount(range, count));
     }
   }
 
@@ -276,9 +276,18 @@ final class NodeScan {
     connection.postponeTimeout();
     int slot = Slots.getFirstSlot(partition, partitionCount);
     if (Routing.chooseNode(topology, slot, true) != Routing.Route.REDIRECT) {
-      readPartition(partition, true, scan::readPage, continuation);
-      return;
+      readPartition(
+          partition,
+          () -> forwardPage(partition, scan, continuation),
+          scan::readPage,
+          continuation);
+    } else {
+      forwardPage(partition, scan, continuation);
     }
+  }
+
+  private void forwardPage(
+      int partition, PartitionScan scan, Consumer<PartitionScan.Page> continuation) {
     var _ =
         connection
             .server
@@ -321,10 +330,14 @@ final class NodeScan {
     connection.finishRequest(request);
   }
 
-  /** Passes the result of {@code reader} to {@code continuation}, or finishes with the error. */
+  /**
+   * Passes the result of {@code reader} to {@code continuation}, or finishes with the error.
+   *
+   * @param redirectHandler null if only this node may answer, and only once
+   */
   private <T> void readPartition(
       int partition,
-      boolean retriedAtFollower,
+      @Nullable Runnable redirectHandler,
       Function<Keyspace, T> reader,
       Consumer<T> continuation) {
     PartitionTask<T> task = new PartitionTask<>(reader);
@@ -334,7 +347,11 @@ final class NodeScan {
           if (request.finished) {
             return; // Another partition has failed.
           }
-          if (partitionRequest.reply.isError()) {
+          if (redirectHandler != null
+              && (partitionRequest.reply.hasErrorCode("MOVED")
+                  || partitionRequest.reply.hasErrorCode("ASK"))) {
+            redirectHandler.run();
+          } else if (partitionRequest.reply.isError()) {
             failRequest(partition);
           } else {
             continuation.accept(Objects.requireNonNull(task.result));
@@ -342,7 +359,7 @@ final class NodeScan {
         };
     // A follower may answer, in case the leadership has moved since the command started.
     var routed = new RoutedTask(partitionRequest, task, true, completionHandler);
-    routed.retriedAtFollower = retriedAtFollower;
+    routed.retriedAtFollower = redirectHandler != null;
     connection.submitTask(Slots.getFirstSlot(partition, partitionCount), routed);
   }
 }

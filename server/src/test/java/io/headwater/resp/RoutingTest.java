@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.headwater.config.ClientLimits;
 import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.Topology;
 import io.headwater.record.Slots;
 import io.headwater.resp.ClientMetrics.Counter;
 import io.headwater.resp.MemoryService.Submission;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -123,6 +125,30 @@ class RoutingTest {
     server.service.holding = false;
 
     server.setLeaders(false, _ -> 1);
+    page.operation().onFailure(Failure.UNAVAILABLE);
+
+    assertThat(client.readReplies(1)).containsExactly("*[$a]");
+  }
+
+  @Test
+  void forwardsAnInterruptedScanIfTheNewLeaderDoesNotListThisReplicaYet() throws IOException {
+    client.callCommand("SET a 1");
+    server.service.holding = true;
+    client.sendCommands("KEYS *");
+    MemoryService.Submission page = server.service.takeSubmission();
+    server.service.holding = false;
+
+    server.peersAnswerScans = true;
+    List<Topology.Node> nodes = server.topology.nodes();
+    Topology.Node leader = nodes.get(1);
+    var partition = new Topology.Partition(leader, 2, List.of(leader), leader, 1);
+    server.topology =
+        new Topology(
+            "site-a",
+            false,
+            nodes.getFirst(),
+            nodes,
+            Collections.nCopies(TestServer.PARTITION_COUNT, partition));
     page.operation().onFailure(Failure.UNAVAILABLE);
 
     assertThat(client.readReplies(1)).containsExactly("*[$a]");

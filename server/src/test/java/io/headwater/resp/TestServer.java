@@ -46,6 +46,7 @@ final class TestServer implements AutoCloseable {
   final EventLoopGroup eventLoops = NettyNetwork.createEventLoopGroup("client", 2);
   final RespServer server;
   volatile Topology topology;
+  volatile boolean peersAnswerScans;
 
   private final List<WireClient> clients = new ArrayList<>();
 
@@ -91,7 +92,7 @@ final class TestServer implements AutoCloseable {
 
   private CompletableFuture<PartitionScan.Page> forwardScan(int partition, PartitionScan scan) {
     Node leader = topology.partitions().get(partition).leader();
-    return leader != null && leader.nodeId() == 0
+    return leader != null && (leader.nodeId() == 0 || peersAnswerScans)
         ? scan.runOnLeader(service, partition, failure -> new IOException(failure.name()))
         : NO_FORWARDER.forwardScan(partition, scan);
   }
