@@ -324,6 +324,7 @@ public final class ControlPlane {
   private void handleNewDocument() {
     SiteMetadata document = metadata.getDocument();
     discovery.recordSite(document);
+    updateSiteMarker();
     if (document.revision() > 0) {
       node.recordSiteId(document.siteId());
     }
@@ -350,6 +351,12 @@ public final class ControlPlane {
     directory.publishChanges();
     context.scheduler().execute(replicas::reconcileReplicas);
     schedulePublication();
+  }
+
+  private void updateSiteMarker() {
+    if (replicas.hasStoredDocument()) {
+      discovery.updateSiteMarker(metadata.getDocument());
+    }
   }
 
   private boolean hasServingLeaders() {
@@ -442,6 +449,7 @@ public final class ControlPlane {
     leadership.balanceLeaders();
     discovery.handleTick();
     replicas.reconcileReplicas();
+    updateSiteMarker();
     controller.handleTick();
     moves.handleTick();
     gossip.handleTick();

@@ -145,7 +145,7 @@ final class Follower implements Role {
             accepted,
             position,
             durableIndex,
-            replica.machine.getVerifiedIndex(),
+            replica.isRecoveryUnsynced() ? 0 : replica.machine.getVerifiedIndex(),
             replica.getRecoveryId(),
             replica.machine.isValid(),
             isPaused()));

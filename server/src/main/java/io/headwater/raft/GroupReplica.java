@@ -439,6 +439,11 @@ final class GroupReplica {
     return recoveryId != 0;
   }
 
+  /** Returns whether a recovery has ended, but a crash could undo that. */
+  boolean isRecoveryUnsynced() {
+    return recoveryUnsynced;
+  }
+
   void finishRecovery(int votedFor) {
     finishRecovery(votedFor, null);
   }

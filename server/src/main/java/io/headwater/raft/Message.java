@@ -55,7 +55,8 @@ sealed interface Message {
    * @param position if accepted, its index is the end of the prefix shared with the leader;
    *     otherwise it is the last entry that could be shared
    * @param durableIndex the end of the synced part of the shared prefix
-   * @param appliedIndex see {@link MachineDriver#getVerifiedIndex}
+   * @param appliedIndex see {@link MachineDriver#getVerifiedIndex}; 0 while the end of a recovery
+   *     is unsynced, so that a learner does not become a voter yet
    * @param paused whether the follower refuses entries until it has worked off a backlog
    */
   record AppendResponse(

@@ -9,7 +9,9 @@ import io.headwater.cluster.membership.MembershipOperations.NodeList;
 import io.headwater.cluster.model.Member;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.config.Address;
+import io.headwater.config.NodeConfig;
 import io.headwater.keyspace.Failure;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -191,6 +193,26 @@ class MembershipTest {
 
     deployment.crashNode("a-4");
     INITIAL_NODES.forEach(deployment::wipeNode);
+    deployment.createSource("a-1");
+    deployment.waitUntilStreaming("a-1");
+  }
+
+  /** Bug 381: no node had stored a document, and the marker forbade a bootstrap. */
+  @Test
+  void newSiteRestartsAfterCrashDuringItsFirstNodeAddition() {
+    deployment = new CoreDeployment(1, List.of("a"), 1, 8);
+    deployment.wipeNode("a-1");
+    String text = deployment.getConfigText("a-2") + deployment.configs.formatMember("a-2");
+    var node = NodeConfig.parse(text, Path.of("/simulated/node.toml")).getLocalNode();
+    var _ = getMembership("a-1").addNode(node, null);
+    deployment.simulator.runUntil(
+        deployment.siteMarkers.get("a-1")::isPresent, CoreDeployment.TIMEOUT);
+
+    deployment.crashNode("a-1");
+    deployment.startNode("a-1");
+
+    deployment.simulator.runFor(Duration.ofSeconds(10));
+    assertThat(listNodes("a-1")).extracting(NodeEntry::name).containsExactly("a-1", "a-2");
     deployment.createSource("a-1");
     deployment.waitUntilStreaming("a-1");
   }

@@ -198,6 +198,36 @@ class RaftGroupTest {
         () -> learner.groups.getFirst().getStatus().membership().equals(target), TIMEOUT);
   }
 
+  /** Bug 380: such a voter restarts as one that has lost its log. */
+  @Test
+  void learnerBecomesNoVoterBeforeTheEndOfItsRecoveryIsDurable() {
+    var site = new SimulatedSite(1, RaftConfig.DEFAULT, 4, 3, 1);
+    site.nodes.forEach(SimulatedNode::start);
+    site.commitEntries(0, 5);
+    SimulatedNode learner = site.getNode(3);
+    site.messageFilter =
+        (_, receiverNodeId, batch) -> {
+          if (receiverNodeId == learner.nodeId
+              && SimulatedSite.containsMessage(
+                  batch,
+                  message ->
+                      message instanceof Message.Append append && append.recoveredId() != 0)) {
+            learner.data.disk().setFull(true);
+          }
+          return true;
+        };
+    RaftGroup leader = site.getNode(0).groups.getFirst();
+    var target = new Membership(List.of(0, 1, 3), List.of());
+
+    leader.changeMembership(target);
+
+    site.simulator.runFor(Duration.ofSeconds(5));
+    assertEquals(List.of(0, 1, 2), leader.getStatus().membership().voters());
+    site.messageFilter = (_, _, _) -> true;
+    learner.data.disk().setFull(false);
+    site.simulator.runUntil(() -> leader.getStatus().membership().equals(target), TIMEOUT);
+  }
+
   @Test
   void readsOfAllGroupsShareOneRoundAndWaitForNoSync() {
     var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 24);

@@ -76,7 +76,7 @@ public final class MetadataDiscovery {
     context.network().setQueryResponder(this::answerQuery);
   }
 
-  /** Keeps the site of {@code document} from being created again, or mixed with another. */
+  /** Keeps the site of {@code document} from being mixed with another. */
   public void recordSite(SiteMetadata document) {
     if (document.revision() == 0) {
       return;
@@ -88,10 +88,19 @@ public final class MetadataDiscovery {
           .setRemoteSites(
               document.toDirective().remoteSites().stream().map(RemoteSite::name).toList());
     }
+  }
+
+  /**
+   * Keeps the site of {@code document} from being created again. Call it only once this node has
+   * stored a document: if no node has one, a restart needs a bootstrap, which the marker forbids.
+   */
+  public void updateSiteMarker(SiteMetadata document) {
+    if (context.config().node().id().isPresent() || context.siteMarker().isPresent()) {
+      return;
+    }
     List<String> listedNames =
         context.config().cluster().nodes().stream().map(NodeConfig.ClusterNode::name).toList();
-    if (context.config().node().id().isEmpty()
-        && !document.members().stream().map(Member::name).allMatch(listedNames::contains)) {
+    if (!document.members().stream().map(Member::name).allMatch(listedNames::contains)) {
       context.siteMarker().createMarker();
     }
   }
