@@ -1,13 +1,18 @@
 package io.headwater.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.replication.state.WriteSelection;
 import io.headwater.simulation.SimulatedBottleneck;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -53,6 +58,36 @@ class ReplyMemoryTest {
     deployment.startNode("b-1");
 
     deployment.waitForStatus("a-1", status -> status.keyCount() == PARTITION_COUNT);
+  }
+
+  /** The source does not take a rejoining site's history, which would end the session. */
+  @Test
+  void offersOfARejoiningSiteDoNotWaitForTheOtherSink() {
+    var sites = new TakeoverScript(deployment);
+    TakeoverScript.Backup backup = sites.createBackup("a");
+    writeRecordsWithout("c");
+    deployment.waitForStatus("b-1", status -> status.keyCount() == PARTITION_COUNT);
+    sites.cutSites("a");
+    // A low hash leaves the partition's large record in the last page of its offer.
+    Set<Integer> partitions = new HashSet<>();
+    IntStream.range(0, 100 * PARTITION_COUNT)
+        .mapToObj(index -> "lost" + index)
+        .sorted(Comparator.comparingInt(name -> new Key(name.getBytes(UTF_8)).getLeaf()))
+        .filter(name -> partitions.add(deployment.getPartition(name)))
+        .forEach(name -> deployment.writeKey("a-1", name));
+    sites.promoteIsolatedSite("b");
+    deployment.hosts.get("b-1").process.stopBackgroundTasks();
+    sites.healLinksExcept("c");
+    deployment.crashNode("a-1");
+    sites.healLinksExcept("b");
+    sites.restoreSource("b", backup, 2);
+    sites.runForSeconds(10);
+    deployment.crashNode("c-1");
+
+    deployment.startNode("a-1");
+    sites.runForSeconds(60);
+
+    assertThat(deployment.getStatus("b-1").keyCount()).isEqualTo(PARTITION_COUNT);
   }
 
   @Test
