@@ -182,21 +182,19 @@ class ForwardedWritesTest {
   void sourceRunsNoWriteThatHasWaitedForHalfOfTheTimeout() {
     startSites(6, 1);
     forwardCommands("b", "RPUSH q 1 2 " + "x".repeat(1 << 20));
-    SimulatedProcess source = sites.hosts.get("a-1").process;
-    var paused = new AtomicBoolean();
+    var delayed = new AtomicBoolean();
     getService("a")
         .acceptForwardedBatches(
             arguments -> {
-              if (!paused.getAndSet(true)) {
-                source.pause();
+              if (!delayed.getAndSet(true)) {
+                // Only this thread is slow: a paused node would refuse both writes.
+                sites.simulator.runFor(Duration.ofSeconds(3));
               }
               return ForwardedCommands.createTask(arguments);
             });
     var _ = submitBatch("b", new ForwardedCommands("LPOP q"));
     var _ = submitBatch("b", new ForwardedCommands("LPOP q"));
-    sites.simulator.runFor(Duration.ofSeconds(3));
-    source.resume();
-    sites.simulator.runFor(Duration.ofSeconds(5));
+    sites.simulator.runFor(Duration.ofSeconds(8));
 
     assertThat(forwardCommands("b", "LLEN q")).isEqualTo(":2");
   }
