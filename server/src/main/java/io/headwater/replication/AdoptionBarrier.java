@@ -1,7 +1,6 @@
 package io.headwater.replication;
 
 import io.headwater.link.SiteLink;
-import io.headwater.record.Epochs;
 import io.headwater.replication.protocol.EvidenceCursor;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.session.SessionOwner;
@@ -87,20 +86,9 @@ final class AdoptionBarrier {
       return isPending();
     }
     return !refused
-        && (answering || !isFollowedPredecessor())
+        && (answering || !state.isFollowedPredecessor(sinkName))
         && record.adoptionSilence.compareTo(SILENCE_TIMEOUT) < 0
         && link.getDowntime().compareTo(SILENCE_TIMEOUT) < 0;
-  }
-
-  /**
-   * Returns whether the sink is the replaced source, and this site had caught up with its epoch.
-   * Its silence is then expected, and what only it holds are lost writes.
-   */
-  private boolean isFollowedPredecessor() {
-    ReplicationState state = context.state();
-    return sinkName.equals(state.takeover.previousSource)
-        && Epochs.getNumber(state.history.getTakeoverPosition().epoch()) + 1
-            >= Epochs.getNumber(state.takeover.ownEpochs.getFirst());
   }
 
   /** A promotion must ask a silent sink several times before it stops waiting. */

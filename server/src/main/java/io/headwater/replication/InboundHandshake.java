@@ -77,6 +77,8 @@ final class InboundHandshake {
       // A backup does not show which writes of this former source were lost, so it offers them all.
       // Those of a rival would outrank the changes that the sinks have shown.
       state.takeover.forgetOwnEpochs();
+      state.takeover.lastForeignPosition =
+          new Version(partition.position().epoch(), state.sink.confirmedSequence);
       context.leader().setState(partition.withRole(Role.SINK, partition.position()));
     }
     batches.requireEntry();

@@ -463,7 +463,7 @@ final class SinkTracker implements SessionOwner {
     return offeredPosition;
   }
 
-  /** Returns the epoch of the last stream of a sink with an offer, also if that has left a gap. */
+  /** Returns the last epoch of another source that the sink has reported, even with a gap. */
   long getOfferedEpoch() {
     return offeredEpoch;
   }
@@ -472,7 +472,10 @@ final class SinkTracker implements SessionOwner {
     Version position = hello.coverage().getCompletePosition(hello.position());
     offeredPosition = hello.hasOffer() ? position : Version.ZERO;
     helloEpoch = hello.position().epoch();
-    offeredEpoch = hello.hasOffer() ? helloEpoch : Epochs.NONE;
+    if ((hello.hasOffer() || hello.runId() != 0)
+        && !context.state().takeover.isOwnEpoch(helloEpoch)) {
+      offeredEpoch = helloEpoch;
+    }
     checkForLostData(position);
   }
 

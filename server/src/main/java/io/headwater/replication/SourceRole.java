@@ -208,7 +208,10 @@ final class SourceRole implements SiteRole {
         return false;
       }
     }
-    return epoch >= context.state().history.getTakeoverPosition().epoch();
+    // A sink that streams no longer reports the epoch of its offer.
+    return epoch >= context.state().history.getTakeoverPosition().epoch()
+        && context.state().takeover.receivedOffers.values().stream()
+            .allMatch(offer -> epoch >= offer.basis().position().epoch());
   }
 
   /** See {@link RestoredHistory}. What a sink offers depends on the history that it was sent. */

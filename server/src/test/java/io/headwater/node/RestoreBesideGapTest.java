@@ -101,7 +101,54 @@ class RestoreBesideGapTest {
   }
 
   @Test
-  void laterEpochOfASinkWithAGapKeepsLostWritesLost() {
+  void seedChangesNoSourceThatServesClients() {
+    startTwoSites("");
+    sites.writeKeys("a", "key=restored");
+    Backup backup = sites.createBackup("a");
+    sites.writeKeys("a", "key=undone");
+    Backup seed = sites.createBackup("a");
+    sites.setSinkPaused("a", "b", true);
+    sites.deployment.wipeNode("b-1");
+    sites.deployment.crashNode("b-1");
+    sites.restoreSource("a", backup, 0);
+    sites.setSinkPaused("a", "b", true);
+    sites.deployment.startNode("b-1");
+    sites.runForSeconds(10);
+
+    sites.restoreEmptySite("b", seed, /* asSource= */ false, 0);
+    sites.setSinkPaused("a", "b", false);
+    sites.waitUntilStreaming("a");
+
+    assertThat(sites.readKeys("a", "key")).containsExactly("restored");
+  }
+
+  @Test
+  void adoptsNoLostWriteOfASeed() {
+    startTwoSites(SMALL_QUEUE);
+    sites.writeKeys("a", "key=kept");
+    sites.runForSeconds(5);
+    sites.cutSites("a");
+    sites.writeKeys("a", "key=lost");
+    Backup seed = sites.createBackup("a");
+    sites.promoteIsolatedSite("b");
+    sites.setSinkPaused("b", "a", true);
+    Backup backup = sites.createBackup("b");
+    sites.deployment.wipeNode("a-1");
+    sites.runForSeconds(10);
+    sites.restoreEmptySite("a", seed, /* asSource= */ false, 0);
+    sites.deployment.hosts.get("b-1").process.stopBackgroundTasks();
+    sites.setSinkPaused("b", "a", false);
+    crashSourceWhen("b", () -> getState("a").history.equals(getState("b").history));
+
+    sites.restoreSource("b", backup, 0);
+    sites.waitUntilStreaming("b");
+
+    assertThat(sites.readKeys("b", "key")).containsExactly("kept");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterEpochOfASinkWithAGapKeepsLostWritesLost(boolean restartsSource) {
     sites = new TakeoverScript(SMALL_QUEUE);
     sites.runTransaction("a", "SET item 1 EX 100");
     Backup backup = sites.createBackup("a");
@@ -119,6 +166,13 @@ class RestoreBesideGapTest {
     sites.deployment.crashNode("a-1");
 
     sites.restoreSource("b", backup, 2);
+    if (restartsSource) {
+      sites.setSinkPaused("b", "a", true);
+      sites.runForSeconds(30);
+      sites.restartSite("b");
+      sites.runForSeconds(10);
+      sites.setSinkPaused("b", "a", false);
+    }
     sites.deployment.startNode("a-1");
     sites.waitUntilStreaming("b");
 

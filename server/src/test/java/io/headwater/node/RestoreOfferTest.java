@@ -105,6 +105,46 @@ class RestoreOfferTest {
   }
 
   @Test
+  void adoptsADeleteThatTheSourceOfTheBackupHasShownAsASink() {
+    var sites = new TakeoverScript("");
+    sites.writeKeys("a", "deleted=1");
+    Backup backup = sites.createBackup("a");
+    sites.cutSites("c");
+    sites.deployment.awaitResult(sites.deployment.getOperations("b-1").promoteSite(false, 0));
+    sites.runForSeconds(10);
+    sites.writeKeys("b", "deleted");
+    sites.runForSeconds(5);
+    List.of("a-1", "c-1").forEach(sites.deployment::crashNode);
+    sites.restoreSource("b", backup, 2);
+    List.of("a", "c").forEach(sink -> sites.setSinkPaused("b", sink, true));
+    sites.waitForStatus("b", status -> status.acceptingWrites());
+    assertThat(sites.runTransaction("b", "EXPIRE deleted 9000")).isEqualTo(":1");
+
+    sites.deployment.startNode("a-1");
+    sites.setSinkPaused("b", "a", false);
+    sites.runForSeconds(20);
+
+    assertThat(sites.runTransaction("a", "EXISTS deleted")).isEqualTo(":0");
+  }
+
+  @Test
+  void laterEpochWithoutWritesKeepsLostWritesLost() {
+    var sites = new TakeoverScript("");
+    sites.writeKeys("a", "key=kept");
+    Backup backup = sites.createBackup("a");
+    sites.promoteIsolatedSite("b");
+    sites.healLinksExcept("a");
+    sites.writeKeys("a", "key=lost");
+    sites.deployment.crashNode("a-1");
+
+    sites.restoreSource("b", backup, 2);
+    sites.deployment.startNode("a-1");
+    sites.waitUntilStreaming("b");
+
+    assertThat(sites.runTransaction("c", "GET key")).isEqualTo("kept");
+  }
+
+  @Test
   void adoptsFromAFormerSourceThatHasBegunToRejoin() {
     TakeoverScript sites = startTwoSites();
     sites.writeKeys("a", "deleted=old");

@@ -65,6 +65,14 @@ public record OfferBasis(
     lastForeignPosition.writeTo(writer);
   }
 
+  /**
+   * Returns whether the sink made the change from {@code origin} as a source, and not all its sinks
+   * had confirmed it. Only a former source is still in the epoch of {@link #lastForeignPosition}.
+   */
+  public boolean isUnconfirmedOwnChange(Version origin) {
+    return lastForeignPosition.epoch() == position.epoch() && origin.isAfter(lastForeignPosition);
+  }
+
   /** Returns the position through which the sink has every change. */
   public Version getCompletePosition() {
     return coverage.getCompletePosition(position);

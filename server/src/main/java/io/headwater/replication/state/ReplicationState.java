@@ -257,7 +257,7 @@ public final class ReplicationState {
    */
   public void removeSink(String sinkName, Version position) {
     // What only the replaced source has are lost writes, which it does not offer.
-    boolean replacedSource = sinkName.equals(takeover.previousSource) && !restorePending;
+    boolean replacedSource = isFollowedPredecessor(sinkName) && !restorePending;
     if (history.branches().size() > 1
         && source.isAwaitingOffer(sinkName)
         && !replacedSource
@@ -271,6 +271,16 @@ public final class ReplicationState {
       takeover.unfencedSinceMillis.putIfAbsent(sinkName, takeover.earliestRivalMillis);
     }
     source.removeSink(sinkName, position);
+  }
+
+  /**
+   * Returns whether the sink is the replaced source, and this site had caught up with its epoch.
+   * Its silence is then expected, and what only it holds are lost writes.
+   */
+  public boolean isFollowedPredecessor(String sinkName) {
+    return sinkName.equals(takeover.previousSource)
+        && Epochs.getNumber(history.getTakeoverPosition().epoch()) + 1
+            >= Epochs.getNumber(takeover.ownEpochs.getFirst());
   }
 
   /** Notes that the offer of {@code sinkName} is adopted. */

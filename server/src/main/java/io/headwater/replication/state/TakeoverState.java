@@ -28,7 +28,10 @@ public final class TakeoverState {
    */
   public final List<Long> unexportedEpochs = new ArrayList<>();
 
-  /** At a current or former source, the last position at which it took another site's change. */
+  /**
+   * At a current or former source, the last position at which it took another site's change. At one
+   * that offers its own writes, the position that its sinks had confirmed.
+   */
   public Version lastForeignPosition = Version.ZERO;
 
   /** At a source that took over, its predecessor and the loss window. */

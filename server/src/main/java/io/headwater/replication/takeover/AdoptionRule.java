@@ -77,7 +77,8 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
         || change.origin().equals(Version.ZERO)
         || !takeover.isRestored()
         || context.state().restorePending
-        || !sinkName.equals(takeover.previousSource)) {
+        || !sinkName.equals(takeover.previousSource)
+        || !basis.isUnconfirmedOwnChange(change.origin())) {
       return false;
     }
     KeyMetadata current = context.leader().getKeyMetadata(change.key());

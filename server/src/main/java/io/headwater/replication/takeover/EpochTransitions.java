@@ -221,6 +221,7 @@ public final class EpochTransitions {
       // It keeps serving reads, so if a third site takes over, it must offer its writes like any
       // sink.
       state.takeover.forgetOwnEpochs();
+      state.takeover.lastForeignPosition = partition.position();
     }
     state.source.sinks.keySet().forEach(sink -> new OfferTable(context, sink).clearRows());
     state.entriesLost |= state.source.isBehindSink();

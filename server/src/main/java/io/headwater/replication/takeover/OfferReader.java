@@ -68,7 +68,7 @@ public final class OfferReader {
     boolean mayOffer =
         !state.history.isEmpty()
             && (!partial || open.restored())
-            && (!state.restorePending || (open.restored() && state.takeover.ownEpochs.isEmpty()))
+            && (!state.restorePending || mayOfferSeed(open))
             && (open.restored() || !hasOnlyHiddenChanges())
             && state.history.getLastEpoch() != sourceHistory.getLastEpoch();
     PartitionState applied = context.getAppliedState();
@@ -143,6 +143,17 @@ public final class OfferReader {
         && hasOwnFlush()
         && state.takeover.flushEpoch > open.flushEpoch()
         && applied.purgedThrough().isAfter(ownHistory.findCommonPrefix(successorHistory));
+  }
+
+  /**
+   * Returns whether a seeded sink, which no client has read, may offer. It must neither change a
+   * source that serves clients, nor bring back writes of its seed that a failover has lost.
+   */
+  private boolean mayOfferSeed(SourceMessage.Open open) {
+    return open.restored()
+        && open.restorePending()
+        && state.takeover.ownEpochs.isEmpty()
+        && state.getDivergentChangeCount() == 0;
   }
 
   private boolean hasOwnFlush() {
