@@ -230,6 +230,30 @@ class RestoreBesideGapTest {
         .containsExactly("1", "1");
   }
 
+  @Test
+  void revivesNoKeyWhoseReplicatedDeleteOnlyTheFormerSourceKnows() {
+    sites = new TakeoverScript(SMALL_QUEUE + NO_TOMBSTONES);
+    sites.writeKeys("a", "deleted=1");
+    Backup backup = sites.createBackup("a");
+    sites.runForSeconds(5);
+    sites.cutSites("c");
+    sites.writeKeys("a", "deleted");
+    sites.promoteIsolatedSite("b");
+    sites.writeKeys("a", "unreplicated=1");
+    sites.deployment.crashNode("a-1");
+    sites.deployment.hosts.get("b-1").process.stopBackgroundTasks();
+    sites.deployment.network.healAll();
+    crashSourceWhen("b", () -> getState("c").history.equals(getState("b").history));
+
+    sites.restoreSource("b", backup, 2);
+    sites.deployment.startNode("a-1");
+    sites.waitUntilStreaming("b");
+
+    List<String> values = sites.readKeys("b", "deleted");
+    ExpectedFailure.assertStillFails(
+        305, "deleted key", () -> assertThat(values).as("deleted key").containsExactly(ABSENT));
+  }
+
   private void startTwoSites(String settings) {
     sites = new TakeoverScript(new CoreDeployment(1, List.of("a", "b"), 1, 1, settings));
   }
