@@ -625,15 +625,70 @@ class AdoptionEvidenceTest {
   @Test
   void repeatedExpiryDoesNotReplaceAValueThatWasWrittenAfterIt() {
     startFourSites("");
+
+    adoptRepeatedWrite("SET k 1", "SET k 2", "EXPIRE k 9000", () -> runCommands("b", "SET k 3"));
+
+    assertThat(runCommands("a", "GET k;TTL k")).containsExactly("3", ":-1");
+    assertThat(runCommands("d", "GET k")).containsExactly("3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1B, SADD k a, EXPIRE k 9000, false",
+    "1B, SADD k a, SREM k b, false",
+    "1B, SADD k a, SADD k a;EXPIRE k 9000, false",
+    "1B, SADD k a, EXPIRE k 9000, true",
+    "1B, SADD k a, SADD k a;EXPIRE k 9000, true",
+    "1GiB, SADD k a, EXPIRE k 9000, true",
+    "1GiB, SADD k a, SREM k b, false",
+    "1GiB, SADD other a, SREM k b, true",
+    "1GiB, SADD k a;DEL k, SREM k b, true",
+  })
+  void repeatedWriteDoesNotUndoALaterDelete(
+      String tombstoneMaxBytes, String initialCommand, String repeatedCommand, boolean flush) {
+    startFourSites("tombstone_max_bytes = \"%s\"".formatted(tombstoneMaxBytes));
+
+    adoptRepeatedWrite(
+        initialCommand,
+        "SADD k b c",
+        repeatedCommand,
+        flush ? () -> UnchangedWriteTest.flushSite(sites, "b") : () -> runCommands("b", "DEL k"));
+
+    assertThat(runCommands("a", "SMEMBERS k")).as("source").containsExactly("*0");
+    assertThat(runCommands("d", "SMEMBERS k")).as("sink").containsExactly("*0");
+  }
+
+  /** While a removed sink is awaited, a purge only raises the tombstone horizon. */
+  @Test
+  void repeatedWriteDoesNotUndoADeleteWhosePurgeIsUnlisted() {
+    startFourSites("");
+
+    adoptRepeatedWrite(
+        "SET k 1",
+        "SET k 2",
+        "EXPIRE k 9000",
+        () -> {
+          removeSiteC();
+          runCommands("b", "DEL k");
+          sites.removeSink("b", "d");
+          sites.runForSeconds(60);
+        });
+
+    assertThat(runCommands("a", "EXISTS k")).containsExactly(":0");
+  }
+
+  /** Site a has {@code laterWrite}, and adopts site c's repetition of {@code repeatedCommand}. */
+  private void adoptRepeatedWrite(
+      String initialCommand, String olderCommand, String repeatedCommand, Runnable laterWrite) {
     sites.cutSites("d");
-    promoteLaggingSite("SET k 1", "SET k 2");
+    promoteLaggingSite(initialCommand, olderCommand);
     sites.deployment.network.heal(List.of("b-1"), List.of("d-1"));
     sites.runForSeconds(20);
     sites.healLinksExcept("c");
-    runCommands("b", "EXPIRE k 9000");
+    runCommands("b", repeatedCommand);
     sites.runForSeconds(5);
     sites.cutSites("d");
-    runCommands("b", "SET k 3");
+    laterWrite.run();
     sites.runForSeconds(5);
     sites.cutSites("a", "b");
     sites.deployment.network.heal(List.of("c-1"), List.of("d-1"));
@@ -644,9 +699,36 @@ class AdoptionEvidenceTest {
 
     sites.deployment.network.heal(List.of("a-1"), List.of("d-1"));
     sites.runForSeconds(20);
+  }
 
-    assertThat(runCommands("a", "GET k;TTL k")).containsExactly("3", ":-1");
-    assertThat(runCommands("d", "GET k")).containsExactly("3");
+  /** After the last offer, a repair gives site c the changed expiry without its row. */
+  @Test
+  void repairedExpiryDoesNotReplaceTheValueOfASiteThatIsPromotedDuringItsRejoin() {
+    sites = new TakeoverScript("queue_max_bytes = \"16KiB\"");
+    runCommands("a", "SET k " + new BigInteger(1 << 21, new Random(1)).toString(16));
+    sites.runForSeconds(5);
+    sites.cutSites("a");
+    runCommands("a", "SET k 2");
+    sites.promoteIsolatedSite("b");
+    sites.deployment.network.setBottleneck(
+        "b-1", "a-1", new SimulatedBottleneck(sites.deployment.simulator, 2000));
+    sites.deployment.network.healAll();
+    sites.runForSeconds(10);
+    sites.cutSites("c");
+    runCommands("b", "EXPIREAT k 4000000000;" + repeatCommand("SET key%d 1"));
+    sites.deployment.network.healAll();
+    sites.runForSeconds(20);
+    assertThat(runCommands("c", "EXPIRETIME k")).containsExactly(":4000000000");
+    sites.deployment.crashNode("b-1");
+    sites.cutSites("c");
+    forcePromotion("a", 2);
+    assertThat(runCommands("a", "STRLEN k")).containsExactly(":1");
+
+    sites.healLinksExcept("b");
+
+    String length = runCommands("a", "STRLEN k").getFirst();
+    ExpectedFailure.assertStillFails(410, ":524288", () -> assertThat(length).isEqualTo(":1"));
+    assertThat(sites.listGroups("a", CONFLICT)).containsExactly("k");
   }
 
   @Test

@@ -71,6 +71,15 @@ public record EvidenceAdoption(
     }
     ReplayableRow row = own == null ? offered : own.mergeRow(offered, current);
     KeyMetadata base = row.findBase(current);
+    Version deleted = findDeleteBeforeRepetition(key, base, offered);
+    if (deleted != null && isAbsent(current)) {
+      // The tombstone needs a higher origin than the repetition. The row keeps that of the delete.
+      context.leader().writeRecord(key, null, null, false);
+      AdoptedKeys.addKey(context, key, offered.end(), offered.end());
+      writeAdoptedRow(
+          key, row, ReplayableRow.createBase(deleted, deleted, Version.ZERO, true), current);
+      return;
+    }
     if (isWrittenAfter(key, base, offered)) {
       return;
     }
@@ -108,6 +117,11 @@ public record EvidenceAdoption(
             order > 0)) {
       context.leader().advancePosition();
     }
+    writeAdoptedRow(key, row, base, current);
+  }
+
+  private void writeAdoptedRow(
+      Key key, ReplayableRow row, @Nullable KeyMetadata base, @Nullable KeyMetadata current) {
     Version position = context.leader().getState().position();
     ReplayableWrites.writeRow(
         context,
@@ -126,6 +140,35 @@ public record EvidenceAdoption(
     return context.state().takeover.flushEpoch > position.epoch()
         || (base != null && base.origin().isAfter(row.getLastChange()))
         || (lacksOrigin(base) && PurgedKeys.getHorizon(context, key).isAfter(position));
+  }
+
+  /**
+   * Returns a lower bound for the version of a flush or purged delete of {@code key} that followed
+   * the writes of {@code row}, if a later adoption has repeated them on a value from before it.
+   */
+  private @Nullable Version findDeleteBeforeRepetition(
+      Key key, @Nullable KeyMetadata base, ReplayableRow row) {
+    KeyMetadata value = row.spans().getLast().base();
+    if (value == null || value.isTombstone()) {
+      return null;
+    }
+    PurgedKeys.Purge purge = PurgedKeys.findLastPurge(context, key);
+    long flushEpoch = context.state().takeover.flushEpoch;
+    Version deleted;
+    if (purge.ownDelete()
+        && purge.version().isAfter(row.end())
+        && context.state().history.containsVersion(purge.version())) {
+      deleted = purge.version();
+    } else if (flushEpoch >= row.end().epoch() && flushEpoch > value.origin().epoch()) {
+      deleted = Version.max(new Version(flushEpoch, 0), row.end());
+    } else {
+      return null;
+    }
+    return deleted.isAfter(value.origin())
+            && (base == null || deleted.isAfter(base.origin()))
+            && row.getLastChange().epoch() > Math.max(deleted.epoch(), flushEpoch)
+        ? deleted
+        : null;
   }
 
   /** Returns the last base of {@code row} that is a record in this source's history. */
