@@ -12,6 +12,13 @@
 | 325: 400001687 | The source dropped a row whose writes preceded its value, although a later adoption had repeated them on an older value. | It compares with the row's last change. | `repeatedExpiryDoesNotReplaceAValueThatWasWrittenAfterIt`: `2` |
 
 - **Cost.** One row lookup for each offered lost write.
-- **Not covered, by the code.** 325, if the source's state is a flush or a purged delete.
-- **Not changed.** In seed 200001353, a former source was promoted during its rejoin, and an adopted change of expiry replaced its own lost write.
-  No row was sent, because every offer had been adopted. The rejoin would have taken that write back too. The checker still reports this, since an exemption would have hidden 322 and 323.
+- **Open.** Seed 200001353 is [bug 410](bug-410-repair-omits-expiry-row.md).
+
+## 325 after a flush or a purged delete
+
+- **Found by** reading the first fix, which compared only a stored origin with the row's last change.
+- **Fix.** If the source's flush epoch or listed purge lies between the row's writes and their repetition, the source writes a new tombstone. It keeps the row, with the delete as its base.
+- **Test.** `repeatedWriteDoesNotUndoALaterDelete`. Six of its first eight cases failed without the fix: `SMEMBERS` returned, for example, `*3 a b c` instead of `*0`.
+- **Cost.** One purge lookup for each offered row.
+- **Not covered, by the code.** A purge that only a horizon records; one script with removed sinks did not reproduce it.
+  If the new tombstone is purged in turn, a value of the repeating epoch that a further sink offers is listed as a conflict instead of being adopted.

@@ -658,25 +658,6 @@ class AdoptionEvidenceTest {
     assertThat(runCommands("d", "SMEMBERS k")).as("sink").containsExactly("*0");
   }
 
-  /** While a removed sink is awaited, a purge only raises the tombstone horizon. */
-  @Test
-  void repeatedWriteDoesNotUndoADeleteWhosePurgeIsUnlisted() {
-    startFourSites("");
-
-    adoptRepeatedWrite(
-        "SET k 1",
-        "SET k 2",
-        "EXPIRE k 9000",
-        () -> {
-          removeSiteC();
-          runCommands("b", "DEL k");
-          sites.removeSink("b", "d");
-          sites.runForSeconds(60);
-        });
-
-    assertThat(runCommands("a", "EXISTS k")).containsExactly(":0");
-  }
-
   /** Site a has {@code laterWrite}, and adopts site c's repetition of {@code repeatedCommand}. */
   private void adoptRepeatedWrite(
       String initialCommand, String olderCommand, String repeatedCommand, Runnable laterWrite) {
