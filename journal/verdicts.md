@@ -39,7 +39,7 @@ neither the journal nor the commits record an attempt.
 | The dry run is narrower than the promotion | [Fixed](bug-dry-run-narrower-than-promotion.md) within one stream. |
 | `ClusterClient` sends part of a transaction outside `MULTI` | Fixed by `sendSequence` (`482108a`). |
 | A starting node deletes an absent directory's mark | [Fixed](bug-mark-of-absent-directory.md). |
-| A returning node receives more bytes than it missed | Not tried. |
+| A returning node receives more bytes than it missed | One cause is fixed ([bug 382](bug-382-repeated-catch-up-entries.md)). |
 | `lost-writes apply` hangs in a cut | Fixed ([bug 27](bug-027-commands-fail-or-act-late.md)). |
 | **Exceptions in the manual** | |
 | Three nodes of a large site can stop a partition | Unchanged by design: they are a majority of its five replicas. |

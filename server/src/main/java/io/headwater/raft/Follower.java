@@ -104,13 +104,26 @@ final class Follower implements Role {
   }
 
   private boolean isPaused() {
+    return hasBacklog(replica.context.getGroupBacklogBytes());
+  }
+
+  /**
+   * In a catch-up, a pause is reported at half the limit, so that the entries in flight need not be
+   * refused. Those are committed, so no write waits for them.
+   */
+  private boolean shouldReportPause() {
+    return hasBacklog(
+        replica.context.getGroupBacklogBytes() / (leaderCommitIndex > matchedIndex ? 2 : 1));
+  }
+
+  private boolean hasBacklog(long maxUnappliedBytes) {
     long maxBytes = replica.context.config.maxBacklogBytes();
     // Refusing entries cannot shrink a backlog that itself waits for later entries.
     boolean applying =
         !replica.machine.isAheadOfLog()
             && replica.getCommitIndex() > replica.machine.getDispatchedIndex();
     return replica.context.log.getUnsyncedBytes() > maxBytes
-        || (applying && log.getUnappliedBytes() > replica.context.getGroupBacklogBytes());
+        || (applying && log.getUnappliedBytes() > maxUnappliedBytes);
   }
 
   private void advanceMatchedIndex(long index) {
@@ -148,7 +161,7 @@ final class Follower implements Role {
             replica.isRecoveryUnsynced() ? 0 : replica.machine.getVerifiedIndex(),
             replica.getRecoveryId(),
             replica.machine.isValid(),
-            isPaused()));
+            shouldReportPause()));
   }
 
   void handleSnapshotOffer(SnapshotOffer offer) {

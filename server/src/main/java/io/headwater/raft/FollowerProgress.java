@@ -48,6 +48,7 @@ final class FollowerProgress {
   private boolean probing;
   private boolean reading;
   private boolean throttled;
+  private boolean paused;
   private boolean stateValid = true;
 
   /** The follower's recovery identifier, or 0. */
@@ -82,6 +83,7 @@ final class FollowerProgress {
     silentTicks = 0;
     responded = true;
     stateValid = response.stateValid();
+    paused = response.paused();
     appliedIndex = response.appliedIndex();
     if (response.recoveryId() != recoveryId && response.recoveryId() != 0) {
       // Committing a new entry without the follower confirms this leadership, and also defeats
@@ -128,6 +130,7 @@ final class FollowerProgress {
     while (!probing
         && !reading
         && !throttled
+        && !(paused && nextIndex <= replica.getCommitIndex())
         && sentBytes < windowBytes
         && nextIndex > retainedLog.getBaseIndex()
         && nextIndex <= log.getLastIndex()) {

@@ -57,7 +57,8 @@ sealed interface Message {
    * @param durableIndex the end of the synced part of the shared prefix
    * @param appliedIndex see {@link MachineDriver#getVerifiedIndex}; 0 while the end of a recovery
    *     is unsynced, so that a learner does not become a voter yet
-   * @param paused whether the follower refuses entries until it has worked off a backlog
+   * @param paused whether the follower refuses entries, or soon will, until it has worked off a
+   *     backlog
    */
   record AppendResponse(
       int attempt,
