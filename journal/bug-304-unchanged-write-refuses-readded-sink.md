@@ -5,4 +5,4 @@
 - **Cause.** The horizon of [bug 70](bug-070-readded-sink-revives-key.md) applied after any write that left no version, even one of an existing key or after the addition.
 - **Fix.** It does not apply to a sink that was awaited at its removal, whose own horizon covers the writes of absent keys.
 - **Test.** `ReaddedSinkOfferTest` failed with `["(absent)"]` instead of `["1"]`.
-- **Limit.** An unchanged write of any absent key still refuses such a sink.
+- **Limit.** An unchanged write of any absent key still refuses such a sink. `ReaddedSinkAbsentKeyTest` has expected failures for `SREM` and `DEL`, with `["(absent)"]`.

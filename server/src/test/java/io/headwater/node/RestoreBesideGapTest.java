@@ -1,7 +1,9 @@
 package io.headwater.node;
 
 import static io.headwater.node.TakeoverScript.ABSENT;
+import static io.headwater.replication.state.UnresolvedWrite.Kind.CONFLICT;
 import static io.headwater.replication.state.UnresolvedWrite.Kind.LOST;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.node.TakeoverScript.Backup;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,7 +36,7 @@ class RestoreBesideGapTest {
     sites.writeKeys("a", "deleted=1");
     sites.runForSeconds(5);
     sites.cutSites("b");
-    writeLargeRecords();
+    writeLargeRecords("a");
     Backup backup = sites.createBackup("a");
     sites.writeKeys("a", "deleted");
     sites.runForSeconds(5);
@@ -54,7 +57,7 @@ class RestoreBesideGapTest {
   void revivesNoKeyWhoseDeleteTheSinkHasPurgedInItsGap() {
     startTwoSites(SMALL_QUEUE + NO_TOMBSTONES);
     sites.cutSites("b");
-    writeLargeRecords();
+    writeLargeRecords("a");
     Backup backup = sites.createBackup("a");
     sites.deployment.network.setBottleneck(
         "a-1", "b-1", new SimulatedBottleneck(sites.deployment.simulator, 1 << 18));
@@ -86,7 +89,7 @@ class RestoreBesideGapTest {
     Backup backup = sites.createBackup("a");
     sites.setSinkPaused("a", "b", true);
     sites.deployment.wipeNode("b-1");
-    writeLargeRecords();
+    writeLargeRecords("a");
     sites.runForSeconds(10);
     sites.restoreEmptySite("b", backup, /* asSource= */ false, 0);
     sites.setSinkPaused("a", "b", false);
@@ -98,6 +101,57 @@ class RestoreBesideGapTest {
     sites.waitUntilStreaming("a");
 
     assertThat(sites.getReplica("b").getStore().getKeyCount()).isEqualTo(receivedCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "paused", "lost write"})
+  void adoptsWhatAPausedOrDivergentSeededSinkHasReceived(String condition) {
+    startTwoSites(SMALL_QUEUE);
+    sites.writeKeys("a", "old=1");
+    sites.runForSeconds(5);
+    sites.cutSites("a");
+    if (condition.equals("lost write")) {
+      sites.writeKeys("a", "old=lost");
+    }
+    Backup seed = sites.createBackup("a");
+    sites.promoteIsolatedSite("b");
+    sites.setSinkPaused("b", "a", true);
+    Backup backup = sites.createBackup("b");
+    sites.deployment.wipeNode("a-1");
+    writeLargeRecords("b");
+    sites.runForSeconds(10);
+    sites.restoreEmptySite("a", seed, /* asSource= */ false, 0);
+    sites.setSinkPaused("b", "a", false);
+    crashSourceWhen("b", () -> sites.getReplica("a").getStore().getKeyCount() > 1);
+    long receivedCount = sites.getReplica("a").getStore().getKeyCount();
+    assertThat(receivedCount).isGreaterThan(1);
+    assertThat(sites.readKeys("a", "old")).as("the sink is loading").isEmpty();
+    sites.runForSeconds(5);
+    sites.deployment.crashNode("a-1");
+
+    sites.restoreSource("b", backup, 0);
+    if (condition.equals("paused")) {
+      sites.setSinkPaused("b", "a", true);
+      sites.waitForStatus("b", status -> status.acceptingWrites());
+      sites.setSinkPaused("b", "a", false);
+    }
+    sites.deployment.startNode("a-1");
+    sites.waitUntilStreaming("b");
+
+    long keptCount = sites.getReplica("b").getStore().getKeyCount();
+    long listedCount =
+        Stream.concat(
+                sites.listWrites("a", LOST).stream(), sites.listWrites("b", CONFLICT).stream())
+            .filter(write -> KEYS.contains(new String(write.key(), UTF_8)))
+            .count();
+    ExpectedFailure.assertStillFailsIf(
+        !condition.equals("none"),
+        351,
+        "kept or listed keys",
+        () ->
+            assertThat(keptCount + listedCount)
+                .as("kept or listed keys")
+                .isGreaterThanOrEqualTo(receivedCount));
   }
 
   @Test
@@ -147,14 +201,14 @@ class RestoreBesideGapTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void laterEpochOfASinkWithAGapKeepsLostWritesLost(boolean restartsSource) {
+  @ValueSource(strings = {"none", "restart", "raise", "raise and restart"})
+  void laterEpochOfASinkWithAGapKeepsLostWritesLost(String events) {
     sites = new TakeoverScript(SMALL_QUEUE);
     sites.runTransaction("a", "SET item 1 EX 100");
     Backup backup = sites.createBackup("a");
     sites.runForSeconds(5);
     sites.cutSites("c");
-    writeLargeRecords();
+    writeLargeRecords("a");
     sites.promoteIsolatedSite("b");
     assertThat(sites.runTransaction("b", "PERSIST item")).isEqualTo(":1");
     sites.deployment.network.setBottleneck(
@@ -166,10 +220,16 @@ class RestoreBesideGapTest {
     sites.deployment.crashNode("a-1");
 
     sites.restoreSource("b", backup, 2);
-    if (restartsSource) {
+    if (!events.equals("none")) {
       sites.setSinkPaused("b", "a", true);
       sites.runForSeconds(30);
-      sites.restartSite("b");
+      if (events.contains("raise")) {
+        sites.deployment.awaitResult(sites.deployment.getOperations("b-1").promoteSite(false, 9));
+        sites.runForSeconds(20);
+      }
+      if (events.contains("restart")) {
+        sites.restartSite("b");
+      }
       sites.runForSeconds(10);
       sites.setSinkPaused("b", "a", false);
     }
@@ -186,7 +246,7 @@ class RestoreBesideGapTest {
     sites.writeKeys("a", "{t}from=item");
     sites.runForSeconds(5);
     sites.cutSites("c");
-    writeLargeRecords();
+    writeLargeRecords("a");
     sites.promoteIsolatedSite("b");
     sites.writeKeys("a", "{t}from", "{t}to=item");
     Backup backup = sites.createBackup("a");
@@ -258,10 +318,10 @@ class RestoreBesideGapTest {
     sites = new TakeoverScript(new CoreDeployment(1, List.of("a", "b"), 1, 1, settings));
   }
 
-  private void writeLargeRecords() {
+  private void writeLargeRecords(String source) {
     var random = new Random(1);
     for (String key : KEYS) {
-      sites.writeKeys("a", key + "=" + new BigInteger(160_000, random).toString(16));
+      sites.writeKeys(source, key + "=" + new BigInteger(160_000, random).toString(16));
     }
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.config.Address;
 import io.headwater.node.TakeoverScript.Backup;
+import io.headwater.testing.ExpectedFailure;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -104,6 +105,38 @@ class RestoreOfferTest {
     assertThat(sites.listGroups("b", CONFLICT)).containsExactly("item");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "purged tombstone", "later source"})
+  void purgedExpiryOrExpiryAtALaterSourceDeletesNoRenewedKey(String condition) {
+    String settings = condition.equals("purged tombstone") ? "tombstone_max_bytes = \"1B\"" : "";
+    var sites = new TakeoverScript(new CoreDeployment(1, List.of("a", "b"), 1, 1, settings));
+    boolean promotesSink = condition.equals("later source");
+    String formerSource = promotesSink ? "b" : "a";
+    String restoredSite = promotesSink ? "a" : "b";
+    sites.runTransaction("a", "SET item 1 EX 100");
+    Backup backup = sites.createBackup("a");
+    if (promotesSink) {
+      sites.deployment.awaitResult(sites.deployment.getOperations("b-1").promoteSite(false, 0));
+    }
+    sites.runForSeconds(5);
+    sites.deployment.crashNode(TakeoverScript.getNode(formerSource));
+    sites.restoreSource(restoredSite, backup, promotesSink ? 2 : 0);
+    sites.setSinkPaused(restoredSite, formerSource, true);
+    sites.waitForStatus(restoredSite, status -> status.acceptingWrites());
+    assertThat(sites.runTransaction(restoredSite, "PERSIST item")).isEqualTo(":1");
+    sites.cutSites(formerSource);
+    sites.deployment.startNode(TakeoverScript.getNode(formerSource));
+    sites.runForSeconds(100);
+
+    sites.deployment.network.healAll();
+    sites.setSinkPaused(restoredSite, formerSource, false);
+    sites.waitUntilStreaming(restoredSite);
+
+    List<String> values = sites.readKeys(restoredSite, "item");
+    ExpectedFailure.assertStillFailsIf(
+        !condition.equals("none"), 353, ABSENT, () -> assertThat(values).containsExactly("1"));
+  }
+
   @Test
   void adoptsADeleteThatTheSourceOfTheBackupHasShownAsASink() {
     var sites = new TakeoverScript("");
@@ -142,6 +175,38 @@ class RestoreOfferTest {
     sites.waitUntilStreaming("b");
 
     assertThat(sites.runTransaction("c", "GET key")).isEqualTo("kept");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "restart", "raise"})
+  void laterEpochKeepsLostWritesOfAPausedSiteLost(String event) {
+    var sites = new TakeoverScript("");
+    sites.writeKeys("a", "key=kept");
+    Backup backup = sites.createBackup("a");
+    sites.promoteIsolatedSite("b");
+    sites.healLinksExcept("a");
+    sites.writeKeys("a", "key=lost");
+    sites.deployment.crashNode("a-1");
+    sites.restoreSource("b", backup, 2);
+    sites.setSinkPaused("b", "a", true);
+    sites.runForSeconds(30);
+
+    if (event.equals("restart")) {
+      sites.restartSite("b");
+    } else if (event.equals("raise")) {
+      sites.deployment.awaitResult(sites.deployment.getOperations("b-1").promoteSite(false, 9));
+    }
+    sites.runForSeconds(20);
+    sites.setSinkPaused("b", "a", false);
+    sites.deployment.startNode("a-1");
+    sites.waitUntilStreaming("b");
+
+    List<String> values = sites.readKeys("c", "key");
+    ExpectedFailure.assertStillFailsIf(
+        event.equals("restart"),
+        354,
+        "[\"lost\"]",
+        () -> assertThat(values).containsExactly("kept"));
   }
 
   @Test

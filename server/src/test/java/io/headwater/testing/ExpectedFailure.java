@@ -16,4 +16,14 @@ public final class ExpectedFailure {
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining(expectedText);
   }
+
+  /** Like {@link #assertStillFails} if {@code triggersBug}; otherwise {@code check} must pass. */
+  public static void assertStillFailsIf(
+      boolean triggersBug, int bugNumber, String expectedText, Runnable check) {
+    if (triggersBug) {
+      assertStillFails(bugNumber, expectedText, check::run);
+    } else {
+      check.run();
+    }
+  }
 }
