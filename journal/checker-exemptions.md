@@ -56,7 +56,12 @@ These came with restores and a fourth site. An independent model reviewed them; 
 | A restored source is unavailable while it awaits a sink | The accepted cost of adoption. |
 | A former source lists no write that it has offered to a restore, or that came from a backup | The source has adopted or listed it. |
 | With four sites, a promotion that has gained a sink displaces a followed source | Both are followed, and neither sink knew of the other. |
-| A refilled sink revives a key although its source held the delete | None: `hasAvailableCopy` compares only records. This is too wide. |
+| An adoption gives a record that a site holds a new origin | The result must not get a lower origin than a state that the source has shown. The record must be from the epoch of a change of expiry, or a later one. `NoReplacedValueReturns` still checks its payload. |
+| A restore's conflict omits earlier offers that left the sum valid | They split no transaction. |
+| `EmptySinkContacts` ignores a contact for 100 ms, before a fault at the source, and behind a `Reset` | The withdrawal needs a commit, which a fault can lose. A closed session reads no `Hello`. |
+| `EndedCommandNeverActs`: a command with an unknown outcome, or a failed `apply`, acts for 6 s after its end or its site's last fault | The lease is 5 s, and a fault can delay a proposed entry. Open: [bug 27](bug-027-commands-fail-or-act-late.md). |
+| A late handover names a site that has left the drained epoch | That site rejects it, and is checked if it does not ([bug 320](bug-320-raised-epoch-refuses-promote.md)). |
+| A sink is added without a command | A restore renumbers earlier changes. A source cancels a removal that it has not made, and a sink that of its source. |
 
 ## Kept in `headwater check`
 

@@ -124,28 +124,29 @@ final class DurableLinearizableSource {
                     operation ->
                         operation.kind != ClientOperation.Kind.NO_OP
                             && operation.writtenRecords[0] != null)
-                .map(operation -> Records.getExpiryMillis(operation.writtenRecords[0]))
                 .anyMatch(
-                    expiryMillis ->
-                        isHeldBySomeSite(write)
-                            || write.key.writes.stream()
-                                .anyMatch(
-                                    earlier ->
-                                        Arrays.equals(
-                                            write.record,
-                                            earlier.record == null
-                                                ? null
-                                                : Values.replaceExpiry(
-                                                    earlier.record, expiryMillis))));
+                    operation ->
+                        repeatsExpiry(write, operation) || copiesLaterRecord(write, operation));
     if (write.replayed) {
       history.log.countEvent("expiry times replayed");
     }
     return write.replayed;
   }
 
-  private boolean isHeldBySomeSite(SourceWrite write) {
+  private static boolean repeatsExpiry(SourceWrite write, ClientOperation operation) {
+    long expiryMillis = Records.getExpiryMillis(operation.writtenRecords[0]);
+    return write.key.writes.stream()
+        .map(earlier -> earlier.record)
+        .map(record -> record == null ? null : Values.replaceExpiry(record, expiryMillis))
+        .anyMatch(record -> Arrays.equals(write.record, record));
+  }
+
+  /** Returns whether a site holds the record, from the epoch of {@code operation} or later. */
+  private boolean copiesLaterRecord(SourceWrite write, ClientOperation operation) {
     return history.partitions.get(write.key.partition).logs.stream()
-        .anyMatch(log -> Arrays.equals(write.record, write.key.getRecord(log.site)));
+        .map(log -> write.key.getTimeline(log.site).currentWrite)
+        .filter(held -> held != null && held.version.epoch() >= operation.initialEpoch)
+        .anyMatch(held -> Arrays.equals(write.record, held.record));
   }
 
   private boolean matchRecord(SourceWrite write) {

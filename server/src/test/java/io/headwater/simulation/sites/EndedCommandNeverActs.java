@@ -78,8 +78,15 @@ final class EndedCommandNeverActs {
 
     private boolean isRevokedBy(Command later) {
       boolean opposite =
-          (action == Action.PAUSE && later.action == Action.RESUME)
-              || (action == Action.RESUME && later.action == Action.PAUSE);
+          switch (action) {
+            case PAUSE -> later.action == Action.RESUME;
+            case RESUME -> later.action == Action.PAUSE;
+            case ADD_SINK -> later.action == Action.REMOVE_SINK;
+            case REMOVE_SINK -> later.action == Action.ADD_SINK;
+            case ADD_NODE -> later.action == Action.REMOVE_NODE;
+            case REMOVE_NODE -> later.action == Action.ADD_NODE;
+            case PROMOTE, RESET, APPLY_LOST_WRITES -> false;
+          };
       return opposite
           && later.succeeded
           && later.startNanos >= endNanos
