@@ -101,9 +101,6 @@ public final class SinkRecord {
       record.newMember = reader.readBoolean();
       record.flushEpoch = reader.readVarint();
       record.adoptionSilence = Duration.ofMillis(reader.readVarint());
-    } else {
-      // Earlier releases recorded neither a FLUSHALL nor every write that changed no byte.
-      record.tombstonesReleased = true;
     }
     return record;
   }

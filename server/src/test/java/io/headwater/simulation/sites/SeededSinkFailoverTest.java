@@ -21,8 +21,11 @@ final class SeededSinkFailoverTest {
     sites.startRestore(sites.siteC, backup, /* asSource= */ false);
     sites.waitUntil(sites.deployment.operator::isIdle);
     sites.isolateSite(sites.siteB);
+    // Once its keys are repaired, a sink can close its gap without a CheckReply.
     sites.deployment.packets.filter =
-        (_, _, _, message) -> message instanceof SinkMessage.CheckReply;
+        (_, _, _, message) ->
+            message instanceof SinkMessage.VersionReply
+                || message instanceof SinkMessage.CheckReply;
     sites.deployment.operator.resumeSink(sites.siteA, sites.siteC);
     sites.waitUntil(() -> sites.getLog(sites.siteC).storedState.sink.runId != 0);
     sites.deleteKey(sites.siteA, key);
