@@ -70,6 +70,29 @@ class FlushAdoptionTest {
     assertThat(sites.readKeys("b", "flushed")).containsExactly(TakeoverScript.ABSENT);
   }
 
+  /** Site b adopts a tombstone before its flush, and the unreachable site d prevents its purge. */
+  @Test
+  void olderTombstoneOfASinkDoesNotExemptItsKeyFromAFlush() {
+    var deployment = new CoreDeployment(1, List.of("a", "b", "c", "d"), 1, 1, "");
+    var sites = new TakeoverScript(deployment);
+    deployment.crashNode("d-1");
+    sites.writeKeys("a", "{t}recreated=1");
+    sites.cutSites("b");
+    sites.writeKeys("a", "{t}recreated");
+    sites.promoteIsolatedSite("b");
+    sites.writeKeys("a", "{t}recreated=2", "{t}created=2");
+    sites.healLinksExcept("a");
+    UnchangedWriteTest.flushSite(sites, "b");
+    sites.runForSeconds(5);
+    deployment.crashNode("b-1");
+    deployment.awaitResult(deployment.getOperations("a-1").forcePromotion(false, 2));
+
+    sites.healLinksExcept("b");
+
+    assertThat(sites.readKeys("c", "{t}recreated", "{t}created"))
+        .containsExactly(TakeoverScript.ABSENT, TakeoverScript.ABSENT);
+  }
+
   private static void promoteSiteCDuringItsRejoin(TakeoverScript sites, String sourceNode) {
     long epoch = sites.getReplica("c").getAppliedState().position().epoch();
     sites.deployment.network.setLatency(sourceNode, "c-1", Duration.ofMillis(100), Duration.ZERO);

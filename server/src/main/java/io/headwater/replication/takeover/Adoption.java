@@ -111,10 +111,12 @@ public final class Adoption {
               statement.origin(),
               Statements.getWholeRecord(statement),
               offer.lostWrites().get(index));
+      // A flush deletes this key together with the unlisted keys of its slot.
+      boolean flushed = change.record() == null && offer.flushEpoch() > change.origin().epoch();
       receiveChange(
           rule,
           rule.resolveOrigin(context, change, statement.baseVersion()),
-          statement.transactional());
+          statement.transactional() || flushed);
     }
     OfferPublisher current = publisher;
     List<Long> keyHashes = offer.keyHashes();

@@ -126,8 +126,11 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
       return decideAbsence(context, change.key(), local, change.version());
     }
     if (local != null && !isOlder(context, local, origin, delete)) {
-      // A tombstone may stand for a purged delete, which is newer than its origin says.
-      return (delete && localLive && basis.tombstoneHorizon().isAfter(local.origin()))
+      // A tombstone may stand for a purged delete or a flush, which is newer than its origin says.
+      return (delete
+              && localLive
+              && (basis.tombstoneHorizon().isAfter(local.origin())
+                  || basis.flushEpoch() > local.origin().epoch()))
           ? decideAbsence(context, change.key(), local, basis.getCompletePosition(change.key()))
           : keepLocalChange(local, origin);
     }
