@@ -16,3 +16,11 @@
 - **Fix.** It leaves one until a stream has begun to each sink that was configured at the creation.
 - **Test.** `LostWriteListTest.listsARecreatedSourcesDeleteOfAKeyThatOnlyItsSinksHave` failed with `could not find the following elements: ["key"]`.
 - **Cost.** Until then, such deletes and a `SET` of the present value are replicated like other writes.
+
+## Open: the newer value arrives after the rejoin
+
+- **Found by** an independent model that tested the fix.
+- **Symptom.** The write is undone and not listed if the key gets an expiry time, or the former source takes over again, before the sink with the newer value returns.
+- **Cause.** `OverwrittenWrites` runs only at a sink, and only while it holds the record on which the write was made.
+- **No fix was tried.** The former source would have to tell a later write of the value from a replayable one, and adoption would need the same check.
+- **Expected failure.** `LostWriteListTest.listsAnUndoneUnchangedWriteWhoseKeyGotAnExpiryTime`. The second takeover has no test.

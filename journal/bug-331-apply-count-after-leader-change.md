@@ -6,3 +6,11 @@
 - **Fix.** The coordinator reads the length of the list first, and subtracts the keys that are kept.
 - **Test.** `LostWriteListTest.countsTheKeysThatAFormerLeaderHasApplied` failed with `appliedCount=744` of 1,000.
 - **Cost.** One status call. Keys that a concurrent command removes between the two calls count too.
+
+## `lost-writes discard`
+
+- **Found by** a review of that fix.
+- **Symptom and cause.** If a leader failed between its commit and its reply, the next one found nothing to discard and counted 0 keys.
+- **Fix.** The coordinator also compares the lengths of the lists before and after the call.
+- **Test.** `LostWriteListTest.countsTheKeysThatAFormerLeaderHasDiscarded` failed with `expected: 1L but was: 0L`.
+- **Cost.** Two status calls. If the second fails too, the count can still be too low.

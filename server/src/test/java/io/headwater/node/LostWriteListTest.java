@@ -9,6 +9,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.headwater.partition.PartitionState;
 import io.headwater.partition.Role;
 import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.storage.Table;
+import io.headwater.testing.ExpectedFailure;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +81,41 @@ class LostWriteListTest {
   }
 
   @Test
+  void listsAnUndoneUnchangedWriteAfterTheRejoin() {
+    assertKeepsOrListsAddedMember("TTL set");
+  }
+
+  @Test
+  void listsAnUndoneUnchangedWriteWhoseKeyGotAnExpiryTime() {
+    ExpectedFailure.assertStillFails(
+        330, "undone and not listed", () -> assertKeepsOrListsAddedMember("EXPIRE set 86400"));
+  }
+
+  /** The source runs {@code command} between the rejoin of site b and the offer of site c. */
+  private static void assertKeepsOrListsAddedMember(String command) {
+    var sites = new TakeoverScript(new CoreDeployment(1, List.of("a", "b", "c", "d"), 1, 1, ""));
+    sites.runTransaction("a", "SADD set member other");
+    sites.waitUntilStreaming("a");
+    sites.cutSites("b", "d");
+    sites.runTransaction("a", "SREM set member");
+    sites.promoteIsolatedSite("b");
+    sites.runTransaction("b", "SADD set member");
+    sites.deployment.awaitResult(sites.deployment.getOperations("d-1").promoteSite(false, 2));
+    sites.deployment.network.healAll();
+    sites.cutSites("a", "c");
+    sites.runForSeconds(30);
+
+    sites.runTransaction("d", command);
+    sites.healLinks("d");
+
+    assertThat(
+            sites.runTransaction("d", "SISMEMBER set member").equals(":1")
+                || sites.listGroups("b", CONFLICT).contains("set"))
+        .withFailMessage("SADD of key=set is undone and not listed")
+        .isTrue();
+  }
+
+  @Test
   void listsARecreatedSourcesDeleteOfAKeyThatOnlyItsSinksHave() {
     var sites = new TakeoverScript("");
     sites.writeKeys("a", "key=old");
@@ -118,5 +156,28 @@ class LostWriteListTest {
     deployment.crashNode(leader);
 
     assertThat(deployment.awaitResult(result)).isEqualTo(new ApplyResult(keyCount, 0, 0, 0));
+  }
+
+  @Test
+  void countsTheKeysThatAFormerLeaderHasDiscarded() {
+    var deployment = new CoreDeployment(1, List.of("a", "b", "c"), 3, 1, "");
+    var sites = new TakeoverScript(deployment);
+    sites.cutSites("a");
+    sites.writeKeys("a", "key=lost");
+    sites.promoteIsolatedSite("b");
+    sites.healLinks("b");
+    String leader = deployment.getCore("a-1").getTopology().partitions().getFirst().leader().name();
+    String coordinator = leader.equals("a-1") ? "a-2" : "a-1";
+    var store = deployment.getCore(leader).findPartition(0).getReplica().getStore();
+    List<byte[]> rowKeys = new ArrayList<>();
+    store.scanTable(Table.UNRESOLVED_WRITES, new byte[0], (rowKey, _) -> rowKeys.add(rowKey));
+
+    var result = deployment.getOperations(coordinator).getLostWrites().discardWrites(DEFAULT);
+    deployment.simulator.runUntil(
+        () -> store.findRow(Table.UNRESOLVED_WRITES, rowKeys.getFirst()) == null,
+        CoreDeployment.TIMEOUT);
+    deployment.crashNode(leader);
+
+    assertThat(deployment.awaitResult(result).lostWriteCount()).isOne();
   }
 }

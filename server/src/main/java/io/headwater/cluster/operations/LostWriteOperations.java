@@ -113,7 +113,26 @@ public final class LostWriteOperations {
 
   /** See {@link ReplicationControl#discardUnresolvedWrites}. */
   public CompletableFuture<UnresolvedWrite.Counts> discardWrites(WriteSelection selection) {
-    return sumOverPartitions(DISCARD, selection, UnresolvedWrite.Counts::addCounts);
+    return countWrites()
+        .thenCompose(
+            initial ->
+                sumOverPartitions(DISCARD, selection, UnresolvedWrite.Counts::addCounts)
+                    .thenCompose(reported -> countDiscardedWrites(initial, reported)));
+  }
+
+  /** The discard has succeeded, so a failed count yields {@code reported}. */
+  private CompletableFuture<UnresolvedWrite.Counts> countDiscardedWrites(
+      UnresolvedWrite.Counts initial, UnresolvedWrite.Counts reported) {
+    return countWrites()
+        .thenApply(
+            kept ->
+                new UnresolvedWrite.Counts(
+                    Math.max(
+                        reported.lostWriteCount(),
+                        initial.lostWriteCount() - kept.lostWriteCount()),
+                    Math.max(
+                        reported.conflictCount(), initial.conflictCount() - kept.conflictCount())))
+        .exceptionally(_ -> reported);
   }
 
   /** A call continues at a new leader, whose result omits what its predecessor has removed. */
