@@ -13,6 +13,17 @@
 
 Only the link bytes differ beyond the runs' spread, by 1.7%. The output that was kept does not name the invalid run's failed condition.
 
+The same comparison with `32d7739` ran on a host with 12 to 76 s of steal time in the worst window. All six runs were invalid for their latency alone.
+
+| | `2aae191` | `32d7739` |
+|---|---|---|
+| Read p99 of the worst window, ms | 30.1, 11.8, 12.0 | 13.7, 18.3, 22.5 |
+| Highest steal time of a window, s | 76, 12, 14 | 31, 26, 48 |
+| Steady lag p99, s | 0.238, 0.234, 0.246 | 0.236, 0.239, 0.230 |
+| Catch-up, s | 9.9, 6.7, 5.9 | 6.9, 7.6, 9.5 |
+| Steady link bytes per write and sink | 26.13, 26.16, 26.18 | 26.64, 26.70, 26.55 |
+| Source CPU per write, reads included, µs | 271, 251, 254 | 251, 259, 234 |
+
 ## Overflow recovery with a tree rebuild
 
 `headwater bench --recovery overflow --cut 60s --rebuild`, on the same kind of machine, also alternating. No run had a wrong answer.

@@ -9,13 +9,13 @@ neither the journal nor the commits record an attempt.
 | **Recorded bugs** | |
 | 4: adoption splits a transaction | Fixed for a reachable sink ([bug 39](bug-039-promotion-expires-keys.md)). Otherwise impossible: the new source must accept writes, and the sink must not go back. It is listed as a conflict. |
 | 5: a source on older disks serves them | Fixed if a sink is reachable; impossible in a cut ([bug 8](bug-008-restarted-source-takes-writes.md)). |
-| 8: a former source takes writes back | Fixed after a restart or long pause if a sink is reachable. Impossible in a cut, for a late reply and for purged deletes. Open for pauses below 5 s ([bug 8](bug-008-restarted-source-takes-writes.md)). |
+| 8: a former source takes writes back | Fixed after a restart or long pause if a sink is reachable. Impossible in a cut, for a late reply and for purged deletes. Open for pauses below 1.5 s ([bug 8](bug-008-restarted-source-takes-writes.md)). |
 | 9: a promotion is undone | Impossible: two sites acknowledged writes. It is reported as `revocable` ([bug 9](bug-009-promotion-undone.md)). |
 | 11, 16: a write with an unknown outcome runs late, or a library repeats it | Allowed: Valkey behaves alike. |
 | 17: small wrong answers | Two fixed. Expired keys at a cut-off sink are allowed; needless aborts and repeated keys remain ([bug 17](bug-017-small-wrong-answers.md)). |
 | 18: without `[security]`, any loopback client is `admin` | Allowed: the documented trust model. |
 | 19: Lua lacks security patches | Not reproduced: each patch was compared with the sandbox, and most guards have tests ([bug 19](bug-019-lua-security-fixes.md)). |
-| 20: writes stall when a node returns | Open; not tried. |
+| 20: writes stall when a node returns | Open; not reproduced at a third of the original load. |
 | 22: TLS handshakes fill a slow link | [Fixed](bug-022-tls-on-slow-link.md). |
 | 24: unlimited waits in overload | Fixed, except for blocking commands, `WATCH`, scans and scripts without keys in a stall ([bug 24](bug-024-unlimited-waits.md)). |
 | 25: a small node exceeds its memory | Fixed, except for concurrent large writes at the smallest sizes ([bug 25](bug-025-node-memory.md)). |
@@ -23,7 +23,7 @@ neither the journal nor the commits record an attempt.
 | 27: commands fail on healthy sites or act late | Fixed; a crashed `promote` can still act for 5 s ([bug 27](bug-027-commands-fail-or-act-late.md)). |
 | 28: steady lag of 16 s | Not reproduced on an idle machine: p99 was 0.23 s in [six runs](cost-of-fixes.md). Not tried with steal time. |
 | 29: read p99 above 10 ms in a rebuild with a catch-up | [Not reproduced without steal time](bug-029-read-latency-in-rebuild.md). |
-| 30 to 32: lag above 2 s with a hung node, a changed delay or a fullsync | 30 was [not reproduced](bug-030-hung-sink-node.md); [31](bug-031-change-of-delay.md) and [32](bug-032-live-writes-in-fullsync.md) are fixed. |
+| 30 to 32: lag above 2 s with a hung node, a changed delay or a fullsync | 30 was [not reproduced](bug-030-hung-sink-node.md); [31](bug-031-change-of-delay.md) is open for a large rise; [32](bug-032-live-writes-in-fullsync.md) is fixed. |
 | 33: incompressible values exceed the link | Impossible: a physical limit. |
 | 34: unexplained failures of early builds | Not tried. |
 | **Leads** | |
@@ -64,7 +64,7 @@ neither the journal nor the commits record an attempt.
 | Purged lost deletes are not listed, and oversized groups are refused | Allowed: they are inside the window. |
 | A sink promoted in a fullsync holds no prefix of the writes | Unchanged by design: order holds per key, and transactions stay whole. |
 | Promotion is manual, and needs a first fullsync and all leaders | Unchanged by design. |
-| A clock jump shifts lag and windows | Fixed except during a reboot ([bug 13](bug-013-clock-step-and-missing-partition.md)). Open for a new leader with a slower clock. |
+| A clock jump shifts lag and windows | Fixed except during a reboot ([bug 13](bug-013-clock-step-and-missing-partition.md)). Open for a restored or wholly restarted site with a slower clock. |
 | `complete_through` ignores a sink's wipe | Fixed with a link; impossible in a cut ([bug 12](bug-012-wiped-sink-reported-complete.md)). |
 | `pending_writes` omits an unavailable partition | Fixed ([bug 13](bug-013-clock-step-and-missing-partition.md)). |
 | Writes fail after a fault or takeover; a cut switchover leaves no source | The first is unchanged by design. The second is fixed unless no site reaches the target ([bug 21](bug-021-handover-leaves-no-source.md)). |
