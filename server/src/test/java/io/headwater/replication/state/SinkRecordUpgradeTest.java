@@ -8,6 +8,16 @@ import io.headwater.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class SinkRecordUpgradeTest {
+  @Test
+  void currentFormatKeepsItsRecordOfAllWrites() {
+    var writer = new ByteWriter();
+    new SinkRecord().writeTo(writer);
+
+    SinkRecord decoded = SinkRecord.readFrom(new ByteReader(writer.toByteArray()), 3);
+
+    assertThat(decoded.tombstonesReleased).isFalse();
+  }
+
   /** The fields of each format are a prefix of the next one's. */
   @Test
   void earlierFormatClaimsToHaveRecordedAllWrites() {
