@@ -9,7 +9,8 @@ import java.util.List;
 
 /**
  * Keeps a replica on remounted disks from answering with older values than this node has served
- * from their replacement. It answers again once it has caught up with a source.
+ * from their replacement. It answers again once it has caught up with a source whose epoch is not
+ * below the one that this node has served.
  */
 final class IncarnationGuard implements ServingGuard {
   private final int partition;
@@ -17,6 +18,7 @@ final class IncarnationGuard implements ServingGuard {
   private final long startMillis;
   private long initialEpoch = Epochs.NONE;
   private int admittedIncarnation = GroupLog.NO_INCARNATION;
+  private long admittedEpoch = Epochs.NONE;
 
   /** {@code startMillis} is a wall time after this node last served from other disks. */
   IncarnationGuard(int partition, ServedIncarnations served, long startMillis) {
@@ -33,26 +35,32 @@ final class IncarnationGuard implements ServingGuard {
       }
       return served.getIncarnations(partition).size() < 2;
     }
-    if (incarnation != admittedIncarnation) {
+    long epoch = ReplicationState.decodeEpoch(replicationState);
+    if (incarnation != admittedIncarnation || epoch != admittedEpoch) {
       List<Integer> incarnations = served.getIncarnations(partition);
       if (incarnations.contains(incarnation)
           && incarnations.getLast() != incarnation
           && !hasCaughtUp(ReplicationState.decodeState(replicationState))) {
         return false;
       }
-      served.recordIncarnation(partition, incarnation);
+      served.recordIncarnation(partition, incarnation, epoch);
       admittedIncarnation = incarnation;
+      admittedEpoch = epoch;
     }
     return true;
   }
 
   /**
    * The other replicas may have caught up, and been promoted, while this one was down. A promotion
-   * in the replayed log may also predate the replacement, so a sink must follow it now.
+   * in the replayed log may also predate the replacement, so a sink must follow it now. That sink,
+   * or a source, may be outdated itself, which only the served epoch reveals.
    */
   private boolean hasCaughtUp(ReplicationState state) {
-    return state.sink.completeThroughMillis > startMillis
+    long servedEpoch = served.getEpoch(partition);
+    return (state.sink.completeThroughMillis > startMillis
+            && state.history.getLastEpoch() >= servedEpoch)
         || (state.epoch != initialEpoch
+            && Epochs.getNumber(state.epoch) > Epochs.getNumber(servedEpoch)
             && state.takeover.isOwnEpoch(state.epoch)
             && state.source.sinks.values().stream()
                 .anyMatch(sink -> sink.completeThroughMillis > startMillis));

@@ -24,8 +24,9 @@ class FileSiteMarkerTest {
     await().until(() -> new FileSiteMarker(directory, config).isPresent());
     assertThat(directory.resolve("a.a-1.joined")).isEmptyFile();
 
-    marker.getServedIncarnations().recordIncarnation(3, 70_000);
-    marker.getServedIncarnations().recordIncarnation(3, 5);
+    marker.getServedIncarnations().recordIncarnation(3, 70_000, 9);
+    marker.getServedIncarnations().recordIncarnation(3, 5, 7);
+    marker.getServedIncarnations().recordIncarnation(3, 5, 6);
 
     await()
         .untilAsserted(
@@ -35,6 +36,8 @@ class FileSiteMarkerTest {
                             .getServedIncarnations()
                             .getIncarnations(3))
                     .containsExactly(70_000, 5));
+    assertThat(new FileSiteMarker(directory, config).getServedIncarnations().getEpoch(3))
+        .isEqualTo(7);
 
     marker.setRemoteSites(List.of("b", "c"));
 

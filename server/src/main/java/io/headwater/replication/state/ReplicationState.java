@@ -20,6 +20,7 @@ import java.util.Map;
  */
 public final class ReplicationState {
   private static final int FORMAT_VERSION = 3;
+  private static final int EPOCH_OFFSET = 3;
 
   public static final ReplicationStateFormat FORMAT =
       new ReplicationStateFormat() {
@@ -150,6 +151,16 @@ public final class ReplicationState {
       state.takeover.missedRemovalEpoch = state.epoch;
     }
     return state;
+  }
+
+  /** Returns the {@link #epoch} in {@code bytes} without decoding the later fields. */
+  public static long decodeEpoch(byte[] bytes) {
+    if (bytes.length == 0 || bytes[0] != FORMAT_VERSION) {
+      return decodeState(bytes).epoch;
+    }
+    ByteReader reader = new ByteReader(bytes);
+    var _ = reader.readBytes(EPOCH_OFFSET);
+    return reader.readLong();
   }
 
   byte[] encodeState() {

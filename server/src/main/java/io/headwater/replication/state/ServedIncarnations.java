@@ -2,6 +2,7 @@ package io.headwater.replication.state;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.record.Epochs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -9,15 +10,18 @@ import java.util.TreeMap;
 
 /**
  * For each partition, the incarnations of its Raft group from which one node has served data, the
- * latest last. It is stored outside the data directory. Thread-safe.
+ * latest last, and the highest epoch in which it has served from the latest. It is stored outside
+ * the data directory. Thread-safe.
  *
- * <p>Format 1: a version byte and a list of partitions, each with its list of incarnations.
+ * <p>Format 1: a version byte and a list of partitions, each with its list of incarnations and its
+ * epoch.
  */
 public final class ServedIncarnations {
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_INCARNATION_COUNT = 16;
 
   private final SortedMap<Integer, List<Integer>> incarnationsByPartition = new TreeMap<>();
+  private final SortedMap<Integer, Long> epochsByPartition = new TreeMap<>();
   private final Runnable changeListener;
 
   /** {@code changeListener} must not block. */
@@ -30,8 +34,9 @@ public final class ServedIncarnations {
     var reader = new ByteReader(bytes);
     reader.readFormatVersion("served incarnations", FORMAT_VERSION);
     for (int count = reader.readVarintAsInt(); count > 0; count--) {
-      incarnationsByPartition.put(
-          reader.readVarintAsInt(), reader.readList(ByteReader::readVarintAsInt));
+      int partition = reader.readVarintAsInt();
+      incarnationsByPartition.put(partition, reader.readList(ByteReader::readVarintAsInt));
+      epochsByPartition.put(partition, reader.readLong());
     }
   }
 
@@ -42,7 +47,8 @@ public final class ServedIncarnations {
         (partition, incarnations) ->
             writer
                 .writeVarint(partition)
-                .writeList(incarnations, (incarnation, output) -> output.writeVarint(incarnation)));
+                .writeList(incarnations, (incarnation, output) -> output.writeVarint(incarnation))
+                .writeLong(getEpoch(partition)));
     return writer.toByteArray();
   }
 
@@ -50,16 +56,26 @@ public final class ServedIncarnations {
     return incarnationsByPartition.getOrDefault(partition, List.of());
   }
 
-  /** Makes {@code incarnation} the latest one of {@code partition}. */
-  public synchronized void recordIncarnation(int partition, int incarnation) {
+  public synchronized long getEpoch(int partition) {
+    return epochsByPartition.getOrDefault(partition, Epochs.NONE);
+  }
+
+  /** Makes {@code incarnation}, which serves in {@code epoch}, the latest of {@code partition}. */
+  public synchronized void recordIncarnation(int partition, int incarnation, long epoch) {
     List<Integer> incarnations = new ArrayList<>(getIncarnations(partition));
+    // The replay of the log after a restart passes through earlier epochs.
+    if (!incarnations.isEmpty()
+        && incarnations.getLast() == incarnation
+        && epoch <= getEpoch(partition)) {
+      return;
+    }
     incarnations.remove(Integer.valueOf(incarnation));
     incarnations.add(incarnation);
     if (incarnations.size() > MAX_INCARNATION_COUNT) {
       incarnations.removeFirst();
     }
-    if (!incarnations.equals(incarnationsByPartition.put(partition, List.copyOf(incarnations)))) {
-      changeListener.run();
-    }
+    incarnationsByPartition.put(partition, List.copyOf(incarnations));
+    epochsByPartition.put(partition, epoch);
+    changeListener.run();
   }
 }

@@ -3,7 +3,6 @@ package io.headwater.simulation.sites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.simulation.sites.ClientOperation.Kind;
-import io.headwater.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +16,7 @@ final class RemountedSourceDiskTest {
   void promotionInTheReplayedLogProvesNothing() {
     var formerDisks = crashBeforeFlushingAPromotion();
     sites.promoteSite(sites.siteA, 0);
-    int shownWrite = refillAndRemount(formerDisks);
+    int shownWrite = refillAndRemount(sites.siteA, formerDisks);
 
     sites.isolateSite(sites.siteC);
     sites.deployment.startNodes();
@@ -37,7 +36,7 @@ final class RemountedSourceDiskTest {
     sites.runForSeconds(1);
     sites.deployment.history.recording = false;
     nodes.forEach(SiteNode::losePower);
-    int shownWrite = refillAndRemount(nodes.stream().map(SiteNode::copyData).toList());
+    int shownWrite = refillAndRemount(sites.siteA, nodes.stream().map(SiteNode::copyData).toList());
     sites.isolateSite(sites.siteC);
     sites.deployment.startNodes();
     sites.runForSeconds(10);
@@ -55,21 +54,45 @@ final class RemountedSourceDiskTest {
   }
 
   @Test
-  void outdatedSinkAdmitsTheFormerDisks() {
+  void outdatedSinkDoesNotAdmitTheFormerDisks() {
     var formerDisks = crashBeforeFlushingAPromotion();
     sites.isolateSite(sites.siteB);
     sites.promoteSite(sites.siteA, 0);
     sites.runCommand(
         sites.siteA, operations -> operations.getMembership().removeSink(sites.siteB.name));
-    refillAndRemount(formerDisks);
+    refillAndRemount(sites.siteA, formerDisks);
 
     sites.connectOnly(sites.siteB, sites.siteC);
     sites.deployment.startNodes();
     sites.runForSeconds(20);
 
     boolean serving = nodes.getFirst().core.findPartition(0).getReplica().isServing();
-    ExpectedFailure.assertStillFails(
-        370, "old values", () -> assertThat(serving).as("old values").isFalse());
+    assertThat(serving).as("old values").isFalse();
+  }
+
+  @Test
+  void outdatedSourceDoesNotAdmitTheFormerDisks() {
+    sites.writeKey(sites.siteA, key);
+    sites.runForSeconds(1);
+    sites.deployment.history.recording = false;
+    nodes.forEach(SiteNode::losePower);
+    var formerDisks = nodes.stream().map(SiteNode::copyData).toList();
+    nodes.forEach(SiteNode::wipeData);
+    sites.isolateSite(sites.siteA);
+    sites.promoteSite(sites.siteB, 0);
+    sites.runCommand(
+        sites.siteB, operations -> operations.getMembership().removeSink(sites.siteA.name));
+    int shownWrite = refillAndRemount(sites.siteB, formerDisks);
+
+    sites.connectOnly(sites.siteA, sites.siteC);
+    sites.deployment.startNodes();
+    sites.runForSeconds(20);
+
+    for (SiteNode node : nodes) {
+      assertThat(sites.tryOperation(node, Kind.READ, key).succeeded).as("read").isFalse();
+    }
+    sites.connectOnly(sites.siteB, sites.siteC);
+    assertThat(sites.readKey(sites.siteC, key)).isEqualTo(shownWrite);
   }
 
   /** Returns the disks of site C. */
@@ -91,10 +114,10 @@ final class RemountedSourceDiskTest {
   }
 
   /** Leaves site C stopped on {@code formerDisks}, and returns the last write that it showed. */
-  private int refillAndRemount(List<SiteNode.DataDirectory> formerDisks) {
+  private int refillAndRemount(Site source, List<SiteNode.DataDirectory> formerDisks) {
     nodes.forEach(SiteNode::wipeData);
     sites.deployment.startNodes();
-    int shownWrite = sites.writeKey(sites.siteA, key);
+    int shownWrite = sites.writeKey(source, key);
     sites.waitUntil(() -> sites.readKey(sites.siteC, key) == shownWrite);
     nodes.forEach(SiteNode::losePower);
     nodes.forEach(node -> node.restoreData(formerDisks.get(node.nodeId)));
