@@ -9,5 +9,6 @@
 - **Cost.** Adoption starts only when every sink has answered, or is paused or removed; the site answered `LOADING` until then already. Each sink repeats its handshake once.
 - **Rejected by reasoning.** With concurrent offers and a change of history at the end, a delete that a stale sink has purged can leave neither a tombstone nor a horizon above the newest sink's position.
 - **Regression (bug 272).** A restore without `--above-epoch` starts in a low epoch and raises it. The first version kept that epoch after the sink's higher ones, so a promoted stale sink claimed the whole history and adopted nothing. A random sequence of runbooks found it; the test's case with `aboveEpoch` 0 shows it.
-- **Limit.** The history is fixed once the site serves clients. A sink that was paused until then is adopted from as after a promotion, and a failover during its fullsync can still refuse a sink. Its keys are then listed. `failoverDuringTheFullsyncAfterARestoreRefusesNoResumedSink` is the expected failure.
-  The stream has moved that sink's complete position back and replaced its history, so a fix must store and offer both as they were, which changes the state and `Hello`. That was not tried.
+- **Third cause.** The history is fixed once the site serves clients, so a sink that was paused until then is adopted from as after a promotion. The stream moved its complete position back and replaced its history, and a failover then refused it as above.
+- **Fix of that.** A sink stores the history and complete position that a stream takes from it, and sends them with its offer. A horizon inside that prefix hides no delete from it. This also applies after a promotion. `failoverDuringTheFullsyncAfterARestoreRefusesNoResumedSink` failed with `expected: 200L but was: 24L`. `Offer` and the replication state have a new field.
+- **Limit.** The prefix counts only for a horizon in the last epoch that it shares with the source, because a later horizon may cover the deletes of an abandoned epoch. A sink keeps only its last prefix. Otherwise it is refused and its keys are listed, as in bug 10.

@@ -10,6 +10,7 @@ import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.EvidenceBounds;
 import io.headwater.replication.protocol.EvidenceCursor;
 import io.headwater.replication.protocol.History;
+import io.headwater.replication.protocol.HistoryPrefix;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
@@ -100,7 +101,8 @@ final class InboundHandshake {
                     /* continuous= */ false,
                     EvidenceCursor.ZERO,
                     /* hasEvidenceOffer= */ false,
-                    /* epochKnownToSource= */ false);
+                    /* epochKnownToSource= */ false,
+                    /* formerSource= */ false);
           } else {
             offers = new OfferReader(context, received);
             hello =
@@ -118,7 +120,8 @@ final class InboundHandshake {
                     state.takeover.continuous,
                     findEvidenceCursor(received.history()),
                     offers.hasEvidenceOffer(),
-                    state.isLastEpochKnownTo(state.sourceSite, state.epoch));
+                    state.isLastEpochKnownTo(state.sourceSite, state.epoch),
+                    !state.takeover.ownEpochs.isEmpty());
           }
           channel.sendMessage(hello);
         });
@@ -193,6 +196,7 @@ final class InboundHandshake {
     state.takeover.continuous |= start.firstStream() && state.history.isEmpty();
     Version shared =
         Version.min(partition.position(), state.history.findCommonPrefix(open.history()));
+    recordFormerPrefix(open.history(), partition.position());
     state.sink.divergentChangeCount =
         state.getDivergentChangeCount()
             + Math.max(0, partition.position().sequence() - shared.sequence());
@@ -206,5 +210,17 @@ final class InboundHandshake {
     offers = null;
     started = true;
     batches.requireEntry();
+  }
+
+  /** Call this before the partition, which is at {@code position}, takes {@code sourceHistory}. */
+  private void recordFormerPrefix(History sourceHistory, Version position) {
+    Version completePosition = state.coverage.getCompletePosition(position);
+    boolean offeredAllChanges =
+        state.seeded && !state.restorePending && state.takeover.ownEpochs.isEmpty();
+    if (reset || !offeredAllChanges) {
+      state.sink.formerPrefix = HistoryPrefix.EMPTY;
+    } else if (completePosition.isAfter(state.history.findCommonPrefix(sourceHistory))) {
+      state.sink.formerPrefix = new HistoryPrefix(state.history, completePosition);
+    }
   }
 }

@@ -6,6 +6,7 @@ import io.headwater.record.Epochs;
 import io.headwater.record.Version;
 import io.headwater.replication.fullsync.Fullsync;
 import io.headwater.replication.protocol.EpochClaim;
+import io.headwater.replication.protocol.History;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
@@ -42,6 +43,7 @@ final class OutboundSession {
   private final long openNanos;
   private final StreamLiveness liveness;
   private final boolean restored;
+  private final History latestSinkHistory;
   private SinkMessage.@Nullable Hello hello;
   private boolean helloAnswered;
   private boolean adoptionDeferred;
@@ -75,6 +77,7 @@ final class OutboundSession {
     this.openNanos = context.getNanoTime();
     this.liveness = new StreamLiveness(context, window.getLink());
     this.restored = sink.mayHoldOnlyCopy();
+    this.latestSinkHistory = context.state().takeover.latestSinkHistory;
     window.sendMessage(
         new SourceMessage.Open(
             claim,
@@ -82,7 +85,8 @@ final class OutboundSession {
             context.state().takeover.flushEpoch,
             resetId,
             restored,
-            context.state().isAdoptingOverBackup()));
+            context.state().isAdoptingOverBackup(),
+            latestSinkHistory));
   }
 
   long getSessionId() {
@@ -303,7 +307,9 @@ final class OutboundSession {
     if (adoptionDeferred) {
       return;
     }
-    if (!restored && sink.mayHoldOnlyCopy()) {
+    if ((!restored && sink.mayHoldOnlyCopy())
+        || (sink.isReplacedSource()
+            && !latestSinkHistory.equals(context.state().takeover.latestSinkHistory))) {
       // Only the Hellos have shown that, so the next Open tells the sink.
       sink.closeSession();
       return;

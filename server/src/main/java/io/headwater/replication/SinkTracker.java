@@ -79,6 +79,7 @@ final class SinkTracker implements SessionOwner {
   private @Nullable Version offeredPosition;
   private long offeredEpoch = Epochs.NONE;
   private long helloEpoch;
+  private boolean formerSource;
   private Watermark completeThrough;
   private @Nullable OutboundSession session;
   private Duration openTimeout = FIRST_OPEN_TIMEOUT;
@@ -475,8 +476,21 @@ final class SinkTracker implements SessionOwner {
     if ((hello.hasOffer() || hello.runId() != 0)
         && !context.state().takeover.isOwnEpoch(helloEpoch)) {
       offeredEpoch = helloEpoch;
+      TakeoverState takeover = context.state().takeover;
+      if (takeover.isRestored() && helloEpoch > takeover.latestSinkHistory.getLastEpoch()) {
+        // The state is committed before the stream replaces the sink's history.
+        takeover.latestSinkHistory = hello.history().truncateAfter(helloEpoch);
+      }
     }
+    formerSource = hello.formerSource();
     checkForLostData(position);
+  }
+
+  /** Returns whether the sink is a former source, and another sink has reported a later epoch. */
+  boolean isReplacedSource() {
+    return formerSource
+        && !context.state().takeover.isOwnEpoch(helloEpoch)
+        && context.state().takeover.latestSinkHistory.getLastEpoch() > helloEpoch;
   }
 
   /**
@@ -488,6 +502,7 @@ final class SinkTracker implements SessionOwner {
     return takeover.isRestored()
         && !takeover.isOwnEpoch(helloEpoch)
         && !takeover.isOwnEpoch(record.completePosition.epoch())
+        && helloEpoch >= takeover.latestSinkHistory.getLastEpoch()
         && source.isLastOfferedEpoch(helloEpoch);
   }
 

@@ -175,7 +175,7 @@ final class SourceRole implements SiteRole {
 
   /**
    * Returns a sink from which a restored source must adopt before {@code sink}, because it is
-   * further ahead or has not sent its position; or null.
+   * further ahead or has not sent its position; or null. A replaced source is last.
    */
   @Nullable SinkTracker findPrecedingSink(SinkTracker sink) {
     Version position = sink.getOfferedPosition();
@@ -185,12 +185,19 @@ final class SourceRole implements SiteRole {
     Version fork = context.state().history.getTakeoverPosition();
     for (SinkTracker other : sinks.values()) {
       Version offered = other.getOfferedPosition();
-      boolean precedes =
-          offered == null
-              || (offered.isAfter(fork)
-                  && (offered.equals(position)
-                      ? other.getName().compareTo(sink.getName()) < 0
-                      : offered.isAfter(position)));
+      boolean precedes;
+      if (offered == null) {
+        precedes = true;
+      } else if (other.isReplacedSource() != sink.isReplacedSource()) {
+        // The changes of a later epoch decide which lost writes can be adopted with a transaction.
+        precedes = sink.isReplacedSource();
+      } else {
+        precedes =
+            offered.isAfter(fork)
+                && (offered.equals(position)
+                    ? other.getName().compareTo(sink.getName()) < 0
+                    : offered.isAfter(position));
+      }
       if (precedes && other.isAwaited() && !other.isRefused()) {
         return other;
       }

@@ -144,14 +144,11 @@ class RestoreBesideGapTest {
                 sites.listWrites("a", LOST).stream(), sites.listWrites("b", CONFLICT).stream())
             .filter(write -> KEYS.contains(new String(write.key(), UTF_8)))
             .count();
-    ExpectedFailure.assertStillFailsIf(
-        !condition.equals("none"),
-        351,
-        "kept or listed keys",
-        () ->
-            assertThat(keptCount + listedCount)
-                .as("kept or listed keys")
-                .isGreaterThanOrEqualTo(receivedCount));
+    assertThat(keptCount + listedCount)
+        .as("kept or listed keys")
+        .isGreaterThanOrEqualTo(receivedCount);
+    assertThat(keptCount).as("kept keys").isEqualTo(receivedCount);
+    assertThat(sites.readKeys("b", "old")).containsExactly("1");
   }
 
   @Test
@@ -290,28 +287,121 @@ class RestoreBesideGapTest {
         .containsExactly("1", "1");
   }
 
-  @Test
-  void revivesNoKeyWhoseReplicatedDeleteOnlyTheFormerSourceKnows() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revivesNoKeyWhoseReplicatedDeleteOnlyTheFormerSourceKnows(boolean purgesLostDelete) {
     sites = new TakeoverScript(SMALL_QUEUE + NO_TOMBSTONES);
     sites.writeKeys("a", "deleted=1");
+    sites.writeKeys("a", "kept=1");
     Backup backup = sites.createBackup("a");
     sites.runForSeconds(5);
     sites.cutSites("c");
     sites.writeKeys("a", "deleted");
     sites.promoteIsolatedSite("b");
     sites.writeKeys("a", "unreplicated=1");
+    if (purgesLostDelete) {
+      sites.writeKeys("a", "kept");
+      sites.runForSeconds(5);
+    }
     sites.deployment.crashNode("a-1");
-    sites.deployment.hosts.get("b-1").process.stopBackgroundTasks();
-    sites.deployment.network.healAll();
-    crashSourceWhen("b", () -> getState("c").history.equals(getState("b").history));
+    crashSourceBeforeRepairs();
 
     sites.restoreSource("b", backup, 2);
     sites.deployment.startNode("a-1");
     sites.waitUntilStreaming("b");
 
+    assertThat(sites.readKeys("b", "kept")).containsExactly("1");
+    assertThat(sites.readKeys("b", "unreplicated")).containsExactly(ABSENT);
     List<String> values = sites.readKeys("b", "deleted");
-    ExpectedFailure.assertStillFails(
-        305, "deleted key", () -> assertThat(values).as("deleted key").containsExactly(ABSENT));
+    ExpectedFailure.assertStillFailsIf(
+        purgesLostDelete,
+        305,
+        "deleted key",
+        () -> assertThat(values).as("deleted key").containsExactly(ABSENT));
+  }
+
+  /** The lost write of {@code {t}to} has replaced part of a replicated transaction. */
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "purged tombstone", "paused"})
+  void adoptsTheReplicatedWritesOfAFormerSourceButNotItsLostWrites(String condition) {
+    sites =
+        new TakeoverScript(
+            SMALL_QUEUE
+                + (condition.equals("purged tombstone") ? "tombstone_max_bytes = \"4KiB\"" : ""));
+    List.of("{t}deleted=1", "{t}updated=old", "{t}kept=1", "{t}unchanged=old")
+        .forEach(write -> sites.writeKeys("a", write));
+    sites.writeKeys("a", "{t}from=item", "{t}to=none");
+    Backup backup = sites.createBackup("a");
+    sites.runForSeconds(5);
+    sites.cutSites("c");
+    sites.writeKeys("a", "{t}deleted");
+    for (String key : KEYS) {
+      sites.writeKeys("a", key + "=1");
+      sites.writeKeys("a", key);
+    }
+    sites.writeKeys("a", "{t}updated=new");
+    sites.writeKeys("a", "{t}from", "{t}to=item");
+    sites.promoteIsolatedSite("b");
+    List.of("{t}kept", "{t}unchanged=lost", "{t}created=lost", "{t}to=upgraded item")
+        .forEach(write -> sites.writeKeys("a", write));
+    assertThat(sites.getReplica("a").getAppliedState().purgedThrough().isAfter(Version.ZERO))
+        .isEqualTo(condition.equals("purged tombstone"));
+    sites.deployment.crashNode("a-1");
+    crashSourceBeforeRepairs();
+
+    sites.restoreSource("b", backup, 2);
+    if (condition.equals("paused")) {
+      sites.setSinkPaused("b", "a", true);
+      sites.runForSeconds(30);
+      sites.restartSite("b");
+      sites.runForSeconds(10);
+      sites.setSinkPaused("b", "a", false);
+    }
+    sites.deployment.startNode("a-1");
+    sites.waitUntilStreaming("b");
+
+    assertThat(sites.readKeys("c", "{t}deleted", "{t}updated", "{t}from", "{t}to"))
+        .containsExactly(ABSENT, "new", ABSENT, "upgraded item");
+    assertThat(sites.readKeys("c", "{t}kept", "{t}unchanged", "{t}created"))
+        .containsExactly("1", "old", ABSENT);
+    assertThat(sites.listWrites("a", LOST))
+        .map(write -> new String(write.key(), UTF_8))
+        .containsExactlyInAnyOrder("{t}created", "{t}kept", "{t}unchanged");
+  }
+
+  /** The lost delete of a transactional key is offered with the replicated writes of its slot. */
+  @Test
+  void lostExpiryOfATransactionalKeyDeletesNoRenewedKey() {
+    sites = new TakeoverScript(SMALL_QUEUE);
+    Backup backup = sites.createBackup("a");
+    sites.runTransaction("a", "SET {t}item 1 EX 100", "SET {t}owner 1");
+    sites.runForSeconds(5);
+    sites.cutSites("c");
+    writeLargeRecords("a");
+    sites.writeKeys("a", "{t}first=1", "{t}second=1");
+    sites.promoteIsolatedSite("b");
+    assertThat(sites.runTransaction("b", "PERSIST {t}item")).isEqualTo(":1");
+    sites.deployment.network.setBottleneck(
+        "b-1", "c-1", new SimulatedBottleneck(sites.deployment.simulator, 1 << 20));
+    sites.deployment.network.heal(List.of("b-1"), List.of("c-1"));
+    crashSourceWhen("b", () -> sites.runTransaction("c", "TTL {t}item").equals(":-1"));
+    assertThat(sites.readKeys("c", "{t}first")).containsExactly(ABSENT);
+    sites.runForSeconds(100);
+    sites.deployment.crashNode("a-1");
+
+    sites.restoreSource("b", backup, 2);
+    sites.deployment.startNode("a-1");
+    sites.waitUntilStreaming("b");
+
+    assertThat(sites.runTransaction("c", "TTL {t}item")).isEqualTo(":-1");
+    assertThat(sites.readKeys("c", "{t}first", "{t}second")).containsExactly("1", "1");
+  }
+
+  /** Crashes site b once site c has taken its history. */
+  private void crashSourceBeforeRepairs() {
+    sites.deployment.hosts.get("b-1").process.stopBackgroundTasks();
+    sites.deployment.network.healAll();
+    crashSourceWhen("b", () -> getState("c").history.equals(getState("b").history));
   }
 
   private void startTwoSites(String settings) {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.config.Address;
 import io.headwater.node.TakeoverScript.Backup;
-import io.headwater.testing.ExpectedFailure;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -132,9 +131,8 @@ class RestoreOfferTest {
     sites.setSinkPaused(restoredSite, formerSource, false);
     sites.waitUntilStreaming(restoredSite);
 
-    List<String> values = sites.readKeys(restoredSite, "item");
-    ExpectedFailure.assertStillFailsIf(
-        !condition.equals("none"), 353, ABSENT, () -> assertThat(values).containsExactly("1"));
+    assertThat(sites.readKeys(restoredSite, "item")).containsExactly("1");
+    assertThat(sites.listGroups(restoredSite, CONFLICT)).containsExactly("item");
   }
 
   @Test
@@ -201,12 +199,7 @@ class RestoreOfferTest {
     sites.deployment.startNode("a-1");
     sites.waitUntilStreaming("b");
 
-    List<String> values = sites.readKeys("c", "key");
-    ExpectedFailure.assertStillFailsIf(
-        event.equals("restart"),
-        354,
-        "[\"lost\"]",
-        () -> assertThat(values).containsExactly("kept"));
+    assertThat(sites.readKeys("c", "key")).containsExactly("kept");
   }
 
   @Test

@@ -158,8 +158,10 @@ class RestoredHistoryTest {
     assertThat(keyCount + sites.listWrites("c", CONFLICT).size())
         .as("adopted or listed keys")
         .isEqualTo(keys.size());
-    ExpectedFailure.assertStillFails(
-        216, "adopted keys", () -> assertThat(keyCount).as("adopted keys").isEqualTo(keys.size()));
+    assertThat(keyCount).as("adopted keys").isEqualTo(keys.size());
+    assertThat(sites.readKeys("c", "deleted")).containsExactly(ABSENT);
+    sites.removeSink("c", "a");
+    sites.waitUntilStreaming("c");
   }
 
   @Test

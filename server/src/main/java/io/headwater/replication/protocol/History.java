@@ -58,6 +58,12 @@ public record History(long createdMillis, List<Branch> branches) {
     return new History(isEmpty() ? nowMillis : createdMillis, ancestors);
   }
 
+  /** Returns this history without the epochs after {@code lastEpoch}. */
+  public History truncateAfter(long lastEpoch) {
+    return new History(
+        createdMillis, branches.stream().filter(branch -> branch.epoch <= lastEpoch).toList());
+  }
+
   /** Returns the position at which the last source took over, even if it has raised its epoch. */
   public Version getTakeoverPosition() {
     return branches.get(findTakeoverIndex()).fork;

@@ -85,6 +85,7 @@ public sealed interface SinkMessage extends Message {
    * @param hasEvidenceOffer whether it may have replayable writes that the source lacks
    * @param epochKnownToSource whether the source has lost data if its history lacks the epoch of
    *     {@code position}
+   * @param formerSource whether it has epochs of its own whose lost writes it has not exported
    */
   record Hello(
       long nonce,
@@ -100,7 +101,8 @@ public sealed interface SinkMessage extends Message {
       boolean continuous,
       EvidenceCursor evidenceCursor,
       boolean hasEvidenceOffer,
-      boolean epochKnownToSource)
+      boolean epochKnownToSource,
+      boolean formerSource)
       implements SinkMessage {
     static Hello readFrom(ByteReader reader) {
       return new Hello(
@@ -116,6 +118,7 @@ public sealed interface SinkMessage extends Message {
           reader.readVarint(),
           reader.readBoolean(),
           EvidenceCursor.readFrom(reader),
+          reader.readBoolean(),
           reader.readBoolean(),
           reader.readBoolean());
     }
@@ -145,7 +148,10 @@ public sealed interface SinkMessage extends Message {
       tombstoneHorizon.writeTo(writer.writeLong(runId).writeBoolean(hasOffer));
       writer.writeInt(deflaterFingerprint).writeVarint(heapShareBytes).writeBoolean(continuous);
       evidenceCursor.writeTo(writer);
-      writer.writeBoolean(hasEvidenceOffer).writeBoolean(epochKnownToSource);
+      writer
+          .writeBoolean(hasEvidenceOffer)
+          .writeBoolean(epochKnownToSource)
+          .writeBoolean(formerSource);
     }
   }
 
@@ -177,6 +183,8 @@ public sealed interface SinkMessage extends Message {
    * @param ownEpochs the epochs in which the sink made those writes
    * @param lastForeignPosition it made them without any change of another site with a later origin
    * @param flushEpoch that of a flush that the source lacks, or {@code Epochs.NONE}
+   * @param partial whether the sink may omit any change, whatever the coverage of its Hello
+   * @param formerPrefix see {@code SinkState.formerPrefix}
    */
   record Offer(
       long nextHash,
@@ -184,7 +192,9 @@ public sealed interface SinkMessage extends Message {
       @Nullable List<Long> keyHashes,
       BitSet lostWrites,
       List<Long> ownEpochs,
-      Version lastForeignPosition)
+      Version lastForeignPosition,
+      boolean partial,
+      HistoryPrefix formerPrefix)
       implements SinkMessage {
     static Offer readFrom(ByteReader reader) {
       return new Offer(
@@ -193,7 +203,9 @@ public sealed interface SinkMessage extends Message {
           reader.readNullable(input -> input.readList(ByteReader::readLong)),
           reader.readBitSet(),
           reader.readList(ByteReader::readLong),
-          Version.readFrom(reader));
+          Version.readFrom(reader),
+          reader.readBoolean(),
+          HistoryPrefix.readFrom(reader));
     }
 
     @Override
@@ -204,6 +216,7 @@ public sealed interface SinkMessage extends Message {
           .writeBitSet(lostWrites)
           .writeList(ownEpochs, (epoch, output) -> output.writeLong(epoch));
       lastForeignPosition.writeTo(writer);
+      formerPrefix.writeTo(writer.writeBoolean(partial));
     }
   }
 

@@ -22,6 +22,7 @@ public sealed interface SourceMessage extends Message {
    *     site since. Any newer record here may then be the only copy.
    * @param restorePending whether the source has served no client since its restore
    * @param flushEpoch see {@code TakeoverState.flushEpoch}
+   * @param latestSinkHistory see {@code TakeoverState.latestSinkHistory}
    */
   record Open(
       EpochClaim claim,
@@ -29,7 +30,8 @@ public sealed interface SourceMessage extends Message {
       long flushEpoch,
       long resetId,
       boolean restored,
-      boolean restorePending)
+      boolean restorePending,
+      History latestSinkHistory)
       implements SourceMessage {
     static Open readFrom(ByteReader reader) {
       reader.readFormatVersion("replication session", FORMAT_VERSION);
@@ -39,7 +41,8 @@ public sealed interface SourceMessage extends Message {
           reader.readVarint(),
           reader.readLong(),
           reader.readBoolean(),
-          reader.readBoolean());
+          reader.readBoolean(),
+          History.readFrom(reader));
     }
 
     @Override
@@ -51,6 +54,7 @@ public sealed interface SourceMessage extends Message {
           .writeLong(resetId)
           .writeBoolean(restored)
           .writeBoolean(restorePending);
+      latestSinkHistory.writeTo(writer);
     }
   }
 

@@ -24,8 +24,9 @@ public final class AdoptionProgress {
     this.basis = basis;
   }
 
-  static AdoptionProgress readFrom(ByteReader reader) {
-    var progress = new AdoptionProgress(reader.readString(), OfferBasis.readFrom(reader));
+  static AdoptionProgress readFrom(ByteReader reader, int formatVersion) {
+    var progress =
+        new AdoptionProgress(reader.readString(), OfferBasis.readFrom(reader, formatVersion));
     progress.slot = reader.readVarintAsInt();
     progress.conflictId = reader.readVarint();
     progress.visible = reader.readBoolean();

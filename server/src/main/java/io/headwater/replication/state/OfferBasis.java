@@ -2,10 +2,12 @@ package io.headwater.replication.state;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.History;
+import io.headwater.replication.protocol.HistoryPrefix;
 import io.headwater.replication.protocol.SinkMessage;
 import java.util.List;
 
@@ -19,6 +21,7 @@ import java.util.List;
  * @param flushEpoch see {@link SinkMessage.Offer}
  * @param ownEpochs see {@link SinkMessage.Offer}
  * @param lastForeignPosition see {@link SinkMessage.Offer}
+ * @param formerPrefix see {@link SinkState#formerPrefix}
  */
 public record OfferBasis(
     History history,
@@ -28,29 +31,32 @@ public record OfferBasis(
     boolean deletesUnknown,
     long flushEpoch,
     List<Long> ownEpochs,
-    Version lastForeignPosition) {
+    Version lastForeignPosition,
+    HistoryPrefix formerPrefix) {
   public OfferBasis(SinkMessage.Hello hello, SinkMessage.Offer offer) {
     this(
         hello.history(),
-        hello.coverage().createCopy(),
+        offer.partial() ? new Coverage() : hello.coverage().createCopy(),
         hello.position(),
         hello.tombstoneHorizon(),
         offer.keyHashes() != null,
         offer.flushEpoch(),
         offer.ownEpochs(),
-        offer.lastForeignPosition());
+        offer.lastForeignPosition(),
+        offer.formerPrefix());
   }
 
-  static OfferBasis readFrom(ByteReader reader) {
+  static OfferBasis readFrom(ByteReader reader, int formatVersion) {
     return new OfferBasis(
         History.readFrom(reader),
         Coverage.readFrom(reader),
         Version.readFrom(reader),
         Version.readFrom(reader),
         reader.readBoolean(),
-        reader.readVarint(),
+        formatVersion > 2 ? reader.readVarint() : Epochs.NONE,
         reader.readList(ByteReader::readLong),
-        Version.readFrom(reader));
+        Version.readFrom(reader),
+        formatVersion > 2 ? HistoryPrefix.readFrom(reader) : HistoryPrefix.EMPTY);
   }
 
   void writeTo(ByteWriter writer) {
@@ -63,6 +69,7 @@ public record OfferBasis(
         .writeVarint(flushEpoch)
         .writeList(ownEpochs, (epoch, output) -> output.writeLong(epoch));
     lastForeignPosition.writeTo(writer);
+    formerPrefix.writeTo(writer);
   }
 
   /**

@@ -10,8 +10,8 @@ import io.headwater.record.Key;
  * @param nextHash the first key hash that it has not compared, or 0 if it has compared all
  */
 public record ReceivedOffer(OfferBasis basis, long nextHash) {
-  static ReceivedOffer readFrom(ByteReader reader) {
-    return new ReceivedOffer(OfferBasis.readFrom(reader), reader.readLong());
+  static ReceivedOffer readFrom(ByteReader reader, int formatVersion) {
+    return new ReceivedOffer(OfferBasis.readFrom(reader, formatVersion), reader.readLong());
   }
 
   void writeTo(ByteWriter writer) {

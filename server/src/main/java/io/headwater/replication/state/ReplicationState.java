@@ -10,6 +10,7 @@ import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.CoveredSite;
 import io.headwater.replication.protocol.EvidenceBounds;
 import io.headwater.replication.protocol.History;
+import io.headwater.replication.protocol.HistoryPrefix;
 import io.headwater.runtime.Clock;
 import java.util.Map;
 
@@ -126,7 +127,8 @@ public final class ReplicationState {
           .forEach(group -> state.sink.stagedHashDifferences.put(group.getKey(), group.getValue()));
       state.source.changeIndex = IndexExtent.readFrom(reader);
       state.incidents = Incidents.readFrom(reader);
-      state.takeover.exclusiveAdoption = reader.readNullable(AdoptionProgress::readFrom);
+      state.takeover.exclusiveAdoption =
+          reader.readNullable(input -> AdoptionProgress.readFrom(input, formatVersion));
       state.takeover.unreachedSites.addAll(reader.readList(ByteReader::readString));
       state.takeover.handedOver = reader.readBoolean();
       reader
@@ -134,11 +136,12 @@ public final class ReplicationState {
           .forEach(offer -> state.takeover.offerHorizons.put(offer.getKey(), offer.getValue()));
     }
     if (formatVersion > 2) {
-      state.takeover.readAdoptionFields(reader);
+      state.takeover.readAdoptionFields(reader, formatVersion);
       state.evidence.readFrom(reader);
       state.takeover.continuous = reader.readBoolean();
       state.sink.confirmedSequence = reader.readVarint();
       state.takeover.earliestRivalMillis = reader.readVarint();
+      state.sink.formerPrefix = HistoryPrefix.readFrom(reader);
       state.sink.divergentChangeCount = reader.readVarint();
       state.sink.firstSourceEpoch = reader.readLong();
       state.source.activeMillis = reader.readVarint();
@@ -200,8 +203,8 @@ public final class ReplicationState {
     takeover.writeAdoptionFields(writer);
     evidence.writeTo(writer);
     writer.writeBoolean(takeover.continuous).writeVarint(sink.confirmedSequence);
+    sink.formerPrefix.writeTo(writer.writeVarint(takeover.earliestRivalMillis));
     writer
-        .writeVarint(takeover.earliestRivalMillis)
         .writeVarint(sink.divergentChangeCount)
         .writeLong(sink.firstSourceEpoch)
         .writeVarint(source.activeMillis);

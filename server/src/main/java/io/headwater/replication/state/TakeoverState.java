@@ -93,6 +93,12 @@ public final class TakeoverState {
   /** The last epoch that this site began from a backup, or {@code Epochs.NONE}. */
   public long restoredEpoch;
 
+  /**
+   * At a restored source, the history with the highest epoch of another source that a sink has
+   * reported, even with a gap. It determines the lost writes of the sources of earlier epochs.
+   */
+  public History latestSinkHistory = History.EMPTY;
+
   /** At a former source, whether a sink had confirmed one of its {@link #ownEpochs}. */
   public boolean followed;
 
@@ -106,9 +112,10 @@ public final class TakeoverState {
     return isOwnEpoch(missedRemovalEpoch);
   }
 
-  void readAdoptionFields(ByteReader reader) {
+  void readAdoptionFields(ByteReader reader, int formatVersion) {
     reader
-        .readList(input -> Map.entry(input.readString(), ReceivedOffer.readFrom(input)))
+        .readList(
+            input -> Map.entry(input.readString(), ReceivedOffer.readFrom(input, formatVersion)))
         .forEach(offer -> receivedOffers.put(offer.getKey(), offer.getValue()));
 
     flushEpoch = reader.readVarint();
@@ -118,6 +125,7 @@ public final class TakeoverState {
     reader
         .readList(input -> Map.entry(input.readString(), input.readVarint()))
         .forEach(site -> unfencedSinceMillis.put(site.getKey(), site.getValue()));
+    latestSinkHistory = History.readFrom(reader);
   }
 
   void writeAdoptionFields(ByteWriter writer) {
@@ -129,6 +137,7 @@ public final class TakeoverState {
     writer.writeList(
         unfencedSinceMillis.entrySet(),
         (site, output) -> output.writeString(site.getKey()).writeVarint(site.getValue()));
+    latestSinkHistory.writeTo(writer);
   }
 
   /** A loss window that is not final spans the readings from before and after the step. */

@@ -44,8 +44,9 @@ final class AdoptionConflicts {
         !change.lost()
             && (decision.outcome() == AdoptionRule.Outcome.UNDECIDABLE
                 || (decision.outcome() == AdoptionRule.Outcome.SUPERSEDED
-                    && !change.origin().equals(Version.ZERO)
-                    && !AdoptedKeys.containsChange(context, change)));
+                    && (change.origin().equals(Version.ZERO)
+                        ? !decision.origin().equals(Version.ZERO)
+                        : !AdoptedKeys.containsChange(context, change))));
     if (dropped && !isAbsentAtBothSites(change)) {
       addSupersededChange(change);
     }

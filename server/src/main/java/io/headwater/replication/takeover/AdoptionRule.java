@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
+import io.headwater.replication.protocol.HistoryPrefix;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.OfferBasis;
 import io.headwater.replication.state.ReplicationState;
@@ -36,7 +37,8 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
   /**
    * What happens to one change.
    *
-   * @param origin the origin with which it is adopted
+   * @param origin the origin with which it is adopted; for a superseded delete that is certain, its
+   *     version
    * @param concurrent whether both sites may have changed the key, each without the other's change
    */
   record Decision(Outcome outcome, Version origin, boolean concurrent) {
@@ -57,7 +59,7 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
   Decision decideChange(LeaderContext context, OfferedChange change) {
     Decision decision = compareChange(context, change);
     if (decision.outcome() == Outcome.ADOPTED && mayBeOutdatedExpiry(context, change)) {
-      decision = Decision.SUPERSEDED;
+      decision = new Decision(Outcome.SUPERSEDED, change.getFirstVersion(), true);
     }
     // Without the rows, any key may have had replayable writes that would change the decision.
     return context.state().evidence.bounds.isDiscardedFor(sinkName)
@@ -68,21 +70,27 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
   }
 
   /**
-   * Returns whether {@code change} is a delete by the source that a restore has replaced, of a key
-   * that clients have written at this site since. That source expires keys at their former times.
+   * Returns whether {@code change} is a delete by a source that was replaced before a restore, of a
+   * key that clients have written at a later source. It expires keys at their former times.
    */
   private boolean mayBeOutdatedExpiry(LeaderContext context, OfferedChange change) {
     TakeoverState takeover = context.state().takeover;
-    if (change.record() != null
-        || change.origin().equals(Version.ZERO)
-        || !takeover.isRestored()
-        || context.state().restorePending
-        || !sinkName.equals(takeover.previousSource)
-        || !basis.isUnconfirmedOwnChange(change.origin())) {
+    if (change.record() != null || !takeover.isRestored()) {
       return false;
     }
     KeyMetadata current = context.leader().getKeyMetadata(change.key());
-    return current != null && takeover.isOwnEpoch(current.origin().epoch());
+    if (current == null) {
+      return false;
+    }
+    if (change.lost()) {
+      return basis.isUnknownToLostWrites(current.origin());
+    }
+    // An absence may stand for any delete through the horizon.
+    Version latestOrigin =
+        change.origin().equals(Version.ZERO) ? basis.tombstoneHorizon() : change.origin();
+    return !context.state().restorePending
+        && basis.isUnconfirmedOwnChange(latestOrigin)
+        && takeover.isOwnEpoch(current.origin().epoch());
   }
 
   /**
@@ -269,6 +277,7 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
     }
     // A sink that is complete through a horizon has applied every delete below it.
     if ((horizon.isAfter(change.origin())
+            && !isInFormerPrefix(context, horizon)
             && (!basis.includesChange(key, horizon) || isOutsideSinkHistory(context, horizon)))
         || (change.lost() && hasPurgedUnknownDelete(context, key))) {
       return Decision.UNDECIDABLE;
@@ -330,8 +339,19 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
     Version commonPrefix = basis.history().findCommonPrefix(context.state().history);
     // The horizon is a maximum, so one in a later epoch also covers the end of an abandoned epoch.
     return horizon.isAfter(commonPrefix)
+        && !isInFormerPrefix(context, horizon)
         && (!basis.history().containsVersion(horizon)
             || (horizon.epoch() != commonPrefix.epoch() && mayHaveDiverged(context)));
+  }
+
+  /**
+   * Returns whether the sink had applied every delete through the source's {@code horizon} before
+   * it took its present history. A horizon after the common epoch may cover an abandoned one.
+   */
+  private boolean isInFormerPrefix(LeaderContext context, Version horizon) {
+    HistoryPrefix prefix = basis.formerPrefix();
+    return prefix.containsVersion(horizon)
+        && horizon.epoch() == prefix.history().findCommonPrefix(context.state().history).epoch();
   }
 
   /** Returns false if this site had followed only the sink's history when it took over. */

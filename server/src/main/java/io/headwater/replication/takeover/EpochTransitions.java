@@ -7,6 +7,8 @@ import io.headwater.record.Epochs;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.MissedRemovals;
+import io.headwater.replication.protocol.History;
+import io.headwater.replication.protocol.HistoryPrefix;
 import io.headwater.replication.state.BarrierCause;
 import io.headwater.replication.state.ChangeIndex;
 import io.headwater.replication.state.IndexExtent;
@@ -135,6 +137,8 @@ public final class EpochTransitions {
       state.takeover.lastForeignPosition = partition.position();
       state.takeover.ownEpochs.clear();
       state.takeover.adoptedKeyCount = 0;
+      state.takeover.latestSinkHistory = History.EMPTY;
+      state.sink.formerPrefix = HistoryPrefix.EMPTY;
     }
     state.takeover.ownEpochs.add(epoch);
     if (takesOver) {

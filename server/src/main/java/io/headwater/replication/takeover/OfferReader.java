@@ -45,6 +45,9 @@ public final class OfferReader {
   /** The history that lacks the lost writes. A backup also lacks replicated ones. */
   private final History successorHistory;
 
+  /** Whether {@link #successorHistory} is that of another sink of a restored source. */
+  private final boolean offersReplicatedWrites;
+
   private final Version commonPrefix;
   private final boolean partial;
   private final boolean offersAllRecords;
@@ -59,21 +62,30 @@ public final class OfferReader {
   public OfferReader(LeaderContext context, SourceMessage.Open open) {
     this.state = ReplicationState.decodeState(context.getReplica().getAppliedReplicationState());
     this.sourceHistory = open.history();
-    this.successorHistory =
-        open.restored() && state.incidents.export != null ? state.history : sourceHistory;
     this.commonPrefix = state.history.findCommonPrefix(sourceHistory);
+    PartitionState applied = context.getAppliedState();
+    this.offersReplicatedWrites = mayOfferReplicatedWrites(open, applied);
+    if (offersReplicatedWrites) {
+      this.successorHistory = open.latestSinkHistory();
+    } else {
+      this.successorHistory =
+          open.restored() && state.incidents.export != null ? state.history : sourceHistory;
+    }
     // No client has read the data of a first fullsync, a seed or a reset, so only a backup needs
-    // it.
-    this.partial = !state.seeded && !context.getReplica().isServing();
+    // it. In a seed with lost writes, an absence may be a lost delete.
+    this.partial =
+        (!state.seeded && !context.getReplica().isServing())
+            || (state.restorePending && state.getDivergentChangeCount() > 0);
     boolean mayOffer =
         !state.history.isEmpty()
             && (!partial || open.restored())
             && (!state.restorePending || mayOfferSeed(open))
             && (open.restored() || !hasOnlyHiddenChanges())
             && state.history.getLastEpoch() != sourceHistory.getLastEpoch();
-    PartitionState applied = context.getAppliedState();
     Version purged =
-        state.takeover.limitToForeignDeletes(applied.purgedThrough(), applied.position());
+        offersReplicatedWrites
+            ? applied.purgedThrough()
+            : state.takeover.limitToForeignDeletes(applied.purgedThrough(), applied.position());
     // A delete from an abandoned epoch can sort below the common prefix without being part of it.
     boolean purgedUnknownDelete =
         purged.isAfter(commonPrefix)
@@ -84,6 +96,7 @@ public final class OfferReader {
     boolean deletesUnknown = purgedUnknownDelete || inherited.isAfter(commonPrefix);
     this.offersAllRecords =
         open.restorePending()
+            && !partial
             && state.takeover.ownEpochs.isEmpty()
             && RestoredHistory.hasLostChanges(
                 sourceHistory,
@@ -92,6 +105,7 @@ public final class OfferReader {
     // A flush also covers the source's keys that this sink never had. A lost one is not offered.
     boolean offersFlush =
         state.seeded
+            && !partial
             && state.takeover.flushEpoch > open.flushEpoch()
             && (state.history.containsEpoch(state.takeover.flushEpoch) || !state.coverage.hasGap())
             && !hasOwnFlush();
@@ -99,10 +113,13 @@ public final class OfferReader {
     this.listsKeys =
         mayOffer
             && state.seeded
+            && !partial
             && !mayHavePurgedLostFlush(open, applied)
             && (deletesUnknown || offersFlush || offersAllRecords);
     this.offersLostWrites =
-        listsKeys || state.holdsForeignChanges(sourceHistory, applied.position());
+        listsKeys
+            || offersReplicatedWrites
+            || state.holdsForeignChanges(sourceHistory, applied.position());
     // A key list shows every purged delete as an absence, a former source's own deletes too.
     this.tombstoneHorizon =
         listsKeys
@@ -121,6 +138,20 @@ public final class OfferReader {
                   .maxVersion()
                   .isAfter(getThreshold(leaf)));
     }
+  }
+
+  /**
+   * Returns whether this is a former source whose successor had received writes that the restored
+   * source lacks. After a purge of a lost delete, an absence would not show which kind it is.
+   */
+  private boolean mayOfferReplicatedWrites(SourceMessage.Open open, PartitionState applied) {
+    long epoch = applied.position().epoch();
+    Version fork = state.history.findCommonPrefix(open.latestSinkHistory());
+    return state.takeover.isOwnEpoch(epoch)
+        && open.latestSinkHistory().getLastEpoch() > epoch
+        && state.takeover.isOwnEpoch(fork.epoch())
+        && fork.isAfter(commonPrefix)
+        && !applied.purgedThrough().isAfter(fork);
   }
 
   /**
@@ -146,14 +177,13 @@ public final class OfferReader {
   }
 
   /**
-   * Returns whether a seeded sink, which no client has read, may offer. It must neither change a
-   * source that serves clients, nor bring back writes of its seed that a failover has lost.
+   * Returns whether a seeded sink, which no client has read, may offer. A seed that no source has
+   * streamed to must not change a source that serves clients.
    */
   private boolean mayOfferSeed(SourceMessage.Open open) {
     return open.restored()
-        && open.restorePending()
-        && state.takeover.ownEpochs.isEmpty()
-        && state.getDivergentChangeCount() == 0;
+        && (open.restorePending() || state.sink.runId != 0)
+        && state.takeover.ownEpochs.isEmpty();
   }
 
   private boolean hasOwnFlush() {
@@ -201,10 +231,13 @@ public final class OfferReader {
     ReplayableRow row = ReplayableRow.readFrom(new ByteReader(encoded.value()));
     KeyMetadata metadata = view.getMetadata(new Key(encoded.key()));
     if (sourceHistory.containsVersion(row.getLastChange())
+        || (partial && !state.history.containsVersion(row.getLastChange()))
         || !row.isCurrent(metadata, state.history)) {
       return Optional.empty();
     }
-    if (sourceHistory.containsVersion(row.end()) || !wasSource(row.end().epoch())) {
+    if (sourceHistory.containsVersion(row.end())
+        || (offersReplicatedWrites && successorHistory.containsVersion(row.end()))
+        || !wasSource(row.end().epoch())) {
       return Optional.of(encoded);
     }
     // Without the span that has produced it, an offered record would count as a write of its value.
@@ -237,7 +270,9 @@ public final class OfferReader {
             listsKeys ? scan.keyHashes : null,
             scan.lostWrites,
             state.takeover.ownEpochs,
-            state.takeover.lastForeignPosition),
+            state.takeover.lastForeignPosition,
+            partial,
+            state.sink.formerPrefix),
         scan.statements);
   }
 
@@ -267,7 +302,15 @@ public final class OfferReader {
         && !known
         // A reset has discarded the records that it has not overwritten yet.
         && (!partial || state.history.containsVersion(metadata.version()))
-        && (!state.takeover.isLostWrite(metadata, successorHistory) || offersLostWrites);
+        && (!state.takeover.isLostWrite(metadata, successorHistory) || offersLostWrites)
+        && !isWithheld(key, metadata);
+  }
+
+  /** Returns whether {@code metadata} is a lost write that no offered transaction needs. */
+  private boolean isWithheld(Key key, KeyMetadata metadata) {
+    return offersReplicatedWrites
+        && state.takeover.isLostWrite(metadata, successorHistory)
+        && !metadata.lastTransaction().isAfter(getThreshold(key.getLeaf()));
   }
 
   /** Returns whether {@code key} may be part of a transaction that the source lacks. */
@@ -305,7 +348,7 @@ public final class OfferReader {
       lastHash = key.getHash();
       boolean offered = isOffered(key, metadata);
       // A tombstone can be older than a purged delete of its key, so it counts as an absence.
-      if (offered || !metadata.isTombstone()) {
+      if (offered || !metadata.isTombstone() || isWithheld(key, metadata)) {
         keyHashes.add(lastHash);
       }
       byteCount += listsKeys ? 8 * Long.BYTES : 0;
