@@ -156,6 +156,7 @@ final class CommitHistory {
     site.dataLossNanos = log.getNanoTime();
     durability.recordDataLoss(site);
     loss.recordDataLoss(site);
+    silentLoss.recordDataLoss(site);
     transactions.recordDataLoss(site);
     for (Partition partition : partitions) {
       PartitionLog partitionLog = partition.logs.get(site.index);

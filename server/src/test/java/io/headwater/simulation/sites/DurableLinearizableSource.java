@@ -120,17 +120,26 @@ final class DurableLinearizableSource {
         history.getLog(write.site, write.key.partition).adoptedKeys.contains(write.key.key)
             && history.partitions.get(write.key.partition).logs.stream()
                 .flatMap(log -> write.key.getTimeline(log.site).samePayloadWrites.stream())
-                .filter(
-                    operation ->
-                        operation.kind != ClientOperation.Kind.NO_OP
-                            && operation.writtenRecords[0] != null)
+                .filter(operation -> operation.writtenRecords[0] != null)
                 .anyMatch(
                     operation ->
-                        repeatsExpiry(write, operation) || copiesLaterRecord(write, operation));
+                        operation.kind == ClientOperation.Kind.NO_OP
+                            ? renewsTombstone(write, operation)
+                            : (repeatsExpiry(write, operation)
+                                || copiesLaterRecord(write, operation)));
     if (write.replayed) {
       history.log.countEvent("expiry times replayed");
     }
     return write.replayed;
+  }
+
+  /** Returns whether the key stays absent, after a delete in the epoch of {@code noOp} or later. */
+  private static boolean renewsTombstone(SourceWrite write, ClientOperation noOp) {
+    return write.record == null
+        && write.key.getRecord(write.site) == null
+        && write.key.writes.stream()
+            .anyMatch(
+                earlier -> earlier.record == null && earlier.version.epoch() >= noOp.initialEpoch);
   }
 
   private static boolean repeatsExpiry(SourceWrite write, ClientOperation operation) {

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Each {@link Action} takes effect only while a command for it runs. A command with an unknown
@@ -196,11 +197,29 @@ final class EndedCommandNeverActs {
         checkAction(site, Action.ADD_NODE, member.name());
       } else if (isLeaving(member)
           && !isLeaving(before)
-          && document.members().stream()
-              .noneMatch(other -> other.replacedNodeId() == member.nodeId())) {
+          && !hasReplacementJoined(previous, document, member)) {
         checkAction(site, Action.REMOVE_NODE, member.name());
       }
     }
+  }
+
+  /**
+   * Returns whether a replacement of {@code member} has stopped joining between {@code previous}
+   * and {@code document}. The same revision removes that node if its own replacement has joined.
+   */
+  private static boolean hasReplacementJoined(
+      SiteMetadata previous, SiteMetadata document, Member member) {
+    return Stream.concat(previous.members().stream(), document.members().stream())
+        .filter(other -> other.replacedNodeId() == member.nodeId())
+        .map(Member::nodeId)
+        .anyMatch(nodeId -> !hasJoined(previous, nodeId) && hasJoined(document, nodeId));
+  }
+
+  private static boolean hasJoined(SiteMetadata document, int nodeId) {
+    return document.layout().isRemoved(nodeId)
+        || document.members().stream()
+            .anyMatch(
+                member -> member.nodeId() == nodeId && member.state() != Member.State.JOINING);
   }
 
   private static boolean isLeaving(Member member) {

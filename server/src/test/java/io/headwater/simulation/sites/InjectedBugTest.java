@@ -70,6 +70,16 @@ final class InjectedBugTest {
   }
 
   @Test
+  void catchesADroppedWriteThatAWipedSiteHadNotListed() throws ReflectiveOperationException {
+    assertCaught(
+        NoSilentLoss.class,
+        OperatorScripts.class,
+        "wipeSiteWithConflict",
+        new MethodReplacingLoader(
+            "replication.takeover.AdoptionConflicts", "addRow", CodeBuilder::return_));
+  }
+
+  @Test
   void catchesASourceThatItsPausedSinkDoesNotFence() throws ReflectiveOperationException {
     assertCaught(
         SingleWritableSite.class,

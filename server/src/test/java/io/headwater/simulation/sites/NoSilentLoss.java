@@ -4,6 +4,7 @@ import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.replication.state.UnresolvedWrite;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,11 @@ final class NoSilentLoss {
 
   /** The writes that kept a payload, and that an adoption has undone without a known listing. */
   private final List<ClientOperation> undoneWrites = new ArrayList<>();
+
+  /**
+   * The unaccounted payloads that each site has stored in its list since it last lost its disks.
+   */
+  private final Map<Site, Map<Payload, SourceWrite>> storedPayloadsBySite = new HashMap<>();
 
   NoSilentLoss(CommitHistory history) {
     this.history = history;
@@ -78,6 +84,21 @@ final class NoSilentLoss {
                   && Values.getWriteId(undone.writtenRecords[0])
                       == Values.getWriteId(write.record()));
     }
+  }
+
+  /** {@code site} has stored {@code record} of {@code key} as a lost write or a conflict. */
+  void recordStoredRow(Site site, KeyHistory key, byte[] record) {
+    var payload = new Payload(key, Values.getWriteId(record));
+    SourceWrite write = unaccountedPayloads.get(payload);
+    if (write != null) {
+      storedPayloadsBySite.computeIfAbsent(site, _ -> new HashMap<>()).putIfAbsent(payload, write);
+    }
+  }
+
+  /** The rows that {@code site} had stored were listed, but no command can read them any more. */
+  void recordDataLoss(Site site) {
+    storedPayloadsBySite.getOrDefault(site, Map.of()).forEach(unaccountedPayloads::remove);
+    storedPayloadsBySite.remove(site);
   }
 
   /** A write is listed by its own source, as lost, or by a later one, as a conflict. */

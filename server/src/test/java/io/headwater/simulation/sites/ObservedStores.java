@@ -39,6 +39,9 @@ final class ObservedStores {
     Object handleCall(String methodName, Object[] arguments, Supplier<Object> proceed);
   }
 
+  /** The bytes before the client's key in a row key of {@link Table#UNRESOLVED_WRITES}. */
+  private static final int UNRESOLVED_WRITE_PREFIX_BYTES = 36;
+
   private ObservedStores() {}
 
   static NodeStore observeStore(NodeStore store, Site site, Deployment deployment) {
@@ -199,6 +202,9 @@ final class ObservedStores {
               if (arguments[0] == Table.ADOPTED_KEYS) {
                 byte[] rowKey = (byte[]) arguments[1];
                 adoptedKeys.add(new Key(Arrays.copyOfRange(rowKey, Long.BYTES, rowKey.length)));
+              } else if (arguments[0] == Table.UNRESOLVED_WRITES) {
+                recordUnresolvedWrite(
+                    log.site, (byte[]) arguments[1], (byte[]) arguments[2], deployment.history);
               } else if (arguments[0] == Table.QUEUE) {
                 log.maxQueueRowBytes =
                     Math.max(log.maxQueueRowBytes, ((byte[]) arguments[2]).length);
@@ -208,6 +214,16 @@ final class ObservedStores {
           }
           return result;
         });
+  }
+
+  /** The record follows a version byte in {@code value}. */
+  private static void recordUnresolvedWrite(
+      Site site, byte[] rowKey, byte[] value, CommitHistory history) {
+    var key = new Key(Arrays.copyOfRange(rowKey, UNRESOLVED_WRITE_PREFIX_BYTES, rowKey.length));
+    var reader = new ByteReader(value);
+    var _ = reader.readByte();
+    history.silentLoss.recordStoredRow(
+        site, history.getKey(key), reader.readNullable(ByteReader::readSizedBytes));
   }
 
   /**

@@ -52,6 +52,27 @@ final class OperatorScripts {
     sites.checkConvergence();
   }
 
+  /** Site C receives the payload only with a later expiry time. Site B lists it as a conflict. */
+  void wipeSiteWithConflict() {
+    var sites = ScriptedSites.startSites(1);
+    sites.isolateAllSites();
+    sites.wipeSite(sites.siteC);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.runOperation(sites.siteA, ClientOperation.Kind.SET_EXPIRY, sites.getKey(0));
+    sites.deployment.healLink(sites.siteA, sites.siteC);
+    sites.waitUntil(() -> sites.getLog(sites.siteC).isStreaming());
+    sites.switchSource(sites.siteA, sites.siteC);
+    sites.forcePromotion(sites.siteB, 2);
+    sites.writeKey(sites.siteB, sites.getKey(0));
+    sites.deployment.network.healAll();
+    sites.waitUntilStreaming();
+    sites.switchSource(sites.siteB, sites.siteC);
+
+    sites.wipeSite(sites.siteB);
+
+    sites.checkConvergence();
+  }
+
   void promoteBesidePausedSink() {
     var sites = ScriptedSites.startSites(1);
     sites.deployment.operator.pauseSink(sites.siteA, sites.siteC);
