@@ -20,7 +20,7 @@ A second review found the following ones wider than their arguments. They were n
 | An undone write's key is listed | If the listed payload is that write's |
 | A payload returns after `lost-writes apply` | Once per repetition and site |
 | Tombstones are missing after a change of sinks | For a reset, if one was purged while either site was no member; for a lost delete, if its source had no sink |
-| A window omits a removed site | If it was no sink at the promotion, until it streams in that epoch |
+| A window omits a removed site | If it was a sink neither at the promotion nor at an earlier one that had to cover its epoch, until it streams in that epoch. `unfenced_removed_sites` may state the window |
 | Lag shifts by a clock jump | At sites with several nodes or boots |
 | Failures labelled as bug 40 or 160 | Never |
 

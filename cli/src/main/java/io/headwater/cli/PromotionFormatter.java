@@ -22,6 +22,11 @@ final class PromotionFormatter {
         report.path("lossless").asBoolean()
             ? "No write of " + source + " was lost.\n"
             : formatLossWindow(report));
+    for (JsonNode removed : report.path("unfenced_removed_sites")) {
+      text.append(
+          "Loss window of %s: from %s, without end (it was removed before it was fenced)%n"
+              .formatted(removed.path("site").asText(), removed.path("start").asText()));
+    }
     text.append(
         String.format(
             Locale.ROOT,

@@ -18,6 +18,14 @@ class PromotionFormatterTest {
   }
 
   @Test
+  void printsTheWindowOfARemovedSiteEvenAfterADrain() {
+    var removed = new PromotionReport.RemovedSite("site-d", Instant.ofEpochSecond(1));
+
+    assertThat(formatReport(DrainResult.DRAINED, removed))
+        .contains("Loss window of site-d: from 1970-01-01T00:00:01.000Z, without end");
+  }
+
+  @Test
   void printsBothStartsAndTheAwaitedSitesOfAProvisionalWindow() {
     assertThat(formatReport(DrainResult.SOURCE_LOST_DATA))
         .contains(
@@ -28,7 +36,7 @@ class PromotionFormatterTest {
             "No other site has accepted this promotion yet");
   }
 
-  private static String formatReport(DrainResult drain) {
+  private static String formatReport(DrainResult drain, PromotionReport.RemovedSite... removedSites) {
     var window =
         new PromotionReport.LossWindow(Instant.ofEpochSecond(1), Instant.ofEpochSecond(3), false);
     var report =
@@ -41,6 +49,7 @@ class PromotionFormatterTest {
             drain != DrainResult.DRAINED,
             Instant.ofEpochSecond(2),
             window,
+            List.of(removedSites),
             0,
             List.of(),
             List.of("site-a", "site-c"),

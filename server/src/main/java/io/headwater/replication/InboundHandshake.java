@@ -1,5 +1,6 @@
 package io.headwater.replication;
 
+import java.util.List;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.delta.InflatedDeltas;
 import io.headwater.partition.PartitionState;
@@ -90,6 +91,8 @@ final class InboundHandshake {
                 new SinkMessage.Hello(
                     context.createRandomId(),
                     context.getDirective().changedSites(),
+                    // The sink may have belonged to another deployment.
+                    List.of(),
                     History.EMPTY,
                     Version.ZERO,
                     new Coverage(),
@@ -109,6 +112,7 @@ final class InboundHandshake {
                 new SinkMessage.Hello(
                     context.createRandomId(),
                     context.getDirective().changedSites(),
+                    List.copyOf(state.takeover.unfencedSinceMillis.keySet()),
                     state.history,
                     context.getAppliedState().position(),
                     state.coverage.createCopy(),

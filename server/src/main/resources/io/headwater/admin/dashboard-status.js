@@ -14,7 +14,7 @@
  *   write_failure?: string, corrupt_file?: boolean, links?: Link[]}} NodeStatus
  * @typedef {{epoch: number, previous_source: string, lossless: boolean, complete_through?: string,
  *   loss_window: {start: string, end: string, source_fenced: boolean}, adopted_key_count: number,
- *   awaited_sites: string[]}} Promotion
+ *   awaited_sites: string[], unfenced_removed_sites?: {site: string, start: string}[]}} Promotion
  * @typedef {Progress & {site: string, node: string, reaches_majority: boolean, role: string,
  *   source: string, epoch: number, key_count: number, partition_count: number,
  *   accepting_writes: boolean, draining: boolean, unavailable_partitions: number[],
@@ -118,14 +118,17 @@ function createSinkCard(status, name, sink, rows) {
 /** @type {(promotion: Promotion) => HTMLElement} */
 function createPromotionCard(promotion) {
   const title = `Takeover from ${promotion.previous_source} · epoch ${promotion.epoch}`;
+  const removedRows = (promotion.unfenced_removed_sites ?? [])
+      .map(({site, start}) => [`Writes at removed ${site}`, `may be lost since ${formatTimestamp(start)}`]);
   if (promotion.lossless) {
-    return createCard("neutral", title, createBadge("ok", "lossless"), ["0", "writes lost"], []);
+    return createCard("neutral", title, createBadge("ok", "lossless"), ["0", "writes lost"], removedRows);
   }
   const {start, end, source_fenced: fenced} = promotion.loss_window;
   const card = createCard(fenced ? "neutral" : "warning", title,
       fenced ? createBadge("neutral", "final") : createBadge("warning", "provisional"),
       [formatQuantity((Date.parse(end) - Date.parse(start)) / 1000, SECONDS), "loss window"],
       [["Start", formatTimestamp(start)], ["End", formatTimestamp(end)],
+        ...removedRows,
         ["Keys adopted", formatCount(promotion.adopted_key_count)],
         ...(promotion.awaited_sites.length > 0 ? [["Not yet heard from", promotion.awaited_sites.join(", ")]] : [])]);
   if (!fenced) {

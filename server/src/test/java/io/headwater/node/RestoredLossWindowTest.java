@@ -1,5 +1,9 @@
 package io.headwater.node;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.headwater.testing.ExpectedFailure;
+import io.headwater.cluster.model.PromotionReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.PromotionReport.LossWindow;
@@ -35,20 +39,8 @@ final class RestoredLossWindowTest {
 
   @Test
   void windowOfARestoreCoversARemovedSourceAfterItsReturn() {
-    script.deployment.awaitResult(script.deployment.getOperations("c-1").promoteSite(false, 0));
-    script.waitUntilStreaming("c");
-    script.promoteIsolatedSite("a");
-    script.healLinksExcept("c");
-    Instant writeTime = writeAtSite("c");
-    script.deployment.crashNode("c-1");
-    script.removeSink("a", "c");
-    script.waitUntilStreaming("a");
-    assertThat(getWindow().sourceFenced()).isFalse();
-    assertThat(getWindow().start()).isBefore(writeTime);
+    Instant writeTime = removeUnfencedSource();
     TakeoverScript.Backup backup = script.createBackup("a");
-    String configText = script.deployment.getConfigText("a-1");
-    script.deployment.configTexts.put(
-        "a-1", configText.substring(0, configText.lastIndexOf("[[replication.sites]]")));
 
     script.restoreSource("a", backup, 0);
     script.waitUntilStreaming("a");
@@ -69,6 +61,53 @@ final class RestoredLossWindowTest {
     assertThat(writeTime).isBetween(getWindow().start(), getWindow().end());
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void reportOfARestoreCoversARemovedUnfencedSource(boolean backupFollowsRemoval, boolean sinkKeepsData) {
+    TakeoverScript.Backup earlierBackup = script.createBackup("a");
+    Instant writeTime = removeUnfencedSource();
+    TakeoverScript.Backup backup = backupFollowsRemoval ? script.createBackup("a") : earlierBackup;
+    if (!sinkKeepsData) {
+      script.cutSites("a");
+      script.deployment.wipeNode("b-1");
+    }
+
+    script.restoreSource("a", backup, 5);
+    script.waitUntilStreaming("a");
+
+    ExpectedFailure.assertStillFailsIf(
+        !backupFollowsRemoval && !sinkKeepsData, 228, "unfencedRemovedSites", () -> assertCoversSiteC("a", writeTime));
+    script.promoteIsolatedSite("b");
+    ExpectedFailure.assertStillFailsIf(
+        !backupFollowsRemoval && !sinkKeepsData, 228, "unfencedRemovedSites", () -> assertCoversSiteC("b", writeTime));
+  }
+
+  private void assertCoversSiteC(String source, Instant writeTime) {
+    List<PromotionReport.RemovedSite> removedSites = getReport(source).unfencedRemovedSites();
+    assertThat(removedSites).as("unfencedRemovedSites").extracting(PromotionReport.RemovedSite::site).containsExactly("c");
+    assertThat(removedSites.getFirst().start()).isBetween(writeTime.minusSeconds(120), writeTime);
+  }
+
+  /** Returns when site c wrote after site a had replaced it. Both other configurations omit it. */
+  private Instant removeUnfencedSource() {
+    script.deployment.awaitResult(script.deployment.getOperations("c-1").promoteSite(false, 0));
+    script.waitUntilStreaming("c");
+    script.promoteIsolatedSite("a");
+    script.healLinksExcept("c");
+    Instant writeTime = writeAtSite("c");
+    script.deployment.crashNode("c-1");
+    script.removeSink("a", "c");
+    script.waitUntilStreaming("a");
+    assertThat(getWindow().sourceFenced()).isFalse();
+    assertThat(getWindow().start()).isBefore(writeTime);
+    for (String node : List.of("a-1", "b-1")) {
+    String configText = script.deployment.getConfigText(node);
+    script.deployment.configTexts.put(
+        node, configText.substring(0, configText.lastIndexOf("[[replication.sites]]")));
+    }
+    return writeTime;
+  }
+
   private Instant writeAtSite(String site) {
     script.runForSeconds(5);
     script.writeKeys(site, "receipt=paid");
@@ -79,10 +118,10 @@ final class RestoredLossWindowTest {
   }
 
   private LossWindow getWindow() {
-    return script
-        .deployment
-        .awaitResult(script.deployment.getOperations(TakeoverScript.getNode("a")).getStatus())
-        .promotion()
-        .lossWindow();
+    return getReport("a").lossWindow();
+  }
+
+  private PromotionReport getReport(String source) {
+    return script.deployment.awaitResult(script.deployment.getOperations(TakeoverScript.getNode(source)).getStatus()).promotion();
   }
 }

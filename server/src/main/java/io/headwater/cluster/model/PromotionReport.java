@@ -1,5 +1,8 @@
 package io.headwater.cluster.model;
 
+import java.util.TreeMap;
+import java.util.Objects;
+import java.util.Collection;
 import io.headwater.record.Epochs;
 import io.headwater.replication.state.ReplicationStatus.Promotion;
 import java.time.Instant;
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param completeThrough the start of {@code lossWindow} if no awaited site was promoted too; null
  *     in a report that 0.1.0 has stored
  * @param lossWindow spans the windows of all partitions
+ * @param unfencedRemovedSites the further loss windows of sites that were removed before they had
+ *     accepted a later epoch
  * @param adoptedKeys up to about 1,000 of the keys taken from other sinks, in printable ASCII
  * @param awaitedSites sites whose newer records have not been adopted yet
  */
@@ -32,6 +37,7 @@ public record PromotionReport(
     boolean revocable,
     @Nullable Instant completeThrough,
     LossWindow lossWindow,
+    List<RemovedSite> unfencedRemovedSites,
     long adoptedKeyCount,
     List<String> adoptedKeys,
     List<String> awaitedSites,
@@ -43,9 +49,20 @@ public record PromotionReport(
    */
   public record LossWindow(Instant start, Instant end, boolean sourceFenced) {}
 
+  /**
+   * Writes that {@code site} has acknowledged from {@code start} on may be missing. The window has
+   * no end, because the site may still accept writes.
+   */
+  public record RemovedSite(String site, Instant start) {}
+
   /** The loss window of one partition. */
   public record Partition(
       int partition, Instant start, Instant end, boolean sourceFenced, long adoptedKeyCount) {}
+
+  public PromotionReport {
+    // A report that an earlier release has stored lacks this field.
+    unfencedRemovedSites = Objects.requireNonNullElse(unfencedRemovedSites, List.of());
+  }
 
   /** Combines {@code promotions}, which has an entry for every partition. */
   public static PromotionReport combinePartitions(
@@ -81,6 +98,7 @@ public record PromotionReport(
             partitions.stream().map(Partition::start).min(Comparator.naturalOrder()).orElseThrow(),
             Instant.ofEpochMilli(endMillis),
             fenced),
+        listRemovedSites(promotions.values()),
         partitions.stream().mapToLong(Partition::adoptedKeyCount).sum(),
         List.of(),
         promotions.values().stream()
@@ -89,6 +107,16 @@ public record PromotionReport(
             .sorted()
             .toList(),
         List.copyOf(partitions));
+  }
+
+  private static List<RemovedSite> listRemovedSites(Collection<Promotion> promotions) {
+    SortedMap<String, Long> startMillisBySite = new TreeMap<>();
+    for (Promotion promotion : promotions) {
+      promotion.removedSiteStartMillis().forEach((site, startMillis) -> startMillisBySite.merge(site, startMillis, Math::min));
+    }
+    return startMillisBySite.entrySet().stream()
+        .map(site -> new RemovedSite(site.getKey(), Instant.ofEpochMilli(site.getValue())))
+        .toList();
   }
 
   public PromotionReport withoutDetail() {
@@ -106,6 +134,7 @@ public record PromotionReport(
         revocable,
         completeThrough,
         lossWindow,
+        unfencedRemovedSites,
         adoptedKeyCount,
         keys,
         awaitedSites,

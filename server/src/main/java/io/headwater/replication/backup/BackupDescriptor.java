@@ -1,5 +1,7 @@
 package io.headwater.replication.backup;
 
+import java.util.TreeMap;
+import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.record.RecordHash;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param rootHash the root of the hash tree, which a restore must reproduce
  * @param completeThroughMillis every write acknowledged before this time is in the snapshot
  * @param agreementMillis when all sites last followed one source; 0 in a backup from before 0.3.0
+ * @param unfencedSinceMillis see {@code TakeoverState}; empty in a backup from before 0.3.0
  * @param evidence null in a backup from before 0.3.0
  */
 @JsonInclude(JsonInclude.Include.ALWAYS) // The body of an admin request may omit no field.
@@ -30,6 +33,7 @@ public record BackupDescriptor(
     long keyCount,
     long completeThroughMillis,
     long agreementMillis,
+    Map<String, Long> unfencedSinceMillis,
     @Nullable Evidence evidence) {
   /**
    * What adoption needs beside the snapshot's tables; see {@code EvidenceState} and {@code
@@ -45,6 +49,8 @@ public record BackupDescriptor(
   public BackupDescriptor {
     Stream.of(sourceSite, history, position, tombstoneHorizon, rootHash)
         .forEach(Objects::requireNonNull);
+    unfencedSinceMillis = new TreeMap<>(Objects.requireNonNullElse(unfencedSinceMillis, Map.of()));
+    unfencedSinceMillis.values().forEach(Objects::requireNonNull);
     history.branches().forEach(branch -> Objects.requireNonNull(branch.fork()));
     if (history.isEmpty() || history.getLastEpoch() != position.epoch()) {
       throw new MalformedDataException(

@@ -62,6 +62,7 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
             export.tree().keyCount(),
             partition.role() == Role.SOURCE ? startMillis : state.sink.completeThroughMillis,
             state.agreementMillis,
+            state.takeover.unfencedSinceMillis,
             new BackupDescriptor.Evidence(
                 state.getEvidenceBounds(),
                 state.evidence.lastSequence,

@@ -86,10 +86,12 @@ public sealed interface SinkMessage extends Message {
    * @param epochKnownToSource whether the source has lost data if its history lacks the epoch of
    *     {@code position}
    * @param formerSource whether it has epochs of its own whose lost writes it has not exported
+   * @param unfencedSites the keys of the sink's {@code TakeoverState.unfencedSinceMillis}
    */
   record Hello(
       long nonce,
       List<String> changedSites,
+      List<String> unfencedSites,
       History history,
       Version position,
       Coverage coverage,
@@ -107,6 +109,7 @@ public sealed interface SinkMessage extends Message {
     static Hello readFrom(ByteReader reader) {
       return new Hello(
           reader.readLong(),
+          reader.readList(ByteReader::readString),
           reader.readList(ByteReader::readString),
           History.readFrom(reader),
           Version.readFrom(reader),
@@ -142,7 +145,8 @@ public sealed interface SinkMessage extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeEnum(Type.HELLO).writeLong(nonce);
-      history.writeTo(writer.writeList(changedSites, (site, output) -> output.writeString(site)));
+      writer.writeList(changedSites, (site, output) -> output.writeString(site));
+      history.writeTo(writer.writeList(unfencedSites, (site, output) -> output.writeString(site)));
       position.writeTo(writer);
       coverage.writeTo(writer);
       tombstoneHorizon.writeTo(writer.writeLong(runId).writeBoolean(hasOffer));

@@ -133,7 +133,7 @@ public sealed interface SourceMessage extends Message {
                       input.readVarint(),
                       input.readVarint(),
                       input.readList(CoveredSite::readFrom),
-                      input.readNullable(list -> list.readList(ByteReader::readString)))),
+                      input.readNullable(list -> list.readList(UnfencedSite::readFrom)))),
           reader.getRemaining() > 0 && reader.readBoolean(),
           reader.getRemaining() > 0 ? reader.readList(ByteReader::readSizedBytes) : List.of());
     }
@@ -153,7 +153,7 @@ public sealed interface SourceMessage extends Message {
                   .writeVarint(value.agreementAgeMillis)
                   .writeVarint(value.flushEpoch)
                   .writeList(value.coveredSites, CoveredSite::writeTo)
-                  .writeNullable(value.unfencedSites, Mark::writeSiteNames));
+                  .writeNullable(value.unfencedSites, Mark::writeSites));
       if (throttled || !attachments.isEmpty()) {
         writer.writeBoolean(throttled);
       }
@@ -187,9 +187,16 @@ public sealed interface SourceMessage extends Message {
       long agreementAgeMillis,
       long flushEpoch,
       List<CoveredSite> coveredSites,
-      @Nullable List<String> unfencedSites) {
-    private static void writeSiteNames(List<String> names, ByteWriter writer) {
-      writer.writeList(names, (name, output) -> output.writeString(name));
+      @Nullable List<UnfencedSite> unfencedSites) {
+    private static void writeSites(List<UnfencedSite> sites, ByteWriter writer) {
+      writer.writeList(sites, (site, output) -> output.writeString(site.name).writeVarint(site.ageMillis));
+    }
+  }
+
+  /** A site of a {@link Mark}, with the age of the earliest write that it may hold alone. */
+  record UnfencedSite(String name, long ageMillis) {
+    private static UnfencedSite readFrom(ByteReader reader) {
+      return new UnfencedSite(reader.readString(), reader.readVarint());
     }
   }
 

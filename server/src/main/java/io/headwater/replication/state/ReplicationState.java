@@ -149,9 +149,17 @@ public final class ReplicationState {
       state.source.readMembershipFields(reader, formatVersion);
       state.sink.coveredSites = reader.readList(CoveredSite::readFrom);
       state.clockOffset = ClockOffset.readFrom(reader);
-    } else if (state.takeover.isOwnEpoch(state.epoch)) {
-      state.source.barrier = state.restorePending ? BarrierCause.RESTORE : BarrierCause.NONE;
-      state.takeover.missedRemovalEpoch = state.epoch;
+    } else {
+      long sinceMillis = state.agreementMillis;
+      if (state.takeover.isOwnEpoch(state.epoch)) {
+        state.source.barrier = state.restorePending ? BarrierCause.RESTORE : BarrierCause.NONE;
+        state.takeover.missedRemovalEpoch = state.epoch;
+        // The agreement advances again after the removal of an unfenced source.
+        sinceMillis = Math.min(sinceMillis, state.takeover.lossStartMillis);
+      }
+      for (String site : state.takeover.unfencedSources) {
+        state.takeover.unfencedSinceMillis.put(site, sinceMillis);
+      }
     }
     return state;
   }

@@ -1,5 +1,6 @@
 package io.headwater.replication.state;
 
+import java.util.Map;
 import io.headwater.record.Version;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,7 @@ public record ReplicationStatus(
    * @param lossStartMillis every write acknowledged before this time is present or superseded
    * @param lossEndMillis the time of the promotion or, once the old source is fenced, of that
    * @param awaitedSites sites whose newer records have not been adopted yet
+   * @param removedSiteStartMillis by removed site that may still accept writes, the start of its own window
    */
   public record Promotion(
       String previousSource,
@@ -103,5 +105,5 @@ public record ReplicationStatus(
       boolean sourceFenced,
       boolean lossless,
       long adoptedKeyCount,
-      List<String> awaitedSites) {}
+      List<String> awaitedSites, Map<String, Long> removedSiteStartMillis) {}
 }

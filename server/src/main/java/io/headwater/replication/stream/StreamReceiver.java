@@ -111,11 +111,12 @@ public final class StreamReceiver {
     batches.requireEntry();
   }
 
-  /** Call this before the mark advances the agreement, which disregards removed sites. */
-  private void recordUnfencedSites(List<String> sites) {
-    unfencedSites = sites;
-    for (String site : sites) {
-      if (state.takeover.unfencedSinceMillis.putIfAbsent(site, state.agreementMillis) == null) {
+  /** The source measured the ages after {@code probeTime}, so no start is too late. */
+  private void recordUnfencedSites(List<SourceMessage.UnfencedSite> sites, Watermark probeTime) {
+    unfencedSites = sites.stream().map(SourceMessage.UnfencedSite::name).toList();
+    for (SourceMessage.UnfencedSite site : sites) {
+      long sinceMillis = Math.max(0, probeTime.wallMillis() - site.ageMillis());
+      if (state.takeover.unfencedSinceMillis.putIfAbsent(site.name(), sinceMillis) == null) {
         batches.requireEntry();
       }
     }
@@ -131,17 +132,17 @@ public final class StreamReceiver {
     Version position = context.leader().getState().position();
     listener.setConfirmingSinks(mark.confirmingSinksHash());
     sourceFlushEpoch = mark.flushEpoch();
+    Watermark time =
+        Watermark.convertNanoTime(
+            openNanos + TimeUnit.MILLISECONDS.toNanos(mark.probeMillis()), context.getClock());
     if (mark.unfencedSites() != null) {
-      recordUnfencedSites(mark.unfencedSites());
+      recordUnfencedSites(mark.unfencedSites(), time);
     }
     if (mark.confirmedDistance() > 0) {
       recordConfirmedEpoch();
       listener.setConfirmedByAllSinks(
           new Version(position.epoch(), position.sequence() - (mark.confirmedDistance() - 1)));
     }
-    Watermark time =
-        Watermark.convertNanoTime(
-            openNanos + TimeUnit.MILLISECONDS.toNanos(mark.probeMillis()), context.getClock());
     // The source measured the age after the probe was sent.
     state.agreementMillis = Math.max(0, time.wallMillis() - mark.agreementAgeMillis());
     state.sink.confirmedSequence = position.sequence() - mark.pendingCount();

@@ -379,10 +379,16 @@ public final class StreamSender {
   }
 
   /** See {@link SourceMessage.Mark#unfencedSites}. */
-  private @Nullable List<String> takeUnfencedSites() {
+  private @Nullable List<SourceMessage.UnfencedSite> takeUnfencedSites() {
     List<String> previousSites = sentUnfencedSites;
     sentUnfencedSites = List.copyOf(context.state().takeover.unfencedSinceMillis.keySet());
-    return sentUnfencedSites.equals(previousSites) ? null : sentUnfencedSites;
+    if (sentUnfencedSites.equals(previousSites)) {
+      return null;
+    }
+    return context.state().takeover.unfencedSinceMillis.entrySet().stream()
+        .map(site -> new SourceMessage.UnfencedSite(site.getKey(),
+            Watermark.convertWallTime(site.getValue(), context.getClock()).getAgeMillis(context.getClock())))
+        .toList();
   }
 
   /** See {@link SourceMessage.Mark#coveredSites}. */

@@ -1,5 +1,6 @@
 package io.headwater.replication.takeover;
 
+import java.util.TreeMap;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
@@ -16,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  * ReplicationState#agreementMillis}. The window includes that period until the site has answered
  * that it was not, and for good if the site may have forgotten it.
  *
- * <p>A window stays provisional if such a site is removed, and so covers all its later writes. The
- * windows of later takeovers disregard that site until it is added again.
+ * <p>A window stays provisional if such a site is removed, and so covers all its later writes. Later takeovers report a separate window for that site until it is added again, so that a site which is lost for good does not widen theirs.
  */
 public final class LossWindows {
   private LossWindows() {}
@@ -34,6 +34,9 @@ public final class LossWindows {
     ReplicationState state = context.state();
     boolean unfenced = state.takeover.unfencedSources.remove(site);
     boolean unreached = state.takeover.unreachedSites.remove(site);
+    if (unfenced || unreached || state.source.isAdding(site)) {
+      inheritRemovedSites(context, hello, unfenced || unreached ? state.takeover.earliestRivalMillis : 0);
+    }
     boolean unknownEpoch = !state.history.containsEpoch(hello.history().getLastEpoch());
     boolean mayHaveHadUnknownEpoch = unreached && (!hello.continuous() || unknownEpoch);
     // An unfenced site other than the predecessor belongs to a window that never became final.
@@ -56,6 +59,20 @@ public final class LossWindows {
           Math.max(state.takeover.lossEndMillis, context.getClock().getWallTimeMillis());
       state.takeover.handedOver &=
           !mayHaveHadUnknownEpoch && state.history.containsVersion(hello.position());
+    }
+  }
+
+  /**
+   * Records the unfenced removed sites of {@code hello} that this source has not heard of, as after a restore of an older backup.
+   */
+  private static void inheritRemovedSites(LeaderContext context, SinkMessage.Hello hello, long sinceMillis) {
+    ReplicationState state = context.state();
+    for (String site : hello.unfencedSites()) {
+      // The sender may have missed that the predecessor has answered this source.
+      boolean tracked = site.equals(state.takeover.previousSource) && !state.takeover.isRestored();
+      if (!tracked && !site.equals(context.getConfig().siteName()) && !state.source.sinks.containsKey(site)) {
+        state.takeover.unfencedSinceMillis.putIfAbsent(site, sinceMillis);
+      }
     }
   }
 
@@ -91,6 +108,8 @@ public final class LossWindows {
                 !state.takeover.unfencedSources.contains(site)
                     && (state.source.sinks.containsKey(site)
                         || state.takeover.unreachedSites.contains(site)));
+    Map<String, Long> removedSites = new TreeMap<>(state.takeover.unfencedSinceMillis);
+    removedSites.keySet().removeIf(state.source.sinks::containsKey);
     return new Promotion(
         state.takeover.previousSource,
         state.takeover.lossStartMillis,
@@ -106,7 +125,7 @@ public final class LossWindows {
         state.source.sinks.entrySet().stream()
             .filter(sink -> sink.getValue().awaitingAdoption)
             .map(Map.Entry::getKey)
-            .toList());
+            .toList(), removedSites);
   }
 
   /**
@@ -145,6 +164,10 @@ public final class LossWindows {
             Watermark.subtractClockStep(
                 getInheritedStartMillis(durable, isMember), unstoredStepMillis));
     long startMillis = Math.min(completeThroughMillis, Math.min(agreementMillis, inheritedMillis));
+    Map<String, Long> removedSites = new TreeMap<>(state.takeover.unfencedSinceMillis);
+    durable.takeover.unfencedSinceMillis.forEach(
+        (site, sinceMillis) -> removedSites.merge(site, Watermark.subtractClockStep(sinceMillis, unstoredStepMillis), Math::min));
+    removedSites.keySet().removeIf(isMember);
     return new Promotion(
         state.sourceSite,
         completeThroughMillis,
@@ -153,6 +176,6 @@ public final class LossWindows {
         /* sourceFenced= */ false,
         /* lossless= */ false,
         0,
-        List.of());
+        List.of(), removedSites);
   }
 }

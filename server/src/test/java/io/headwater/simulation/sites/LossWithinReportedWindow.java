@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import java.time.Instant;
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
@@ -30,9 +31,7 @@ final class LossWithinReportedWindow {
     for (int index = 0; index < history.partitions.size(); index++) {
       CommitHistory.Partition partition = history.partitions.get(index);
       PromotionReport.LossWindow window = getWindow(report, index);
-      long startNanos =
-          TimeUnit.MILLISECONDS.toNanos(
-              window.start().toEpochMilli() - wallTimeOriginMillis - site.maxClockOffsetMillis);
+      long startNanos = convertStartTime(site, window.start(), wallTimeOriginMillis);
       long endNanos =
           TimeUnit.MILLISECONDS.toNanos(
               window.end().toEpochMilli() + 1 - wallTimeOriginMillis - site.minClockOffsetMillis);
@@ -44,16 +43,47 @@ final class LossWithinReportedWindow {
         }
         partition.epochs.forEach(
             (epoch, previous) -> {
-              if (promoted.coversEpoch(previous) && !isRemovedFrom(partition, promoted, previous)) {
-                checkWindow(
-                    site,
-                    previous,
-                    startNanos - partition.getClockToleranceNanos(site, epoch),
-                    window.sourceFenced() ? endNanos : Long.MAX_VALUE);
+              if (!promoted.coversEpoch(previous) || !wasAwaited(partition, promoted, previous)) {
+                return;
+              }
+              long toleranceNanos = partition.getClockToleranceNanos(site, epoch);
+              PromotionReport.RemovedSite removed = findRemovedSite(report, previous.source.site);
+              if (removed != null && isRemovedFrom(partition, promoted, previous)) {
+                history.log.countEvent("loss windows of removed sites checked");
+                long removedStartNanos = convertStartTime(site, removed.start(), wallTimeOriginMillis);
+                checkWindow(site, previous, Math.min(startNanos, removedStartNanos) - toleranceNanos, Long.MAX_VALUE);
+              } else {
+                checkWindow(site, previous, startNanos - toleranceNanos, window.sourceFenced() ? endNanos : Long.MAX_VALUE);
               }
             });
       }
     }
+  }
+
+  private static long convertStartTime(Site site, Instant start, long wallTimeOriginMillis) {
+    return TimeUnit.MILLISECONDS.toNanos(start.toEpochMilli() - wallTimeOriginMillis - site.maxClockOffsetMillis);
+  }
+
+  private static PromotionReport.RemovedSite findRemovedSite(PromotionReport report, Site site) {
+    return report.unfencedRemovedSites().stream().filter(removed -> removed.site().equals(site.name)).findFirst().orElse(null);
+  }
+
+  /**
+   * Returns whether the site of {@code previous} was a member in {@code promoted}, or in an ancestor
+   * that had to cover {@code previous} too. Otherwise no site may have seen its promotion (bug 155).
+   */
+  private static boolean wasAwaited(
+      CommitHistory.Partition partition, EpochHistory promoted, EpochHistory previous) {
+    Site site = previous.source.site;
+    if (!site.membershipChanged || promoted.memberNames.contains(site.name)) {
+      return true;
+    }
+    EpochHistory parent = partition.epochs.get(promoted.previousEpochs.getLast());
+    return parent != null
+        && parent != previous
+        && parent.start.epoch() < promoted.start.epoch()
+        && parent.coversEpoch(previous)
+        && wasAwaited(partition, parent, previous);
   }
 
   /**

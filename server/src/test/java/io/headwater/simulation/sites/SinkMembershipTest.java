@@ -224,7 +224,7 @@ final class SinkMembershipTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void laterWindowCoversARemovedSourceOnlyAfterItsReturn(boolean targetJoinsLater) {
+  void laterReportCoversARemovedSourceUntilItHasRejoined(boolean targetJoinsLater) {
     Instant cutTime = sites.getWallTime(sites.siteC);
     Instant writeTime = removeUnfencedSource();
     if (targetJoinsLater) {
@@ -240,6 +240,8 @@ final class SinkMembershipTest {
     assertThat(window.sourceFenced()).as("sourceFenced").isTrue();
     assertThat(window.start()).isEqualTo(window.end());
     assertThat(forecast.lossWindow().start()).isAfter(writeTime);
+    assertCoversSiteA(forecast, writeTime);
+    assertCoversSiteA(sites.getStatus(sites.siteC).promotion(), writeTime);
 
     sites.deployment.reconnectSite(sites.siteA);
     addSink(sites.siteC, sites.siteA);
@@ -252,11 +254,12 @@ final class SinkMembershipTest {
     window = switchSource(sites.siteC, sites.siteB);
     assertThat(window.sourceFenced()).isTrue();
     assertThat(window.start()).isAfter(writeTime);
+    assertThat(sites.getStatus(sites.siteB).promotion().unfencedRemovedSites()).isEmpty();
   }
 
   @Test
-  void laterFailoverDoesNotRepeatTheWindowOfARemovedSource() {
-    var _ = removeUnfencedSource();
+  void laterFailoverReportsTheWindowOfARemovedSourceSeparately() {
+    Instant writeTime = removeUnfencedSource();
     sites.runForSeconds(30);
     Instant cutTime = sites.getWallTime(sites.siteC);
     sites.isolateSite(sites.siteB);
@@ -268,6 +271,9 @@ final class SinkMembershipTest {
     var window = sites.getStatus(sites.siteC).promotion().lossWindow();
     assertThat(window.start()).isBetween(cutTime.minusSeconds(5), cutTime);
     assertThat(window.sourceFenced()).isTrue();
+    PromotionReport report = sites.getStatus(sites.siteC).promotion();
+    assertCoversSiteA(report, writeTime);
+    assertThat(report.unfencedRemovedSites().getFirst().start()).isAfter(writeTime.minusSeconds(20));
   }
 
   @Test
@@ -290,6 +296,7 @@ final class SinkMembershipTest {
     removeSink(sites.siteB, sites.siteA);
 
     assertThat(switchSource(sites.siteB, sites.siteC).sourceFenced()).isTrue();
+    assertThat(sites.getStatus(sites.siteC).promotion().unfencedRemovedSites()).isEmpty();
   }
 
   @Test
@@ -369,6 +376,12 @@ final class SinkMembershipTest {
         155,
         "loss_window.start",
         () -> assertThat(window.start()).as("loss_window.start").isBefore(writeTime));
+  }
+
+  private void assertCoversSiteA(PromotionReport report, Instant writeTime) {
+    assertThat(report.unfencedRemovedSites()).as("unfencedRemovedSites")
+        .extracting(PromotionReport.RemovedSite::site).containsExactly(sites.siteA.name);
+    assertThat(report.unfencedRemovedSites().getFirst().start()).isBefore(writeTime);
   }
 
   /** Returns when, on the clock of site C, site A wrote after site B had replaced it. */
