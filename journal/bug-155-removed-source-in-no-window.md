@@ -16,7 +16,7 @@
 - **Tests.** `windowCoversARemovedSourceUntilItHasRejoined` and `windowCoversASiteThatWasPromotedWhileItWasRemoved`; all three cases failed before.
 - **Cost.** After a source is lost for good, every later window is provisional and starts before that loss; `complete_through` and `lossless` are unaffected.
   The first fix avoided that cost, but no site can tell a lost source from one that still writes. One more byte in each mark.
-- **Undone in part**, because of that cost: [later windows](bug-228-restore-forgets-removed-source.md) cover such a site only after its return. The first of these tests was replaced.
+- **Changed**, because of that cost: [later reports](bug-228-restore-forgets-removed-source.md) state a separate window for such a site. The first of these tests was replaced.
 
 ## What remains
 

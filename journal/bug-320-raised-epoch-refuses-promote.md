@@ -8,3 +8,9 @@
 - **Cost.** None.
 - **The checker was wrong in seed 1088.** A resumed source handed over to a site whose own promotion had succeeded meanwhile.
   That names no new source, because the target rejects it. Such a handover is now checked when its target accepts it.
+
+## Open: a sink that missed a reset needs `--force`
+
+`sink reset` raises the epoch. If a cut-off sink misses that and is promoted, the reset sink refuses it as a promotion that has missed a followed epoch, and `status` names `promote --force --above-epoch`.
+Ignoring raises in `EpochClaim.hasLaterBase` was rejected by reasoning: a source also raises its epoch to defeat a rival, whose base then has the same identifier.
+`LateRequestTest.sinkThatMissedAResetIsPromotedWithoutForce` is the expected failure.

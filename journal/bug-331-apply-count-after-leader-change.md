@@ -14,3 +14,4 @@
 - **Fix.** The coordinator also compares the lengths of the lists before and after the call.
 - **Test.** `LostWriteListTest.countsTheKeysThatAFormerLeaderHasDiscarded` failed with `expected: 1L but was: 0L`.
 - **Cost.** Two status calls. If the second fails too, the count can still be too low.
+  `DiscardCountTest.countsTheDiscardedKeysIfTheNextLeaderFailsToo` is the expected failure.

@@ -7,3 +7,4 @@
 - **Test.** `CoverageUpgradeTest.agreementOfAnEarlierReleaseCoversOnlyTheConfiguredSites`: "[coversAllSites] Expecting value to be true but was false".
 - **What remains** is too wide, never too narrow. The window starts at the upgrade of the first sink, 5 s early in the reproduction, because 0.2.0 does not store whether a sink was refilled.
   With a sink from `sink add` it still starts in 1970 until the source is upgraded, because that sink may be newer than the last mark. `promote --dry-run` shows the right `complete_through` in both cases.
+  `SinkMembershipTest.windowOfAnUpgradedSinkStartsAtItsLastMark` is the expected failure. It clears the stored list instead of running 0.2.0.

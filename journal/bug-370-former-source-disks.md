@@ -21,3 +21,6 @@
 
 The same model found that the marker refuses current disks after an upgrade from 0.1.0, a restore, a return to 0.1.0 and a second upgrade:
 all groups of 0.1.0 have one incarnation. The way back in the manual now erases the marker with the disks. The product is unchanged, and `status` names that remedy.
+
+It stays open. A directory that 0.1.0 has created anew and a snapshot from before the first upgrade have the same identity and incarnation, so admitting the one would serve the other's old values.
+`NodeTest.secondUpgradeFromTheFirstReleaseServes` is the expected failure; it emulates that marker and identity instead of running 0.1.0.

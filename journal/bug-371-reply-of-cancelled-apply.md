@@ -6,3 +6,4 @@
 - **Fix.** While a page is unanswered, the session starts no other restore, and a new command is refused. A cancelled restore sends nothing and ignores its reply; the source applies a repeated page once.
 - **Test.** `CancelledApplyTest`; both tests were seen failing.
 - **Cost.** One round trip before the next command. During a cut, `discard` is permitted although the unanswered page may have been applied.
+- **Open.** That `discard` counts a write that is at the source (`discardDuringACutCountsNoAppliedWrite`, an expected failure). Refusing it would keep the list until the source returns.

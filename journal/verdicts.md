@@ -34,7 +34,7 @@ neither the journal nor the commits record an attempt.
 | A backup after `promote` overstates `complete_through` | Fixed; tested after a restore ([bug 45](bug-045-backup-during-adoption.md)). |
 | A promoted seeded sink serves old values | Fixed ([bug 124](bug-124-promoted-seeded-sink.md)). |
 | 0.1.0 opens a half-upgraded directory as empty | Fixed from reading the code ([bug 223](bug-223-half-upgraded-directory.md)). |
-| A window omits a removed site's writes | [Fixed](bug-window-omits-removed-site.md), except at a source that joined after the removal ([bug 155](bug-155-removed-source-in-no-window.md)). |
+| A window omits a removed site's writes | [Fixed](bug-window-omits-removed-site.md), except for a promotion that no other site has seen ([bug 155](bug-155-removed-source-in-no-window.md)). |
 | A window is final too early after a restore | True for a sink that the restored site learned of late; fixed with [bug 43](bug-043-restore-forgets-added-sink.md). |
 | The dry run is narrower than the promotion | [Fixed](bug-dry-run-narrower-than-promotion.md) within one stream. |
 | `ClusterClient` sends part of a transaction outside `MULTI` | Fixed by `sendSequence` (`482108a`). |

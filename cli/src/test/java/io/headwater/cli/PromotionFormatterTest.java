@@ -36,7 +36,8 @@ class PromotionFormatterTest {
             "No other site has accepted this promotion yet");
   }
 
-  private static String formatReport(DrainResult drain, PromotionReport.RemovedSite... removedSites) {
+  private static String formatReport(
+      DrainResult drain, PromotionReport.RemovedSite... removedSites) {
     var window =
         new PromotionReport.LossWindow(Instant.ofEpochSecond(1), Instant.ofEpochSecond(3), false);
     var report =

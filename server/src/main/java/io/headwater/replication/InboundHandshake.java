@@ -1,6 +1,5 @@
 package io.headwater.replication;
 
-import java.util.List;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.delta.InflatedDeltas;
 import io.headwater.partition.PartitionState;
@@ -23,6 +22,7 @@ import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.Watermark;
 import io.headwater.replication.takeover.AdoptionEvidence;
 import io.headwater.replication.takeover.OfferReader;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The sink's side of a session until its stream starts: Open, Pull and Start. */

@@ -7,9 +7,12 @@ import io.headwater.replication.ReplicationControl;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
+import io.headwater.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CancelledApplyTest {
@@ -36,6 +39,53 @@ class CancelledApplyTest {
         .hasMessageContaining("interrupted apply");
     sites.runForSeconds(5);
     assertThat(sites.deployment.awaitResult(partition.checkLostWriteChange())).isTrue();
+  }
+
+  @Test
+  void discardDuringACutCountsNoAppliedWrite() {
+    loseWrite();
+    sites.deployment.network.block("b-1", "a-1");
+    cancelApplyAfterOneSecond(/* overwrite= */ false);
+    sites.cutSites("a");
+
+    long discardedCount = sites.discardWrites("a", WriteSelection.DEFAULT).lostWriteCount();
+
+    assertThat(sites.readKeys("b", "key")).containsExactly("lost");
+    ExpectedFailure.assertStillFails(371, "but was: 1L", () -> assertThat(discardedCount).isZero());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0", "true, 2"})
+  void cancelledApplyKeepsALaterWrite(boolean overwrite, int delaySeconds) {
+    loseWrite();
+    sites.deployment.cutSite("a");
+    cancelApplyAfterOneSecond(overwrite);
+    sites.runForSeconds(delaySeconds);
+    sites.writeKeys("b", "key=later");
+
+    sites.deployment.network.healAll();
+    sites.runForSeconds(10);
+
+    // After the delay, the connection that held the page has timed out.
+    List<String> values = sites.readKeys("b", "key");
+    ExpectedFailure.assertStillFailsIf(
+        overwrite && delaySeconds == 0,
+        440,
+        "[\"lost\"]",
+        () -> assertThat(values).containsExactly("later"));
+  }
+
+  private void loseWrite() {
+    sites.cutSites("a");
+    sites.writeKeys("a", "key=lost");
+    sites.promoteIsolatedSite("b");
+    sites.healLinks("b");
+  }
+
+  private void cancelApplyAfterOneSecond(boolean overwrite) {
+    var cancelled = partition.applyLostWrites(WriteSelection.DEFAULT, overwrite);
+    sites.runForSeconds(1);
+    assertThat(cancelled.cancel(false)).isTrue();
   }
 
   /** Each lost write fills a page, and the source accepts only the first. */

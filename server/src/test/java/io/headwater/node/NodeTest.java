@@ -9,7 +9,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.headwater.cluster.model.Json;
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
+import io.headwater.replication.state.ServedIncarnations;
 import io.headwater.runtime.Release;
+import io.headwater.testing.ExpectedFailure;
 import io.headwater.transport.LoopbackAddresses;
 import io.headwater.wal.MappedHighWaterMark;
 import java.io.File;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +66,41 @@ class NodeTest {
 
     assertThat(Json.MAPPER.readTree(identityFile).required("format_version").asInt())
         .isGreaterThan(2);
+  }
+
+  @Test
+  void secondUpgradeFromTheFirstReleaseServes() throws IOException {
+    startReadyNode().close();
+    // All groups of 0.1.0 have one incarnation, so after a restore the marker lists it as replaced.
+    Path markerFile = directory.resolve("a-1/a.a-1.served");
+    var served = new ServedIncarnations(() -> {});
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(
+            () -> {
+              served.loadState(Files.readAllBytes(markerFile));
+              assertThat(IntStream.range(0, 4))
+                  .noneMatch(partition -> served.getIncarnations(partition).isEmpty());
+            });
+    served.recordIncarnation(0, served.getIncarnations(0).getLast() + 1, served.getEpoch(0));
+    Files.write(markerFile, served.encodeState());
+    File identityFile = directory.resolve("a-1/identity.json").toFile();
+    var identity = (ObjectNode) Json.MAPPER.readTree(identityFile);
+    Json.MAPPER.writeValue(identityFile, identity.put("format_version", 1));
+
+    Node upgraded = startNode("a-1");
+
+    String status =
+        await()
+            .atMost(TIMEOUT)
+            .ignoreExceptions()
+            .until(
+                () -> upgraded.getCore().getOperations().getStatus().join(),
+                current -> current.acceptingWrites() || current.toString().contains("former disks"))
+            .toString();
+    ExpectedFailure.assertStillFails(
+        370, "former disks", () -> assertThat(status).doesNotContain("former disks"));
   }
 
   @Test

@@ -1,17 +1,17 @@
 package io.headwater.node;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.headwater.testing.ExpectedFailure;
-import io.headwater.cluster.model.PromotionReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.PromotionReport.LossWindow;
 import io.headwater.config.NodeConfig;
+import io.headwater.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class RestoredLossWindowTest {
   private final TakeoverScript script = new TakeoverScript("");
@@ -63,7 +63,8 @@ final class RestoredLossWindowTest {
 
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-  void reportOfARestoreCoversARemovedUnfencedSource(boolean backupFollowsRemoval, boolean sinkKeepsData) {
+  void reportOfARestoreCoversARemovedUnfencedSource(
+      boolean backupFollowsRemoval, boolean sinkKeepsData) {
     TakeoverScript.Backup earlierBackup = script.createBackup("a");
     Instant writeTime = removeUnfencedSource();
     TakeoverScript.Backup backup = backupFollowsRemoval ? script.createBackup("a") : earlierBackup;
@@ -76,15 +77,24 @@ final class RestoredLossWindowTest {
     script.waitUntilStreaming("a");
 
     ExpectedFailure.assertStillFailsIf(
-        !backupFollowsRemoval && !sinkKeepsData, 228, "unfencedRemovedSites", () -> assertCoversSiteC("a", writeTime));
+        !backupFollowsRemoval && !sinkKeepsData,
+        228,
+        "unfencedRemovedSites",
+        () -> assertCoversSiteC("a", writeTime));
     script.promoteIsolatedSite("b");
     ExpectedFailure.assertStillFailsIf(
-        !backupFollowsRemoval && !sinkKeepsData, 228, "unfencedRemovedSites", () -> assertCoversSiteC("b", writeTime));
+        !backupFollowsRemoval && !sinkKeepsData,
+        228,
+        "unfencedRemovedSites",
+        () -> assertCoversSiteC("b", writeTime));
   }
 
   private void assertCoversSiteC(String source, Instant writeTime) {
     List<PromotionReport.RemovedSite> removedSites = getReport(source).unfencedRemovedSites();
-    assertThat(removedSites).as("unfencedRemovedSites").extracting(PromotionReport.RemovedSite::site).containsExactly("c");
+    assertThat(removedSites)
+        .as("unfencedRemovedSites")
+        .extracting(PromotionReport.RemovedSite::site)
+        .containsExactly("c");
     assertThat(removedSites.getFirst().start()).isBetween(writeTime.minusSeconds(120), writeTime);
   }
 
@@ -101,9 +111,9 @@ final class RestoredLossWindowTest {
     assertThat(getWindow().sourceFenced()).isFalse();
     assertThat(getWindow().start()).isBefore(writeTime);
     for (String node : List.of("a-1", "b-1")) {
-    String configText = script.deployment.getConfigText(node);
-    script.deployment.configTexts.put(
-        node, configText.substring(0, configText.lastIndexOf("[[replication.sites]]")));
+      String configText = script.deployment.getConfigText(node);
+      script.deployment.configTexts.put(
+          node, configText.substring(0, configText.lastIndexOf("[[replication.sites]]")));
     }
     return writeTime;
   }
@@ -122,6 +132,9 @@ final class RestoredLossWindowTest {
   }
 
   private PromotionReport getReport(String source) {
-    return script.deployment.awaitResult(script.deployment.getOperations(TakeoverScript.getNode(source)).getStatus()).promotion();
+    return script
+        .deployment
+        .awaitResult(script.deployment.getOperations(TakeoverScript.getNode(source)).getStatus())
+        .promotion();
   }
 }

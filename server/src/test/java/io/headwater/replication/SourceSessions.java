@@ -1,8 +1,9 @@
 package io.headwater.replication;
 
+import io.headwater.replication.state.ReplicationState;
 import java.lang.reflect.Field;
 
-/** Reads the volatile state of a source's leader, for checkers in other packages. */
+/** Reads the volatile state of a leader, for tests in other packages. */
 public final class SourceSessions {
   private SourceSessions() {}
 
@@ -20,6 +21,11 @@ public final class SourceSessions {
         && (readField(sink, "probeId").equals(sessionId)
             || (readField(sink, "session") instanceof OutboundSession session
                 && session.getSessionId() == sessionId));
+  }
+
+  /** Returns the evaluated state of {@code partition}, which must lead. */
+  public static ReplicationState getLeaderState(ReplicatedPartition partition) {
+    return ((PartitionReplicator) readField(partition, "replicator")).getContext().state();
   }
 
   private static Object readField(Object target, String fieldName) {

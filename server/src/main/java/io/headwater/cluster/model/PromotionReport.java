@@ -1,15 +1,15 @@
 package io.headwater.cluster.model;
 
-import java.util.TreeMap;
-import java.util.Objects;
-import java.util.Collection;
 import io.headwater.record.Epochs;
 import io.headwater.replication.state.ReplicationStatus.Promotion;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,7 +112,9 @@ public record PromotionReport(
   private static List<RemovedSite> listRemovedSites(Collection<Promotion> promotions) {
     SortedMap<String, Long> startMillisBySite = new TreeMap<>();
     for (Promotion promotion : promotions) {
-      promotion.removedSiteStartMillis().forEach((site, startMillis) -> startMillisBySite.merge(site, startMillis, Math::min));
+      promotion
+          .removedSiteStartMillis()
+          .forEach((site, startMillis) -> startMillisBySite.merge(site, startMillis, Math::min));
     }
     return startMillisBySite.entrySet().stream()
         .map(site -> new RemovedSite(site.getKey(), Instant.ofEpochMilli(site.getValue())))

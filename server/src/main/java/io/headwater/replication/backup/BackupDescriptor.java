@@ -1,14 +1,14 @@
 package io.headwater.replication.backup;
 
-import java.util.TreeMap;
-import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.EvidenceBounds;
 import io.headwater.replication.protocol.History;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

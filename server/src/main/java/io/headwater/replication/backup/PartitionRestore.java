@@ -145,8 +145,11 @@ public final class PartitionRestore {
       state.sink.completeThroughMillis = discardFutureTime(backup.completeThroughMillis());
       state.source.barrier = BarrierCause.RESTORE;
       state.takeover.restoredEpoch = finish.ownEpoch();
-      backup.unfencedSinceMillis().forEach(
-          (name, sinceMillis) -> state.takeover.unfencedSinceMillis.put(name, discardFutureTime(sinceMillis)));
+      backup
+          .unfencedSinceMillis()
+          .forEach(
+              (name, sinceMillis) ->
+                  state.takeover.unfencedSinceMillis.put(name, discardFutureTime(sinceMillis)));
       state.takeover.unfencedSinceMillis.remove(site);
       EpochTransitions.changeEpoch(context, finish.ownEpoch(), site, /* clockStepMillis= */ 0);
       state.takeover.earliestRivalMillis = discardFutureTime(backup.agreementMillis());

@@ -189,7 +189,8 @@ public sealed interface SourceMessage extends Message {
       List<CoveredSite> coveredSites,
       @Nullable List<UnfencedSite> unfencedSites) {
     private static void writeSites(List<UnfencedSite> sites, ByteWriter writer) {
-      writer.writeList(sites, (site, output) -> output.writeString(site.name).writeVarint(site.ageMillis));
+      writer.writeList(
+          sites, (site, output) -> output.writeString(site.name).writeVarint(site.ageMillis));
     }
   }
 

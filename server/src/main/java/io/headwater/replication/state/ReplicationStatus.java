@@ -1,8 +1,8 @@
 package io.headwater.replication.state;
 
-import java.util.Map;
 import io.headwater.record.Version;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,7 +95,8 @@ public record ReplicationStatus(
    * @param lossStartMillis every write acknowledged before this time is present or superseded
    * @param lossEndMillis the time of the promotion or, once the old source is fenced, of that
    * @param awaitedSites sites whose newer records have not been adopted yet
-   * @param removedSiteStartMillis by removed site that may still accept writes, the start of its own window
+   * @param removedSiteStartMillis by removed site that may still accept writes, the start of its
+   *     own window
    */
   public record Promotion(
       String previousSource,
@@ -105,5 +106,6 @@ public record ReplicationStatus(
       boolean sourceFenced,
       boolean lossless,
       long adoptedKeyCount,
-      List<String> awaitedSites, Map<String, Long> removedSiteStartMillis) {}
+      List<String> awaitedSites,
+      Map<String, Long> removedSiteStartMillis) {}
 }

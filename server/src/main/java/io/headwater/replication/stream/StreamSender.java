@@ -386,8 +386,12 @@ public final class StreamSender {
       return null;
     }
     return context.state().takeover.unfencedSinceMillis.entrySet().stream()
-        .map(site -> new SourceMessage.UnfencedSite(site.getKey(),
-            Watermark.convertWallTime(site.getValue(), context.getClock()).getAgeMillis(context.getClock())))
+        .map(
+            site ->
+                new SourceMessage.UnfencedSite(
+                    site.getKey(),
+                    Watermark.convertWallTime(site.getValue(), context.getClock())
+                        .getAgeMillis(context.getClock())))
         .toList();
   }
 

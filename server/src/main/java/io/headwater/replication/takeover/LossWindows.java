@@ -1,6 +1,5 @@
 package io.headwater.replication.takeover;
 
-import java.util.TreeMap;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
@@ -8,6 +7,7 @@ import io.headwater.replication.state.ReplicationStatus.Promotion;
 import io.headwater.replication.state.Watermark;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * ReplicationState#agreementMillis}. The window includes that period until the site has answered
  * that it was not, and for good if the site may have forgotten it.
  *
- * <p>A window stays provisional if such a site is removed, and so covers all its later writes. Later takeovers report a separate window for that site until it is added again, so that a site which is lost for good does not widen theirs.
+ * <p>A window stays provisional if such a site is removed, and so covers all its later writes.
+ * Later takeovers report a separate window for that site until it is added again, so that a site
+ * which is lost for good does not widen theirs.
  */
 public final class LossWindows {
   private LossWindows() {}
@@ -35,7 +37,8 @@ public final class LossWindows {
     boolean unfenced = state.takeover.unfencedSources.remove(site);
     boolean unreached = state.takeover.unreachedSites.remove(site);
     if (unfenced || unreached || state.source.isAdding(site)) {
-      inheritRemovedSites(context, hello, unfenced || unreached ? state.takeover.earliestRivalMillis : 0);
+      inheritRemovedSites(
+          context, hello, unfenced || unreached ? state.takeover.earliestRivalMillis : 0);
     }
     boolean unknownEpoch = !state.history.containsEpoch(hello.history().getLastEpoch());
     boolean mayHaveHadUnknownEpoch = unreached && (!hello.continuous() || unknownEpoch);
@@ -63,14 +66,18 @@ public final class LossWindows {
   }
 
   /**
-   * Records the unfenced removed sites of {@code hello} that this source has not heard of, as after a restore of an older backup.
+   * Records the unfenced removed sites of {@code hello} that this source has not heard of, as after
+   * a restore of an older backup.
    */
-  private static void inheritRemovedSites(LeaderContext context, SinkMessage.Hello hello, long sinceMillis) {
+  private static void inheritRemovedSites(
+      LeaderContext context, SinkMessage.Hello hello, long sinceMillis) {
     ReplicationState state = context.state();
     for (String site : hello.unfencedSites()) {
       // The sender may have missed that the predecessor has answered this source.
       boolean tracked = site.equals(state.takeover.previousSource) && !state.takeover.isRestored();
-      if (!tracked && !site.equals(context.getConfig().siteName()) && !state.source.sinks.containsKey(site)) {
+      if (!tracked
+          && !site.equals(context.getConfig().siteName())
+          && !state.source.sinks.containsKey(site)) {
         state.takeover.unfencedSinceMillis.putIfAbsent(site, sinceMillis);
       }
     }
@@ -125,7 +132,8 @@ public final class LossWindows {
         state.source.sinks.entrySet().stream()
             .filter(sink -> sink.getValue().awaitingAdoption)
             .map(Map.Entry::getKey)
-            .toList(), removedSites);
+            .toList(),
+        removedSites);
   }
 
   /**
@@ -166,7 +174,9 @@ public final class LossWindows {
     long startMillis = Math.min(completeThroughMillis, Math.min(agreementMillis, inheritedMillis));
     Map<String, Long> removedSites = new TreeMap<>(state.takeover.unfencedSinceMillis);
     durable.takeover.unfencedSinceMillis.forEach(
-        (site, sinceMillis) -> removedSites.merge(site, Watermark.subtractClockStep(sinceMillis, unstoredStepMillis), Math::min));
+        (site, sinceMillis) ->
+            removedSites.merge(
+                site, Watermark.subtractClockStep(sinceMillis, unstoredStepMillis), Math::min));
     removedSites.keySet().removeIf(isMember);
     return new Promotion(
         state.sourceSite,
@@ -176,6 +186,7 @@ public final class LossWindows {
         /* sourceFenced= */ false,
         /* lossless= */ false,
         0,
-        List.of(), removedSites);
+        List.of(),
+        removedSites);
   }
 }

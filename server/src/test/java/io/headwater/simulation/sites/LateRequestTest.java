@@ -140,6 +140,26 @@ final class LateRequestTest {
   }
 
   @Test
+  void sinkThatMissedAResetIsPromotedWithoutForce() {
+    sites.isolateSite(sites.siteB);
+    assertThat(operator.awaitResult(operator.resetSink(sites.siteA, sites.siteC))).isPresent();
+    sites.waitUntilPositionInEpoch(sites.siteC, 2);
+    sites.runForSeconds(5);
+    sites.isolateAllSites();
+    sites.runForSeconds(5);
+
+    sites.promoteSite(sites.siteB, 0);
+    sites.connectOnly(sites.siteB, sites.siteC);
+    sites.runForSeconds(20);
+
+    String source = sites.getStatus(sites.siteC).source();
+    ExpectedFailure.assertStillFails(
+        320, "but was: \"site-a\"", () -> assertThat(source).isEqualTo(sites.siteB.name));
+    sites.forcePromotion(sites.siteB, 2);
+    sites.waitUntil(() -> sites.getStatus(sites.siteC).source().equals(sites.siteB.name));
+  }
+
+  @Test
   void applyDoesNotResumeAfterItsNodeHasCrashed() {
     sites.isolateSite(sites.siteA);
     sites.writeKey(sites.siteA, sites.getKey(0));

@@ -1,11 +1,11 @@
 package io.headwater.simulation.sites;
 
-import java.time.Instant;
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
 import io.headwater.replication.state.UnresolvedWrite;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -50,10 +50,19 @@ final class LossWithinReportedWindow {
               PromotionReport.RemovedSite removed = findRemovedSite(report, previous.source.site);
               if (removed != null && isRemovedFrom(partition, promoted, previous)) {
                 history.log.countEvent("loss windows of removed sites checked");
-                long removedStartNanos = convertStartTime(site, removed.start(), wallTimeOriginMillis);
-                checkWindow(site, previous, Math.min(startNanos, removedStartNanos) - toleranceNanos, Long.MAX_VALUE);
+                long removedStartNanos =
+                    convertStartTime(site, removed.start(), wallTimeOriginMillis);
+                checkWindow(
+                    site,
+                    previous,
+                    Math.min(startNanos, removedStartNanos) - toleranceNanos,
+                    Long.MAX_VALUE);
               } else {
-                checkWindow(site, previous, startNanos - toleranceNanos, window.sourceFenced() ? endNanos : Long.MAX_VALUE);
+                checkWindow(
+                    site,
+                    previous,
+                    startNanos - toleranceNanos,
+                    window.sourceFenced() ? endNanos : Long.MAX_VALUE);
               }
             });
       }
@@ -61,16 +70,21 @@ final class LossWithinReportedWindow {
   }
 
   private static long convertStartTime(Site site, Instant start, long wallTimeOriginMillis) {
-    return TimeUnit.MILLISECONDS.toNanos(start.toEpochMilli() - wallTimeOriginMillis - site.maxClockOffsetMillis);
+    return TimeUnit.MILLISECONDS.toNanos(
+        start.toEpochMilli() - wallTimeOriginMillis - site.maxClockOffsetMillis);
   }
 
   private static PromotionReport.RemovedSite findRemovedSite(PromotionReport report, Site site) {
-    return report.unfencedRemovedSites().stream().filter(removed -> removed.site().equals(site.name)).findFirst().orElse(null);
+    return report.unfencedRemovedSites().stream()
+        .filter(removed -> removed.site().equals(site.name))
+        .findFirst()
+        .orElse(null);
   }
 
   /**
-   * Returns whether the site of {@code previous} was a member in {@code promoted}, or in an ancestor
-   * that had to cover {@code previous} too. Otherwise no site may have seen its promotion (bug 155).
+   * Returns whether the site of {@code previous} was a member in {@code promoted}, or in an
+   * ancestor that had to cover {@code previous} too. Otherwise no site may have seen its promotion
+   * (bug 155).
    */
   private static boolean wasAwaited(
       CommitHistory.Partition partition, EpochHistory promoted, EpochHistory previous) {
