@@ -31,7 +31,9 @@ public enum Failure {
   /** The source did not answer a forwarded write in time. */
   UNANSWERED,
   /** The source answered a forwarded write, but the sink did not apply it in time. */
-  UNREPLICATED;
+  UNREPLICATED,
+  /** The source has restarted or resumed, and waits for its sinks' answers until a timeout. */
+  AWAITING_SINKS;
 
   /** Returns whether the operation may have taken effect, or still may. */
   public boolean isOutcomeUnknown() {

@@ -113,7 +113,7 @@ final class PartitionReplicator implements LeaderListener {
     }
     return switch (role) {
       case null -> Failure.UNAVAILABLE;
-      case SourceRole source -> source.isAcceptingWrites() ? null : Failure.UNAVAILABLE;
+      case SourceRole source -> source.isAcceptingWrites() ? null : source.getWriteFailure();
       case SinkRole _ -> Failure.READ_ONLY;
     };
   }

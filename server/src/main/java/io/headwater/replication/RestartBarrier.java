@@ -16,14 +16,15 @@ import java.util.List;
  * change has none.
  */
 final class RestartBarrier {
-  /** Below the 2 s for which a node holds a write, so an unreachable sink fails no request. */
   private static final Duration CONNECT_TIMEOUT = Duration.ofMillis(1500);
 
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(3);
 
+  /** The most that one tick adds to {@link #elapsed}, so that a pause does not end the wait. */
+  private static final Duration MAX_TICK_DURATION = Duration.ofMillis(250);
+
   private final LeaderContext context;
 
-  /** Counted in ticks, so that a pause of this node does not end the wait. */
   private Duration elapsed = Duration.ZERO;
 
   private boolean releasePending;
@@ -79,14 +80,15 @@ final class RestartBarrier {
   }
 
   void runTick(Collection<SinkTracker> sinks) {
+    long nowNanos = context.getNanoTime();
+    elapsed = elapsed.plusNanos(Math.min(nowNanos - lastTickNanos, MAX_TICK_DURATION.toNanos()));
     if (wasPaused()) {
       // An answer from before the pause does not rule out a promotion during it.
       sinks.forEach(SinkTracker::discardAnswer);
       elapsed = Duration.ZERO;
       releasePending = true;
     }
-    lastTickNanos = context.getNanoTime();
-    elapsed = elapsed.plus(PartitionReplicator.TICK_INTERVAL);
+    lastTickNanos = nowNanos;
     if (releasePending && sinks.stream().anyMatch(this::isAwaited)) {
       context.state().source.activeMillis = 0;
       return;

@@ -1,5 +1,6 @@
 package io.headwater.replication;
 
+import io.headwater.keyspace.Failure;
 import io.headwater.link.Packet;
 import io.headwater.partition.PartitionState;
 import io.headwater.partition.QueueCursor;
@@ -142,6 +143,13 @@ final class SourceRole implements SiteRole {
     return context.state().source.barrier == BarrierCause.NONE
         && !restartBarrier.isHoldingWrites()
         && !isDraining();
+  }
+
+  /** Returns why {@link #isAcceptingWrites} is false. */
+  Failure getWriteFailure() {
+    return context.state().source.barrier == BarrierCause.NONE && !isDraining()
+        ? Failure.AWAITING_SINKS
+        : Failure.UNAVAILABLE;
   }
 
   boolean isDraining() {

@@ -1,5 +1,7 @@
 package io.headwater.resp;
 
+import io.headwater.config.ClientLimits;
+import java.time.Duration;
 import io.headwater.command.TaskBatch;
 import io.headwater.command.TaskCodec;
 import io.headwater.keyspace.Failure;
@@ -246,8 +248,12 @@ final class SlotQueue {
   }
 
   private boolean hasTimedOut(RoutedTask routed) {
+    ClientLimits limits = connection.server.limits;
+    // That wait has its own timeout, and an unreachable sink must fail no write.
+    Duration extension =
+        routed.failure == Failure.AWAITING_SINKS ? limits.stallTimeout() : Duration.ZERO;
     return System.nanoTime() - routed.request.receivedNanos
-        > connection.server.limits.holdTimeout().toNanos();
+        > limits.holdTimeout().toNanos() + extension.toNanos();
   }
 
   private void holdTask(RoutedTask routed) {
@@ -321,7 +327,7 @@ final class SlotQueue {
 
   private boolean isFinalForWrites(Failure failure) {
     return switch (failure) {
-      case NOT_LEADER, UNAVAILABLE, OVERLOADED, LOADING, SOURCE_UNAVAILABLE, SINK_BEHIND -> false;
+      case NOT_LEADER, UNAVAILABLE, AWAITING_SINKS, OVERLOADED, LOADING, SOURCE_UNAVAILABLE, SINK_BEHIND -> false;
       case READ_ONLY -> !connection.server.limits.forwardWrites();
       case DISK_FULL,
           TOO_LARGE,

@@ -1,5 +1,6 @@
 package io.headwater.resp;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -114,6 +115,45 @@ class RoutingTest {
             "-TRYAGAIN Partition 0 is unavailable or has moved to another node");
     server.setLeaders(false, _ -> 0);
     assertThat(client.callCommands("GET a")).containsExactly("$-1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"AWAITING_SINKS, +OK", "UNAVAILABLE, -CLUSTERDOWN No leader is serving slot 15495"})
+  void onlyAWriteThatAwaitsTheSinksOutlastsTheHoldTimeout(Failure failure, String expectedReply)
+      throws IOException {
+    try (TestServer source = createServerWithoutHoldTimeout(Duration.ofMinutes(1))) {
+      WireClient writer = source.connectClient();
+      source.service.holding = true;
+      writer.sendCommands("SET a 1");
+      Submission write = source.service.takeSubmission();
+      source.service.holding = false;
+
+      write.operation().onFailure(failure);
+
+      assertThat(writer.readReplies(1)).containsExactly(expectedReply);
+    }
+  }
+
+  @Test
+  void writeThatAwaitsTheSinksFailsAfterTheStallTimeout() throws IOException {
+    Duration stallTimeout = Duration.ofMillis(200);
+    try (TestServer source = createServerWithoutHoldTimeout(stallTimeout)) {
+      WireClient writer = source.connectClient();
+      source.service.holding = true;
+      writer.sendCommands("SET a 1");
+      Submission write = source.service.takeSubmission();
+      long submissionNanos = System.nanoTime();
+      await().until(() -> System.nanoTime() - submissionNanos > stallTimeout.toNanos());
+
+      write.operation().onFailure(Failure.AWAITING_SINKS);
+
+      assertThat(writer.readReply().text()).startsWith("CLUSTERDOWN");
+    }
+  }
+
+  private static TestServer createServerWithoutHoldTimeout(Duration stallTimeout) {
+    return new TestServer(
+        new ClientLimits(10, 1 << 20, 100, 50, 8 << 20, 64 << 20, Duration.ZERO, stallTimeout, false, Duration.ofMinutes(1)));
   }
 
   @Test

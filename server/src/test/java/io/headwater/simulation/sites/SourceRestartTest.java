@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.keyspace.Failure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.partition.Role;
@@ -181,6 +182,43 @@ final class SourceRestartTest {
     sites.siteA.nodes.forEach(SiteNode::startProcess);
 
     assertThat(measureWrite(sites).toSeconds()).isEqualTo(sinkUnreachable ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumedSourceReportsThatItAwaitsAnUnreachableSink(boolean linkDown) {
+    var sites = ScriptedSites.startSites(1);
+    SiteNode node = sites.findLeader(sites.siteA);
+    sites.deployment.isolateSite(sites.siteC);
+    sites.runForSeconds(linkDown ? 10 : 0);
+    node.process.pause();
+    sites.runForSeconds(1.8);
+
+    node.process.resume();
+
+    assertThat(sites.tryOperation(node, Kind.UPDATE, sites.getKey(0)).failure)
+        .isEqualTo(Failure.AWAITING_SINKS);
+    assertThat(measureWrite(sites)).isLessThan(Duration.ofMillis(linkDown ? 1700 : 3200));
+  }
+
+  @Test
+  void delayedTicksDoNotProlongTheWaitForAnUnreachableSink() {
+    var sites = ScriptedSites.startSites(1);
+    SiteNode node = sites.findLeader(sites.siteA);
+    sites.isolateSite(sites.siteC);
+    sites.runForSeconds(10);
+    node.process.pause();
+    sites.runForSeconds(2);
+
+    for (int pauseCount = 0; pauseCount < 8; pauseCount++) {
+      node.process.resume();
+      sites.runForSeconds(0.02);
+      node.process.pause();
+      sites.runForSeconds(0.2);
+    }
+    node.process.resume();
+
+    assertThat(sites.tryOperation(node, Kind.UPDATE, sites.getKey(0)).failure).isNull();
   }
 
   @Test
