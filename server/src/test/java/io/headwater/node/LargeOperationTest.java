@@ -1,5 +1,7 @@
 package io.headwater.node;
 
+import io.headwater.record.Version;
+import io.headwater.keyspace.Operation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -369,6 +371,44 @@ class LargeOperationTest {
     deployment.simulator.runFor(Duration.ofSeconds(30));
     assertThat(deployment.awaitResult(incrementCounter(() -> {}))).isNull();
     assertThat(readCounter()).isEqualTo(2);
+  }
+
+  /** The handover begins in the task that grants the permit to the second write. */
+  @Test
+  void writeThatAHandoverHasFailedDoesNotRunWithAnEarlierPermit() {
+    var leader = deployment.getCore("a-1").getTopology().partitions().getFirst().leader();
+    NodeCore core = deployment.getCore(leader.name());
+    var firstWrite =
+        new Operation() {
+          @Override
+          public List<Key> getKeys() {
+            return List.of(KEY);
+          }
+
+          @Override
+          public void execute(Keyspace keyspace) {}
+
+          @Override
+          public void setPosition(Version position) {
+            core.findPartition(0).getReplica().transferLeadership((leader.nodeId() + 1) % 3);
+          }
+
+          @Override
+          public void onSuccess() {}
+
+          @Override
+          public void onFailure(Failure failure) {
+            throw new AssertionError(failure);
+          }
+        };
+    var runCount = new AtomicInteger();
+
+    core.submitWrites(0, List.of(firstWrite));
+    var secondWrite = incrementCounter(runCount::incrementAndGet);
+
+    assertThat(deployment.awaitResult(secondWrite)).isEqualTo(Failure.NOT_LEADER);
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(runCount).hasValue(0);
   }
 
   @Test

@@ -333,6 +333,29 @@ class ImportTest {
     assertThat(result.errors()).contains("low memory");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesAListThatItCannotMeasureAndExitsWith1(boolean beforeRedis7) throws IOException {
+    String options = "--maxmemory 12mb --maxmemory-policy allkeys-lru --rename-command %s RENAMED";
+    String address =
+        startValkey(options.formatted(beforeRedis7 ? "PEXPIRETIME" : "EVAL").split(" "));
+    deployment.start(1, 1);
+    SiteClient valkey = deployment.registerResource(new SiteClient(List.of(address)));
+    runCommand(valkey, "RPUSH", "matches", "x".repeat(250_000), "y".repeat(250_000));
+    runCommand(valkey, "ACL", "SETUSER", "default", "-dump");
+
+    CommandResult result = runImport(address);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errors()).contains("skipped matches: low memory");
+    assertThat(result.parseOutput().required("skipped_keys").toString()).contains("matches");
+
+    runCommand(valkey, "CONFIG", "SET", "maxmemory-policy", "noeviction");
+    assertThat(runImport(address, "--overwrite").exitCode()).isZero();
+    assertThat(deployment.getClient("site-a").sendCommand("LLEN", "matches").join().getLong())
+        .isEqualTo(2);
+  }
+
   /** The mock answers like Redis 6.2 above maxmemory. Valkey 9 queues reads in that state. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
