@@ -37,7 +37,7 @@ Further options were rejected by reasoning, without an implementation:
 | Option | Why not |
 |---|---|
 | `KEYS` covers only the partitions that the node leads. | If a partition moves to a node that has already answered, or that the client does not know, its keys are silently missing. The former leader cannot tell that case from the one in which the new leader answers later, so it must choose between repeats and omissions. |
-| Before forwarding, the sink checks its own registered watch, and advances an absent key's token to its position. | It is sound only if the sink has seen every change since `WATCH`. A key that was created, deleted and purged in a gap would go unnoticed, and `RemovedKeys` knows nothing of gaps. With such a record, this is the option to try next. |
+| Before forwarding, the sink checks its own registered watch, and advances an absent key's token to its position. | It is sound only if the sink has seen every change since `WATCH`. A key that was created, deleted and purged in a gap would go unnoticed, and `RemovedKeys` knows nothing of gaps. The source could rule that out if it got both tokens and knew which purges no sink had confirmed. That changes the forwarding protocol, and a mistake would turn a needless abort into a lost update. |
 | The source keeps one horizon per hash bucket. | It only lowers the probability. |
 
 The first three are expected failures in `CutOffSinkExpiryTest`, `KeyspaceIsolationTest` and `ScanScopeTest`.

@@ -8,5 +8,7 @@
 - **Failed attempt.** Lower heap limits, for one node of 384 MiB under 48 writes of 16 MB, one run each. With values of 16 KB it reaches 188 MiB.
   One write at a time reaches 924 MiB and eight reach 912 MiB, so admitting fewer gains nothing. A heap of 384 MiB gives 689 MiB with eight writers.
   With one writer, 256 MiB gives 561 MiB, and with 128 MiB the node closes the connection.
+- **Second failed attempt.** Other collectors under the same load with eight writers, one run each: 923 MiB by default, 909 MiB with the serial collector,
+  901 MiB with G1 set to collect and shrink early, and 871 MiB with ZGC and a soft limit of 76 MiB. No such setting comes near 384 MiB.
 - **Test.** `DeploymentConfigTest.leavesStorageNoMemoryThatTheHeapMayNeed`; the expected failure `known-issues/clients/large_writes_exceed_node_memory.py`
 - **Cost.** In three sites of three nodes, a default node has 768 MiB for storage instead of 917 MiB.
