@@ -2,6 +2,7 @@ package io.headwater.command;
 
 import io.headwater.record.Key;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt of a blocking command, which replies with a null if its keys are empty. Outside
@@ -36,6 +37,23 @@ public final class BlockingHandler implements DataHandler {
   /** Returns those of the command's {@code keys} whose creation can end the wait. */
   public List<Key> selectAwaitedKeys(List<Key> keys) {
     return hasDestination ? keys.subList(0, keys.size() - 1) : keys;
+  }
+
+  /** Returns whether the blocking command {@code attempt} would wait if its keys were absent. */
+  public static boolean hasValidArguments(Invocation attempt) {
+    var emptyKeyspace =
+        new NoKeyspace() {
+          @Override
+          public byte @Nullable [] getRecord(Key key) {
+            return null;
+          }
+        };
+    try {
+      attempt.runTask(emptyKeyspace, new ReplyWriter(false));
+      return true;
+    } catch (CommandException _) {
+      return false;
+    }
   }
 
   /** Returns how many attempts {@code record} can answer. A wrong type fails any number. */

@@ -90,7 +90,7 @@ final class BlockedCommand {
 
   private final Connection connection;
   private final Request request;
-  private final Task attempt;
+  private final Invocation attempt;
   private final List<Key> awaitedKeys;
   private final int slot;
   private final long timeoutMillis;
@@ -103,10 +103,13 @@ final class BlockedCommand {
   private volatile boolean foundEmpty;
 
   /** Null while a task is in progress, and after the reply. */
-  private @Nullable Future<?> pollTimer;
+  private volatile @Nullable Future<?> pollTimer;
 
   /** The scope in which {@link KeyWaiters#tryStartAttempt} has counted the current attempt. */
   private @Nullable AttemptScope attemptScope;
+
+  /** The scope for whose attempts this command is queued in {@link KeyWaiters}. */
+  private @Nullable AttemptScope queuedScope;
 
   private BlockedCommand(
       Connection connection, Request request, BlockingHandler handler, Invocation attempt) {
@@ -139,11 +142,17 @@ final class BlockedCommand {
     if (!signalled.getAndSet(true)) {
       connection.dispatcher.executeTask(
           () -> {
-            if (pollTimer != null && pollTimer.cancel(false)) {
+            Future<?> timer = pollTimer;
+            if (timer != null && timer.cancel(false)) {
               checkKeys();
             }
           });
     }
+  }
+
+  /** Thread-safe. */
+  boolean isWaitingForCheck() {
+    return pollTimer != null;
   }
 
   private void startCommand() {
@@ -155,7 +164,8 @@ final class BlockedCommand {
     boolean queuedAtSink =
         server.limits.forwardWrites()
             && server.topology.get().sink()
-            && awaitedKeys.stream().allMatch(server.keyWaiters::hasWaiter);
+            && awaitedKeys.stream().anyMatch(server.keyWaiters::hasWaiter)
+            && BlockingHandler.hasValidArguments(attempt);
     server.keyWaiters.addWaiter(awaitedKeys, this);
     if (queuedAtSink) {
       checkKeys();
@@ -191,7 +201,11 @@ final class BlockedCommand {
             });
     // An element that is popped for a disconnected client would be lost.
     routed.cancelledByClose = true;
-    routed.backpressureHandler = this::finishAttempt;
+    routed.backpressureHandler =
+        () -> {
+          leaveQueue();
+          finishAttempt();
+        };
     request.timeoutHandler = this::stopWaiting;
     connection.submitTask(slot, routed);
   }
@@ -241,18 +255,8 @@ final class BlockedCommand {
       return;
     }
     boolean overdue = isAttemptOverdue();
-    for (Key key : awaitedKeys) {
-      RecordSize size = sizesByKey.get(key);
-      if (size == null) {
-        continue;
-      }
-      int maxCount =
-          Math.min(
-              wasSignalled || overdue ? Integer.MAX_VALUE : size.elementCount(),
-              MAX_ATTEMPTED_BYTES / size.byteCount());
-      if (tryStartAttempt(new AttemptScope(Set.of(key), true), maxCount)) {
-        return;
-      }
+    if (tryStartAttemptOnPresentKey(sizesByKey, wasSignalled || overdue)) {
+      return;
     }
     // The source may hold a record of any size that has not arrived.
     if (overdue
@@ -268,13 +272,59 @@ final class BlockedCommand {
     }
   }
 
+  private boolean tryStartAttemptOnPresentKey(
+      Map<Key, RecordSize> sizesByKey, boolean ignoresElementCount) {
+    for (Key key : awaitedKeys) {
+      RecordSize size = sizesByKey.get(key);
+      if (size == null) {
+        continue;
+      }
+      var scope = new AttemptScope(Set.of(key), true);
+      int maxCount = MAX_ATTEMPTED_BYTES / size.byteCount();
+      if (ignoresElementCount || size.elementCount() > maxCount) {
+        // An attempt would rewrite this record, so later keys must not admit one.
+        return tryStartQueuedAttempt(scope, maxCount);
+      }
+      if (tryStartAttempt(scope, size.elementCount())) {
+        return true;
+      }
+    }
+    leaveQueue();
+    return false;
+  }
+
+  private boolean tryStartQueuedAttempt(AttemptScope scope, int maxCount) {
+    if (!scope.equals(queuedScope)) {
+      leaveQueue();
+      queuedScope = scope;
+    }
+    boolean started = connection.server.keyWaiters.tryStartQueuedAttempt(scope, maxCount, this);
+    if (started) {
+      queuedScope = null;
+      submitAttempt(scope);
+    }
+    return started;
+  }
+
   private boolean tryStartAttempt(AttemptScope scope, int maxCount) {
     boolean started = connection.server.keyWaiters.tryStartAttempt(scope, maxCount);
     if (started) {
-      attemptScope = scope;
-      submitUnlessEnded(attempt, this::finishCommand);
+      leaveQueue();
+      submitAttempt(scope);
     }
     return started;
+  }
+
+  private void submitAttempt(AttemptScope scope) {
+    attemptScope = scope;
+    submitUnlessEnded(attempt, this::finishCommand);
+  }
+
+  private void leaveQueue() {
+    if (queuedScope != null) {
+      connection.server.keyWaiters.leaveQueue(queuedScope, this);
+      queuedScope = null;
+    }
   }
 
   /**
@@ -332,6 +382,7 @@ final class BlockedCommand {
   /** Also called when the connection closes, because its queued tasks then never complete. */
   void removeWaiter() {
     connection.session.blockedCommand = null;
+    leaveQueue();
     finishAttempt();
     connection.server.keyWaiters.removeWaiter(awaitedKeys, this);
   }

@@ -32,6 +32,9 @@ final class KeyWaiters {
   /** The unfinished attempts that follow a read. */
   private final Map<AttemptScope, Integer> attemptCountsByScope = new HashMap<>();
 
+  /** The waiters that {@link #tryStartQueuedAttempt} has refused, oldest first. */
+  private final Map<AttemptScope, SequencedSet<BlockedCommand>> queuesByScope = new HashMap<>();
+
   private final Map<Key, RecordSize> sharedSizesByKey = new ConcurrentHashMap<>();
 
   /**
@@ -63,8 +66,48 @@ final class KeyWaiters {
     return true;
   }
 
+  /**
+   * Like {@link #tryStartAttempt}, but the waiters that were refused earlier count too. New pops
+   * read more often, and would starve them. A refused {@code waiter} must call this again or {@link
+   * #leaveQueue}.
+   */
+  synchronized boolean tryStartQueuedAttempt(
+      AttemptScope scope, int maxCount, BlockedCommand waiter) {
+    SequencedSet<BlockedCommand> queue =
+        queuesByScope.computeIfAbsent(scope, _ -> new LinkedHashSet<>());
+    queue.add(waiter);
+    int freeCount = Math.max(0, maxCount - attemptCountsByScope.getOrDefault(scope, 0));
+    if (queue.stream().limit(freeCount).noneMatch(waiter::equals)) {
+      return false;
+    }
+    attemptCountsByScope.merge(scope, 1, Integer::sum);
+    removeFromQueue(scope, waiter);
+    if (freeCount > 1) {
+      signalQueue(scope);
+    }
+    return true;
+  }
+
+  synchronized void leaveQueue(AttemptScope scope, BlockedCommand waiter) {
+    removeFromQueue(scope, waiter);
+    signalQueue(scope);
+  }
+
+  private void removeFromQueue(AttemptScope scope, BlockedCommand waiter) {
+    queuesByScope.computeIfPresent(
+        scope, (_, queue) -> queue.remove(waiter) && queue.isEmpty() ? null : queue);
+  }
+
+  private void signalQueue(AttemptScope scope) {
+    SequencedSet<BlockedCommand> queue = queuesByScope.get(scope);
+    if (queue != null) {
+      queue.getFirst().signalWrite();
+    }
+  }
+
   synchronized void finishAttempt(AttemptScope scope) {
     attemptCountsByScope.computeIfPresent(scope, (_, count) -> count == 1 ? null : count - 1);
+    signalQueue(scope);
   }
 
   synchronized List<BlockedCommand> getWaiters(Key key) {

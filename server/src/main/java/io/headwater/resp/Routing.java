@@ -85,7 +85,8 @@ final class Routing {
 
   static String formatFailure(ServerState server, Failure failure, int slot) {
     return switch (failure) {
-      case NOT_LEADER, UNAVAILABLE, AWAITING_SINKS -> "CLUSTERDOWN No leader is serving slot " + slot;
+      case NOT_LEADER, UNAVAILABLE, AWAITING_SINKS ->
+          "CLUSTERDOWN No leader is serving slot " + slot;
       case OVERLOADED -> "TRYAGAIN The queue of the partition of slot " + slot + " is full";
       case LOADING ->
           "LOADING The partition of slot " + slot + " lacks its data; see `headwater status`";

@@ -1,12 +1,12 @@
 package io.headwater.resp;
 
-import io.headwater.config.ClientLimits;
-import java.time.Duration;
 import io.headwater.command.TaskBatch;
 import io.headwater.command.TaskCodec;
+import io.headwater.config.ClientLimits;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Topology;
 import io.headwater.resp.ClientMetrics.Counter;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -327,7 +327,14 @@ final class SlotQueue {
 
   private boolean isFinalForWrites(Failure failure) {
     return switch (failure) {
-      case NOT_LEADER, UNAVAILABLE, AWAITING_SINKS, OVERLOADED, LOADING, SOURCE_UNAVAILABLE, SINK_BEHIND -> false;
+      case NOT_LEADER,
+          UNAVAILABLE,
+          AWAITING_SINKS,
+          OVERLOADED,
+          LOADING,
+          SOURCE_UNAVAILABLE,
+          SINK_BEHIND ->
+          false;
       case READ_ONLY -> !connection.server.limits.forwardWrites();
       case DISK_FULL,
           TOO_LARGE,

@@ -1,16 +1,16 @@
 package io.headwater.node;
 
-import io.headwater.record.Version;
-import io.headwater.keyspace.Operation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.Operation;
 import io.headwater.keyspace.TimeSliceException;
 import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
+import io.headwater.record.Version;
 import io.headwater.runtime.LargeAllocations;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,5 +1,6 @@
 package io.headwater.resp;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -141,6 +143,99 @@ class ForwardingTest {
 
     completeBatch(attempt, 1, 0);
     source.takeBatch();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"BLPOP a {a}small 0", "BLPOP a {a}absent 0", "BLPOP {a}absent a 0"})
+  void recordSizeLimitsTheAttemptsOfAPopWithSeveralKeys(String command) throws IOException {
+    for (int index = 0; index < 12; index++) {
+      writeLocally("RPUSH a " + "x".repeat(1_000_000));
+    }
+    writeLocally("RPUSH {a}small 1");
+    ForwardedBatch attempt = startCountedAttempt();
+    startPop("BLPOP a 0");
+    source.takeBatch();
+
+    startPop(command);
+    waitForPolls();
+    assertThat(source.batches).isEmpty();
+
+    completeBatch(attempt, 1, 0);
+    source.takeBatch();
+  }
+
+  @Test
+  void popsOfALargeRecordStartInTheOrderOfTheirArrival() throws IOException {
+    for (int index = 0; index < 12; index++) {
+      writeLocally("RPUSH a " + "x".repeat(1_000_000));
+    }
+    var _ = startCountedAttempt();
+    startPop("BLPOP a 0");
+    ForwardedBatch attempt = source.takeBatch();
+    List<String> commands =
+        IntStream.range(1, 4).mapToObj(count -> "BLMPOP 0 1 a LEFT COUNT " + count).toList();
+    for (String command : commands) {
+      startQueuedPop(command);
+    }
+
+    for (int expectedCount = 1; expectedCount <= commands.size(); expectedCount++) {
+      startPop("BLMPOP 0 1 a LEFT COUNT 100");
+      completeBatch(attempt, 1, 0);
+      attempt = source.takeBatch();
+      assertThat(attempt.getTasks().getTask(0).getArguments().getKeyword(6))
+          .isEqualTo(Integer.toString(expectedCount));
+    }
+  }
+
+  @Test
+  void closedConnectionLeavesTheQueueOfALargeRecord() throws IOException {
+    for (int index = 0; index < 12; index++) {
+      writeLocally("RPUSH a " + "x".repeat(1_000_000));
+    }
+    ForwardedBatch attempt = startCountedAttempt();
+    startPop("BLPOP a 0");
+    source.takeBatch();
+    WireClient closingConsumer = startQueuedPop("BLPOP a 0");
+    WireClient consumer = startPop("BLPOP a 0");
+
+    closingConsumer.close();
+    await().until(() -> server.metrics.getConnectionCount() == 3);
+    completeBatch(attempt, 1, 0);
+
+    completeBatch(source.takeBatch(), 1, 0);
+    assertThat(consumer.readReplies(1)).containsExactly("+source");
+  }
+
+  @Test
+  void popProceedsToItsNextKeyIfEachElementOfTheFirstHasAnAttempt() throws IOException {
+    writeLocally("RPUSH a 1");
+    writeLocally("RPUSH {a}other 1");
+    var _ = startCountedAttempt();
+
+    WireClient consumer = startPop("BLPOP a {a}other 0");
+
+    completeBatch(source.takeBatch(), 1, 0);
+    assertThat(consumer.readReplies(1)).containsExactly("+source");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "BLMPOP 0 1 a UP, -ERR syntax error",
+    "BLMPOP 0 1 a LEFT COUNT 0, -ERR count should be greater than 0",
+    "BZMPOP 0 1 a LEFT, -ERR syntax error",
+    "BLMOVE a {a}other UP LEFT 0, -ERR syntax error"
+  })
+  void invalidPopBehindAnotherWaiterFailsWithoutWaiting(String command, String expectedReply)
+      throws IOException {
+    server.connectClient().sendCommands("BLPOP a 0");
+    completeWithoutElement(source.takeBatch());
+
+    client.sendCommands(command);
+
+    try (var sourceServer = new TestServer()) {
+      runNextBatch(sourceServer);
+    }
+    assertThat(client.readReplies(1)).containsExactly(expectedReply);
   }
 
   @Test
@@ -494,6 +589,15 @@ class ForwardingTest {
                 server.server.state.sessions.stream()
                     .anyMatch(
                         session -> session.id == sessionId && session.blockedCommand != null));
+    return consumer;
+  }
+
+  /** Returns a new client once {@code command} has finished its first read of key {@code a}. */
+  private WireClient startQueuedPop(String command) throws IOException {
+    WireClient consumer = startPop(command);
+    BlockedCommand pop =
+        server.server.state.keyWaiters.getWaiters(new Key("a".getBytes(UTF_8))).getLast();
+    await().until(pop::isWaitingForCheck);
     return consumer;
   }
 

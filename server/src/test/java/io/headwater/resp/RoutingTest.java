@@ -1,6 +1,5 @@
 package io.headwater.resp;
 
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +15,7 @@ import io.headwater.resp.WireClient.Reply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -153,7 +153,17 @@ class RoutingTest {
 
   private static TestServer createServerWithoutHoldTimeout(Duration stallTimeout) {
     return new TestServer(
-        new ClientLimits(10, 1 << 20, 100, 50, 8 << 20, 64 << 20, Duration.ZERO, stallTimeout, false, Duration.ofMinutes(1)));
+        new ClientLimits(
+            10,
+            1 << 20,
+            100,
+            50,
+            8 << 20,
+            64 << 20,
+            Duration.ZERO,
+            stallTimeout,
+            false,
+            Duration.ofMinutes(1)));
   }
 
   @Test

@@ -336,9 +336,16 @@ class ImportTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void namesAListThatItCannotMeasureAndExitsWith1(boolean beforeRedis7) throws IOException {
-    String options = "--maxmemory 12mb --maxmemory-policy allkeys-lru --rename-command %s RENAMED";
+    String removedCommand = beforeRedis7 ? "PEXPIRETIME" : "EVAL";
     String address =
-        startValkey(options.formatted(beforeRedis7 ? "PEXPIRETIME" : "EVAL").split(" "));
+        startValkey(
+            "--maxmemory",
+            "12mb",
+            "--maxmemory-policy",
+            "allkeys-lru",
+            "--rename-command",
+            removedCommand,
+            "RENAMED");
     deployment.start(1, 1);
     SiteClient valkey = deployment.registerResource(new SiteClient(List.of(address)));
     runCommand(valkey, "RPUSH", "matches", "x".repeat(250_000), "y".repeat(250_000));

@@ -1,8 +1,8 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.keyspace.Failure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.keyspace.Failure;
 import io.headwater.partition.Role;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.simulation.sites.ClientOperation.Kind;
