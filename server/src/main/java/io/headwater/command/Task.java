@@ -35,6 +35,11 @@ public interface Task {
     return null;
   }
 
+  /** Returns whether {@link #getArguments} returns a request. */
+  default boolean hasArguments() {
+    return getArguments() != null;
+  }
+
   /**
    * If {@code error} comes from this task's {@link MissingInputException}, adds the input to {@link
    * #getArguments} and returns true. The task must then be forwarded again.

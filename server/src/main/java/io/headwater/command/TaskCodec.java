@@ -31,7 +31,7 @@ public final class TaskCodec {
   public static boolean isEncodable(Task task) {
     return task instanceof Transaction transaction
         ? transaction.getSteps().stream().allMatch(TaskCodec::isEncodable)
-        : task.getArguments() != null || task instanceof Transaction.ConstantStep;
+        : task.hasArguments() || task instanceof Transaction.ConstantStep;
   }
 
   /** {@code argumentEncoder} must add at least one byte to {@code writer}. */

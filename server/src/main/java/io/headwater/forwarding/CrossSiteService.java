@@ -1,5 +1,6 @@
 package io.headwater.forwarding;
 
+import java.util.function.Supplier;
 import io.headwater.command.Arguments;
 import io.headwater.command.Task;
 import io.headwater.keyspace.KeyValueService;
@@ -13,10 +14,10 @@ public interface CrossSiteService {
   int MAX_FORWARDED_BYTES = KeyValueService.MAX_OPERATION_BYTES;
 
   /**
-   * Starts to run the batches of sinks. {@code taskFactory} creates the task of each command, on
+   * Starts to run the batches of sinks. {@code taskFactory} supplies, for each batch, a function that creates the task of each command, on
    * any thread.
    */
-  void acceptForwardedBatches(Function<Arguments, Task> taskFactory);
+  void acceptForwardedBatches(Supplier<Function<Arguments, Task>> taskFactory);
 
   /** Runs {@code batch} at the source, at most once. This node must lead {@code partition}. */
   void forwardBatch(int partition, ForwardedBatch batch);

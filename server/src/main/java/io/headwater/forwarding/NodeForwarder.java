@@ -1,5 +1,6 @@
 package io.headwater.forwarding;
 
+import java.util.function.Supplier;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.command.Arguments;
 import io.headwater.command.Task;
@@ -39,7 +40,7 @@ public final class NodeForwarder implements CrossSiteService {
   private final BiFunction<Integer, ConfirmationQuery, CompletableFuture<Confirmation>> remoteQuery;
   private final AtomicReferenceArray<@Nullable PartitionForwarder> forwarders;
   private final List<HeapBudget.Account> requestAccounts;
-  private volatile @Nullable Function<Arguments, Task> taskFactory;
+  private volatile @Nullable Supplier<Function<Arguments, Task>> taskFactory;
 
   /** {@code remoteQuery} calls {@link #queryLocalLeader} on the node that leads a partition. */
   public NodeForwarder(
@@ -55,7 +56,7 @@ public final class NodeForwarder implements CrossSiteService {
   }
 
   @Override
-  public void acceptForwardedBatches(Function<Arguments, Task> factory) {
+  public void acceptForwardedBatches(Supplier<Function<Arguments, Task>> factory) {
     taskFactory = factory;
   }
 
@@ -157,7 +158,7 @@ public final class NodeForwarder implements CrossSiteService {
   }
 
   private void receiveRequest(String site, Packet packet, ForwardMessage.Request request) {
-    Function<Arguments, Task> factory = taskFactory;
+    Supplier<Function<Arguments, Task>> factory = taskFactory;
     if (factory == null) {
       refuseRequest(site, packet, Failure.SOURCE_UNAVAILABLE);
       return;
@@ -172,7 +173,7 @@ public final class NodeForwarder implements CrossSiteService {
     runOnLeader(
         packet.partition(),
         forwarder ->
-            forwarder.receiver.receiveRequest(site, packet, request, factory, releaseMemory),
+            forwarder.receiver.receiveRequest(site, packet, request, factory.get(), releaseMemory),
         () -> {
           releaseMemory.run();
           refuseRequest(site, packet, Failure.SOURCE_UNAVAILABLE);

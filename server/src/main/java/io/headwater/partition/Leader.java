@@ -201,7 +201,7 @@ public final class Leader implements KeyStates {
     mutations.add(mutation);
     unappliedChanges.addMutation(mutation, pendingEntry);
     for (int index = 0; index < openReads.size(); index++) {
-      openReads.get(index).recordChange(key);
+      openReads.get(index).recordChange(mutation);
     }
     entryBytes += key.getBytes().length + recordBytes;
   }

@@ -1,5 +1,7 @@
 package io.headwater.partition;
 
+import io.headwater.record.Slots;
+import java.util.BitSet;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -17,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  * reports its changes meanwhile, so validation reads only the keys that it has changed.
  */
 final class OptimisticReads implements KeyStates {
+  /** Beyond this, only the slots of further keys are remembered. */
+  private static final long MAX_RETAINED_BYTES = 16 << 20;
+
+  private static final int ENTRY_OVERHEAD_BYTES = 200;
+
   private final Leader leader;
   private final PartitionStore store;
 
@@ -25,7 +32,12 @@ final class OptimisticReads implements KeyStates {
 
   private final Map<Key, Optional<KeyMetadata>> firstResults = new HashMap<>();
   private final Set<Key> changedKeys = new HashSet<>();
-  private boolean storeReplaced;
+  private long retainedBytes;
+
+  /** The slots of the keys that were read, but are not in {@link #firstResults}. */
+  private final BitSet untrackedSlots = new BitSet();
+
+  private boolean outdated;
 
   OptimisticReads(Leader leader) {
     this.leader = leader;
@@ -55,34 +67,44 @@ final class OptimisticReads implements KeyStates {
 
   private synchronized void beginRead(Key key) {
     lastKey = key;
+    if (retainedBytes > MAX_RETAINED_BYTES) {
+      untrackedSlots.set(Slots.computeSlot(key.getBytes()));
+    }
   }
 
   private synchronized void recordRead(Key key, Optional<KeyMetadata> result) {
-    firstResults.putIfAbsent(key, result);
+    if (retainedBytes <= MAX_RETAINED_BYTES && firstResults.putIfAbsent(key, result) == null) {
+      retainedBytes += key.getBytes().length + ENTRY_OVERHEAD_BYTES;
+    }
   }
 
   /** Call this on the partition's scheduler, once other threads can read the change. */
-  synchronized void recordChange(Key key) {
+  synchronized void recordChange(Mutation mutation) {
+    Key key = mutation.key();
     if (Objects.equals(key, lastKey) || firstResults.containsKey(key)) {
       changedKeys.add(key);
+    }
+    if (!untrackedSlots.isEmpty() && untrackedSlots.get(Slots.computeSlot(key.getBytes()))) {
+      KeyMetadata previous = mutation.previous();
+      outdated |= mutation.next() != null || (previous != null && !previous.isTombstone());
     }
   }
 
   /** Like {@link #recordChange}, for all keys. */
-  void recordStoreReplacement() {
-    storeReplaced = true;
+  synchronized void recordStoreReplacement() {
+    outdated = true;
   }
 
   /** On the partition's scheduler, returns whether no key has changed since its first read. */
   synchronized boolean areCurrent() {
-    return !storeReplaced && changedKeys.stream().allMatch(this::isUnchanged);
+    return !outdated && changedKeys.stream().allMatch(this::isUnchanged);
   }
 
   /** The purge of a tombstone changes nothing that an operation sees. */
   private boolean isUnchanged(Key key) {
     Optional<KeyMetadata> result = firstResults.get(key);
     if (result == null) {
-      // The read has thrown an exception, so nothing depends on it.
+      // The read has thrown an exception, or untrackedSlots covers the key.
       return true;
     }
     KeyMetadata first = result.orElse(null);

@@ -1,5 +1,6 @@
 package io.headwater.resp;
 
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.headwater.command.Arguments;
 import io.headwater.command.CommandException;
 import io.headwater.command.ReplyWriter;
@@ -127,7 +128,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof ChannelInputShutdownEvent) {
+    // A TLS client ends its output with close_notify, and may close the socket much later.
+    if (event instanceof ChannelInputShutdownEvent || event == SslCloseCompletionEvent.SUCCESS) {
       inputEnded = true;
       dispatcher.markChanged(this);
       wakeBlockedCommand();

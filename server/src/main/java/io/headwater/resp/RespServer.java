@@ -96,8 +96,7 @@ public final class RespServer implements AutoCloseable {
 
   private RespServer(InetSocketAddress address, EventLoopGroup eventLoops, ServerState state) {
     this.state = state;
-    state.crossSite.acceptForwardedBatches(
-        arguments -> ScriptTask.createForwardedTask(state, arguments));
+    state.crossSite.acceptForwardedBatches(() -> new ForwardedTaskFactory(state)::createTask);
     drainer = new ConnectionDrainer(state.metrics);
     eventLoops.forEach(loop -> dispatchers.put(loop, new Dispatcher(loop, state)));
     DescriptorBudget descriptors = DescriptorBudget.readProcessLimit();

@@ -82,18 +82,24 @@ final class ScriptCommands {
           -3,
           access,
           KEY_POSITIONS,
-          (server, arguments) -> {
-            List<byte[]> values = arguments.getRemaining(KEY_COUNT_INDEX + 1);
-            int keyCount = parseKeyCount(arguments, values.size());
-            Script script = resolver.apply(server, arguments);
-            return new ScriptTask(
-                server,
-                new ScriptCall(
-                    script, values.subList(0, keyCount), values.subList(keyCount, values.size())),
-                KEY_POSITIONS.extractKeys(arguments),
-                access == Access.WRITE && !script.isReadOnly());
-          });
+          (server, arguments) -> createCall(server, arguments, access, resolver));
     }
+  }
+
+  static ScriptTask createCall(
+      ServerState server,
+      Arguments arguments,
+      Access access,
+      BiFunction<ServerState, Arguments, Script> resolver) {
+    List<byte[]> values = arguments.getRemaining(KEY_COUNT_INDEX + 1);
+    int keyCount = parseKeyCount(arguments, values.size());
+    Script script = resolver.apply(server, arguments);
+    return new ScriptTask(
+        server,
+        new ScriptCall(
+            script, values.subList(0, keyCount), values.subList(keyCount, values.size())),
+        KEY_POSITIONS.extractKeys(arguments),
+        access == Access.WRITE && !script.isReadOnly());
   }
 
   private static int parseKeyCount(Arguments arguments, int maxKeyCount) {
@@ -106,7 +112,7 @@ final class ScriptCommands {
     return (int) keyCount;
   }
 
-  private static Script addScript(ServerState server, Arguments arguments, int sourceIndex) {
+  static Script addScript(ServerState server, Arguments arguments, int sourceIndex) {
     return server.scriptCache.addScript(new Script(arguments.getBytes(sourceIndex)));
   }
 

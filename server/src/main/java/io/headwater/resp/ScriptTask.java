@@ -41,11 +41,8 @@ final class ScriptTask implements Task {
   /** The channels of the current run that {@link #forwardedCounts} lacks. */
   private final Set<Key> uncountedChannels = new LinkedHashSet<>();
 
-  /** At a sink, the counts that travel with this call. Computed at their first use. */
-  private @Nullable SubscriberCounts sentCounts;
-
-  /** The arguments that precede the command and encode {@link #sentCounts}. */
-  private List<byte[]> forwardedPrefix = List.of();
+  /** The calls with which this one is forwarded; null until needed outside a transaction. */
+  private @Nullable ScriptGroup group;
 
   ScriptTask(ServerState server, ScriptCall call, List<Key> keys, boolean write) {
     this.server = server;
@@ -55,28 +52,33 @@ final class ScriptTask implements Task {
     slot = Invocation.computeCommonSlot(keys, Invocation.NO_SLOT);
   }
 
-  /**
-   * Returns the task of a request that a sink has forwarded. A command can have two arguments
-   * before it: an empty one, and {@link SubscriberCounts}.
-   */
-  static Task createForwardedTask(ServerState server, Arguments forwarded) {
-    boolean hasCounts = forwarded.getBytes(0).length == 0;
-    Arguments arguments =
-        hasCounts ? new Arguments(forwarded.getRemaining(2).toArray(byte[][]::new)) : forwarded;
-    Task task = server.createTask(server.commands.resolveCommand(arguments), arguments);
-    if (task instanceof ScriptTask script) {
-      script.forwardedCounts =
-          hasCounts
-              ? SubscriberCounts.decodeCounts(forwarded.getBytes(1), script.listKeysAndArguments())
-              : SubscriberCounts.EMPTY;
-    }
-    return task;
+  void setForwardedCounts(SubscriberCounts counts) {
+    forwardedCounts = counts;
   }
 
-  /** Returns the request for {@link #createForwardedTask}, with the script's source. */
+  /** Returns the result of {@link ScriptGroup#addCall}. */
+  synchronized int joinGroup(ScriptGroup newGroup) {
+    group = newGroup;
+    return newGroup.addCall(call);
+  }
+
+  private synchronized ScriptGroup getGroup() {
+    if (group == null) {
+      group = new ScriptGroup(server.broker);
+      group.addCall(call);
+    }
+    return group;
+  }
+
+  @Override
+  public boolean hasArguments() {
+    return true;
+  }
+
+  /** Returns the request for {@link ForwardedTaskFactory}, with the script's source. */
   @Override
   public Arguments getArguments() {
-    List<byte[]> values = new ArrayList<>(getForwardedPrefix());
+    List<byte[]> values = new ArrayList<>(getGroup().getForwardedPrefix());
     values.add((write ? "eval" : "eval_ro").getBytes(ISO_8859_1));
     values.add(call.script().getSource());
     values.add(Integer.toString(keys.size()).getBytes(ISO_8859_1));
@@ -85,45 +87,9 @@ final class ScriptTask implements Task {
     return new Arguments(values.toArray(byte[][]::new));
   }
 
-  private synchronized List<byte[]> getForwardedPrefix() {
-    if (sentCounts == null) {
-      if (!server.broker.hasSubscribers()) {
-        sentCounts = SubscriberCounts.EMPTY;
-      } else {
-        setSentCounts(
-            mentionsPublish()
-                ? SubscriberCounts.collectCounts(server.broker, listKeysAndArguments())
-                : SubscriberCounts.createUnknown(listKeysAndArguments()));
-      }
-    }
-    return forwardedPrefix;
-  }
-
   @Override
-  public synchronized boolean addMissingInput(String error, boolean speculative) {
-    SubscriberCounts extended =
-        sentCounts == null ? null : sentCounts.extendCounts(server.broker, error, speculative);
-    if (extended != null) {
-      setSentCounts(extended);
-    }
-    return extended != null;
-  }
-
-  private void setSentCounts(SubscriberCounts counts) {
-    sentCounts = counts;
-    forwardedPrefix = List.of(new byte[0], counts.encodeCounts());
-  }
-
-  private List<byte[]> listKeysAndArguments() {
-    return Stream.concat(call.keys().stream(), call.arguments().stream()).toList();
-  }
-
-  private boolean mentionsPublish() {
-    return Stream.concat(
-            Stream.of(call.script().getSource()),
-            call.arguments().stream().filter(value -> value.length <= "spublish".length()))
-        .anyMatch(
-            text -> new String(text, ISO_8859_1).toLowerCase(Locale.ROOT).contains("publish"));
+  public boolean addMissingInput(String error, boolean speculative) {
+    return getGroup().addMissingCounts(error, speculative);
   }
 
   @Override
@@ -195,7 +161,7 @@ final class ScriptTask implements Task {
         server.broker.deferMessage(arguments, carrier, reply);
       } else {
         Publication publication = Publication.attachMessage(arguments, carrier);
-        OptionalInt receiverCount = forwardedCounts.countReceivers(publication);
+        OptionalInt receiverCount = forwardedCounts.countReceivers(publication, call);
         if (receiverCount.isEmpty()) {
           // The run continues, so that one request names all channels.
           uncountedChannels.add(publication.channel());

@@ -1,5 +1,7 @@
 package io.headwater.resp;
 
+import io.headwater.script.ScriptCall;
+import java.util.LinkedHashSet;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.command.GlobPattern;
@@ -28,10 +30,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class SubscriberCounts {
-  static final SubscriberCounts EMPTY = new SubscriberCounts(List.of(), 0);
-
-  /** The bound on names in each transmission of a script, apart from those that it names itself. */
-  private static final List<Integer> MAX_BYTES_BY_ATTEMPT = List.of(4 << 10, 4 << 10, 4 << 20);
+  static final SubscriberCounts EMPTY = new SubscriberCounts();
 
   private static final int MAX_CANDIDATE_COUNT = 256;
 
@@ -47,59 +46,63 @@ final class SubscriberCounts {
 
   private final Map<Subscription, Integer> counts = new LinkedHashMap<>();
 
-  /** The keys and arguments of the script. */
-  private final List<byte[]> candidates;
+  /** At the source, the channels whose counts the scripts of one batch have lacked. */
+  private final Set<Key> requestedChannels = new LinkedHashSet<>();
 
-  private final int attemptIndex;
   private Coverage coverage = Coverage.ALL;
 
   /** Distinguishes the request for more counts from an error that the script has returned. */
   private long nonce = ThreadLocalRandom.current().nextLong();
 
-  private int byteCount;
+  private int remainingBytes;
 
-  private SubscriberCounts(List<byte[]> candidates, int attemptIndex) {
-    this.candidates = candidates;
-    this.attemptIndex = attemptIndex;
-  }
+  private SubscriberCounts() {}
 
-  /** Returns no count, for a script that is unlikely to publish. */
-  static SubscriberCounts createUnknown(List<byte[]> candidates) {
-    var result = new SubscriberCounts(candidates, 0);
+  /** Returns no count, for scripts that are unlikely to publish. */
+  static SubscriberCounts createUnknown() {
+    var result = new SubscriberCounts();
     result.coverage = Coverage.NONE;
     return result;
   }
 
-  static SubscriberCounts collectCounts(MessageBroker broker, List<byte[]> candidates) {
-    return new SubscriberCounts(candidates, 0).addSubscriptions(broker, List.of());
+  /**
+   * Returns the counts of {@code requestedChannels}, of the names that {@code calls} have as keys
+   * or arguments, and of about {@code maxBytes} of other names.
+   */
+  static SubscriberCounts collectCounts(
+      MessageBroker broker, List<ScriptCall> calls, List<Key> requestedChannels, int maxBytes) {
+    var result = new SubscriberCounts();
+    result.remainingBytes = maxBytes;
+    result.addSubscriptions(broker, calls, requestedChannels);
+    return result;
   }
 
-  /** Returns the counts for the next transmission, or null if {@code error} is final. */
-  @Nullable SubscriberCounts extendCounts(MessageBroker broker, String error, boolean speculative) {
-    String prefix = formatErrorPrefix();
-    // Only the first task of a batch may carry the largest list.
-    int attemptCount = MAX_BYTES_BY_ATTEMPT.size() - (speculative ? 1 : 0);
-    if (!error.startsWith(prefix) || attemptIndex + 1 >= attemptCount) {
-      return null;
-    }
-    List<Key> requestedChannels =
-        Arrays.stream(error.substring(prefix.length()).split(",", -1))
-            .map(name -> new Key(HexFormat.of().parseHex(name)))
-            .toList();
-    return new SubscriberCounts(candidates, attemptIndex + 1)
-        .addSubscriptions(broker, requestedChannels);
-  }
-
-  /** Returns the request for the counts of {@code channels}; see {@link #extendCounts}. */
+  /** Returns the request for the counts of {@code channels}, and of those of earlier requests. */
   MissingInputException createRequest(Collection<Key> channels) {
+    channels.stream()
+        .takeWhile(_ -> requestedChannels.size() < MAX_CANDIDATE_COUNT)
+        .forEach(requestedChannels::add);
     return new MissingInputException(
-        channels.stream()
-            .limit(MAX_CANDIDATE_COUNT)
+        requestedChannels.stream()
             .map(channel -> HexFormat.of().formatHex(channel.getBytes()))
-            .collect(Collectors.joining(",", formatErrorPrefix(), "")));
+            .collect(Collectors.joining(",", formatErrorPrefix(nonce), "")));
   }
 
-  private String formatErrorPrefix() {
+  /** Returns the channels of a {@link #createRequest}, or null if {@code error} is none. */
+  static @Nullable List<Key> parseRequest(String error, long nonce) {
+    String prefix = formatErrorPrefix(nonce);
+    return error.startsWith(prefix)
+        ? Arrays.stream(error.substring(prefix.length()).split(",", -1))
+            .map(name -> new Key(HexFormat.of().parseHex(name)))
+            .toList()
+        : null;
+  }
+
+  long getNonce() {
+    return nonce;
+  }
+
+  private static String formatErrorPrefix(long nonce) {
     return "ERR forwarded script %x did not take effect: the source lacks the subscriber counts of "
         .formatted(nonce);
   }
@@ -118,8 +121,8 @@ final class SubscriberCounts {
     return (coverage == Coverage.ALL ? output : output.writeLong(nonce)).toByteArray();
   }
 
-  static SubscriberCounts decodeCounts(byte[] encoded, List<byte[]> candidates) {
-    var result = new SubscriberCounts(candidates, 0);
+  static SubscriberCounts decodeCounts(byte[] encoded) {
+    var result = new SubscriberCounts();
     var reader = new ByteReader(encoded);
     for (int remaining = reader.readVarintAsInt(); remaining > 0; remaining--) {
       result.counts.put(
@@ -135,7 +138,7 @@ final class SubscriberCounts {
   }
 
   /** Returns an empty value if the sink has left out subscriptions that may match. */
-  OptionalInt countReceivers(Publication publication) {
+  OptionalInt countReceivers(Publication publication, ScriptCall call) {
     Key channel = publication.channel();
     var subscription =
         new Subscription(
@@ -145,7 +148,7 @@ final class SubscriberCounts {
         switch (coverage) {
           case NONE -> false;
           case CANDIDATES ->
-              counts.containsKey(subscription) || streamCandidates().anyMatch(channel::equals);
+              counts.containsKey(subscription) || streamCandidates(call).anyMatch(channel::equals);
           case ALL -> true;
         };
     if (!known) {
@@ -162,19 +165,19 @@ final class SubscriberCounts {
     return OptionalInt.of(receiverCount);
   }
 
-  private Stream<Key> streamCandidates() {
-    return candidates.stream()
+  private static Stream<Key> streamCandidates(ScriptCall call) {
+    return Stream.concat(call.keys().stream(), call.arguments().stream())
         .filter(name -> name.length <= Publication.MAX_CHANNEL_BYTES)
         .limit(MAX_CANDIDATE_COUNT)
         .map(Key::new);
   }
 
-  private SubscriberCounts addSubscriptions(MessageBroker broker, List<Key> requestedChannels) {
+  private void addSubscriptions(MessageBroker broker, List<ScriptCall> calls, List<Key> channels) {
     for (SubscriptionKind kind :
         List.of(SubscriptionKind.CHANNEL, SubscriptionKind.SHARD_CHANNEL)) {
       Stream.concat(
-              requestedChannels.stream(),
-              streamCandidates().filter(broker.getSubscribers(kind)::containsKey))
+              channels.stream(),
+              calls.stream().flatMap(SubscriberCounts::streamCandidates).filter(broker.getSubscribers(kind)::containsKey))
           .forEach(name -> addCount(broker, kind, name));
     }
     if (!addKind(broker, SubscriptionKind.PATTERN)) {
@@ -183,17 +186,16 @@ final class SubscriberCounts {
         || !addKind(broker, SubscriptionKind.SHARD_CHANNEL)) {
       coverage = Coverage.CANDIDATES;
     }
-    return this;
   }
 
   /** Returns whether all subscriptions of {@code kind} were within the bound. */
   private boolean addKind(MessageBroker broker, SubscriptionKind kind) {
     for (Key name : broker.getSubscribers(kind).keySet()) {
-      if (byteCount >= MAX_BYTES_BY_ATTEMPT.get(attemptIndex)) {
+      if (remainingBytes <= 0) {
         return false;
       }
       addCount(broker, kind, name);
-      byteCount += name.getBytes().length + 3;
+      remainingBytes -= name.getBytes().length + 3;
     }
     return true;
   }

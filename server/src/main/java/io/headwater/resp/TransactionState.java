@@ -51,6 +51,8 @@ final class TransactionState {
   /** Each adds its command to the transaction at {@code EXEC}. */
   private @Nullable List<Consumer<Transaction>> queued;
 
+  private @Nullable ScriptGroup queuedScripts;
+
   /** Whether a {@code WATCH} ran while this node led its slot. */
   private boolean watchedAtLeader;
 
@@ -188,6 +190,7 @@ final class TransactionState {
     registrations.cancelCurrentGroup();
     unguardedKeys.removeAllKeys();
     queued = null;
+    queuedScripts = null;
     watchedAtLeader = false;
     watchedSlots.clear();
     movedWatchReported = false;
@@ -212,7 +215,7 @@ final class TransactionState {
       } else {
         Task task = session.server.createTask(command, arguments);
         requireLocalRoute(task);
-        if (chargeEntry(request.argumentBytes)) {
+        if (chargeEntry(Math.max(request.argumentBytes, retainScript(task)))) {
           steps.add(transaction -> transaction.addStep(task));
         }
       }
@@ -221,6 +224,17 @@ final class TransactionState {
     }
     request.reply.writeStatus("QUEUED");
     session.connection.finishRequest(request);
+  }
+
+  /** Returns the bytes of a script that the transaction now keeps even if the cache evicts it. */
+  private int retainScript(Task task) {
+    if (aborted || !(task instanceof ScriptTask script)) {
+      return 0;
+    }
+    if (queuedScripts == null) {
+      queuedScripts = new ScriptGroup(session.server.broker);
+    }
+    return script.joinGroup(queuedScripts);
   }
 
   private static void requireQuery(Command command, Arguments arguments) {

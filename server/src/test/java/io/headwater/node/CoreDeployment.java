@@ -187,7 +187,7 @@ final class CoreDeployment {
                 _ -> process.createScheduler(),
                 process.createExecutor(),
                 process.createBackgroundExecutor()));
-    host.core.getCrossSiteService().acceptForwardedBatches(ForwardedCommands::createTask);
+    host.core.getCrossSiteService().acceptForwardedBatches(() -> ForwardedCommands::createTask);
   }
 
   String getConfigText(String name) {

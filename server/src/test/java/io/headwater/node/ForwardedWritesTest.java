@@ -185,7 +185,7 @@ class ForwardedWritesTest {
     var delayed = new AtomicBoolean();
     getService("a")
         .acceptForwardedBatches(
-            arguments -> {
+            () -> arguments -> {
               if (!delayed.getAndSet(true)) {
                 // Only this thread is slow: a paused node would refuse both writes.
                 sites.simulator.runFor(Duration.ofSeconds(3));

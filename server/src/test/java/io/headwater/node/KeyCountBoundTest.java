@@ -1,5 +1,10 @@
 package io.headwater.node;
 
+import io.headwater.testing.ExpectedFailure;
+import io.headwater.keyspace.WorkMeter;
+import io.headwater.keyspace.Keyspace;
+import java.util.function.Consumer;
+import java.lang.ref.WeakReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -101,6 +106,102 @@ class KeyCountBoundTest {
     assertThat(deployment.awaitResult(laterWrite)).isNull();
     assertThat(foundCount).hasValue(0);
     assertThat(deployment.hasKey("a-1", names.getFirst())).isTrue();
+  }
+
+  @Test
+  void deletesOfExpiredKeysThatAReadHasFoundDoNotDelayOtherSlots() {
+    List<String> names = createNames("expiring", 2 * EXCESS_KEY_COUNT);
+    long expiryMillis = getTimeMillis() + 10_000;
+    for (int start = 0; start < names.size(); start += 5000) {
+      deployment.awaitResult(submitWrite(names.subList(start, start + 5000), expiryMillis));
+    }
+    deployment.simulator.runFor(Duration.ofMillis(expiryMillis - getTimeMillis()));
+    var runCount = new AtomicLong();
+    var read =
+        deployment.submitOperation(
+            "a-1",
+            names,
+            true,
+            keyspace -> {
+              names.forEach(name -> keyspace.hasRecord(createKey(name)));
+              runCount.incrementAndGet();
+            });
+    deployment.simulator.runUntil(() -> runCount.get() == 1, Duration.ofSeconds(5));
+    deployment.awaitResult(deployment.submitOperation("a-1", "other", true, _ -> {}));
+    var keyCount = new AtomicLong();
+
+    deployment.awaitResult(
+        deployment.submitOperation(
+            "a-1", "other", true, keyspace -> keyCount.set(keyspace.getKeyCount())));
+
+    assertThat(deployment.awaitResult(read)).isNull();
+    ExpectedFailure.assertStillFails(
+        484,
+        "remaining keys",
+        () -> assertThat(keyCount.get()).as("remaining keys").isGreaterThan(names.size() / 2));
+  }
+
+  @Test
+  void slowWriteRetainsFewOfTheKeysThatItReads() {
+    var retainedCount = new AtomicLong(-1);
+
+    var operation =
+        submitSlowWrite(
+            keyspace -> {
+              List<WeakReference<Key>> keys = readLongKeys(keyspace, 1000);
+              System.gc();
+              retainedCount.set(keys.stream().filter(key -> !key.refersTo(null)).count());
+            });
+
+    assertThat(deployment.awaitResult(operation)).isNull();
+    assertThat(retainedCount).hasValueBetween(0, 300);
+  }
+
+  @Test
+  void slowWriteIsRepeatedIfAKeyThatItHasNotRetainedExpires() {
+    deployment.awaitResult(submitWrite(List.of("{slot}expiring"), getTimeMillis() + 2000));
+    List<Boolean> results = new ArrayList<>();
+
+    var operation =
+        submitSlowWrite(
+            keyspace -> {
+              readLongKeys(keyspace, 300);
+              results.add(keyspace.hasRecord(createKey("{slot}expiring")));
+              readLongKeys(keyspace, 1);
+              deployment.simulator.runFor(Duration.ofSeconds(3));
+            });
+
+    assertThat(deployment.awaitResult(operation)).isNull();
+    assertThat(results).containsExactly(true, false);
+  }
+
+  private CompletableFuture<Failure> submitSlowWrite(Consumer<Keyspace> action) {
+    return deployment.submitOperation(
+        "a-1",
+        "{slot}",
+        true,
+        keyspace -> {
+          WorkMeter.chargeWork(WorkMeter.SHARED_THREAD_UNITS + 1);
+          action.accept(keyspace);
+        });
+  }
+
+  private static List<WeakReference<Key>> readLongKeys(Keyspace keyspace, int keyCount) {
+    List<WeakReference<Key>> keys = new ArrayList<>();
+    for (int index = 0; index < keyCount; index++) {
+      Key key = createKey("{slot}" + "x".repeat(60_000) + index);
+      assertThat(keyspace.hasRecord(key)).isFalse();
+      keys.add(new WeakReference<>(key));
+    }
+    return keys;
+  }
+
+  private long getTimeMillis() {
+    var timeMillis = new AtomicLong();
+    deployment.awaitResult(
+        deployment.submitOperation(
+            "a-1", "other", true, keyspace -> timeMillis.set(keyspace.getTimeMillis())));
+    return timeMillis.get();
   }
 
   private CompletableFuture<Failure> submitWrite(List<String> names, long expiryMillis) {

@@ -1,5 +1,7 @@
 package io.headwater.resp;
 
+import io.headwater.config.ClientLimits;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.command.ReplyWriter;
@@ -45,6 +47,24 @@ class ScriptTest {
     assertThat(client.callWithArguments("EVAL", script, "0"))
         .startsWith("-ERR script exceeds the time limit");
     assertThat(evaluateScript("return 1")).isEqualTo(":1");
+  }
+
+  @Test
+  void queuedCallsAreChargedOnceForEachScriptThatTheyRetain() throws IOException {
+    WireClient loader = server.connectClient();
+    String padding = " ".repeat(1_000_000);
+    client.callCommand("MULTI");
+    List<String> replies = new ArrayList<>();
+    int scriptCount = ClientLimits.createDefault().maxRequestBytes() / padding.length() + 2;
+
+    for (int index = 0; index < scriptCount; index++) {
+      String digest = loader.callWithArguments("SCRIPT", "LOAD", padding + "return " + index);
+      String call = "EVALSHA " + digest.substring(1) + " 0";
+      replies.addAll(client.callCommands(call, call));
+    }
+
+    assertThat(replies.subList(0, 2 * (scriptCount - 3))).containsOnly("+QUEUED");
+    assertThat(replies).anyMatch(reply -> reply.startsWith("-ERR transaction"));
   }
 
   /** With a hash of every 16th byte, interning them takes 200 million comparisons. */

@@ -1,5 +1,6 @@
 package io.headwater.resp;
 
+import java.util.function.Supplier;
 import static org.awaitility.Awaitility.await;
 
 import io.headwater.command.Arguments;
@@ -28,8 +29,8 @@ final class ScriptedCrossSiteService implements CrossSiteService {
   volatile boolean stalled;
 
   @Override
-  public void acceptForwardedBatches(Function<Arguments, Task> factory) {
-    taskFactory = factory;
+  public void acceptForwardedBatches(Supplier<Function<Arguments, Task>> factory) {
+    taskFactory = factory.get();
   }
 
   @Override

@@ -126,6 +126,18 @@ class SecureDeploymentTest {
   }
 
   @Test
+  void closeNotifyCancelsAWaitingPop() throws IOException {
+    try (var consumer = connectClient(SOURCE);
+        var producer = connectClient(SOURCE)) {
+      consumer.callCommand(formatAuth(writer));
+      consumer.sendLastCommand("BLPOP jobs 0");
+
+      assertThat(producer.callCommands(formatAuth(writer), "RPUSH jobs 1", "LLEN jobs"))
+          .containsExactly("+OK", ":1", ":1");
+    }
+  }
+
+  @Test
   void monitorSeesTheDashboardButNoKey() throws IOException {
     Map<String, String> signIn =
         Map.of("username", "monitor", "password", deployment.loadCredentials("monitor").password());

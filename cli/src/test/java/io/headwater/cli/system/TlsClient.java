@@ -1,5 +1,6 @@
 package io.headwater.cli.system;
 
+import java.net.Socket;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.headwater.client.Credentials;
@@ -19,15 +20,17 @@ import javax.net.ssl.SSLSocket;
 
 /** A blocking TLS connection that sends inline commands and reads reply lines. */
 final class TlsClient implements AutoCloseable {
+  private final Socket transport;
   private final SSLSocket socket;
   private final BufferedReader input;
 
   TlsClient(Address address, Path authorityFile) throws IOException {
+    transport = new Socket(address.host(), address.port());
     socket =
         (SSLSocket)
             createContext(authorityFile)
                 .getSocketFactory()
-                .createSocket(address.host(), address.port());
+                .createSocket(transport, address.host(), address.port(), /* autoClose= */ false);
     socket.setSoTimeout((int) TestDeployment.TIMEOUT.toMillis());
     input = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
   }
@@ -64,8 +67,17 @@ final class TlsClient implements AutoCloseable {
     return input.readLine();
   }
 
+  /** Sends {@code command} and close_notify, and waits until the node closes the TCP connection. */
+  void sendLastCommand(String command) throws IOException {
+    socket.getOutputStream().write((command + "\r\n").getBytes(ISO_8859_1));
+    socket.shutdownOutput();
+    transport.getInputStream().readAllBytes();
+  }
+
   @Override
   public void close() throws IOException {
-    socket.close();
+    try (transport) {
+      socket.close();
+    }
   }
 }

@@ -1,0 +1,64 @@
+package io.headwater.resp;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import io.headwater.command.Arguments;
+import io.headwater.command.Command.Access;
+import io.headwater.command.Command.KeyPositions;
+import io.headwater.command.CommandException;
+import io.headwater.command.ReplyWriter;
+import io.headwater.command.Task;
+import io.headwater.keyspace.Keyspace;
+import io.headwater.record.Key;
+import io.headwater.script.Script;
+import io.headwater.script.ScriptCall;
+import io.headwater.script.ScriptEngine;
+import java.util.List;
+import java.util.function.BiFunction;
+import io.headwater.command.Command;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+
+/**
+ * At the source, creates the tasks of one forwarded batch. Its script calls share their
+ * sources and {@link SubscriberCounts}, so each is hashed or decoded once.
+ */
+final class ForwardedTaskFactory {
+  private final ServerState server;
+  private final IdentityHashMap<byte[], Script> scriptsBySource = new IdentityHashMap<>(1);
+  private byte[] lastEncodedCounts = new byte[0];
+  private SubscriberCounts lastCounts = SubscriberCounts.EMPTY;
+
+  ForwardedTaskFactory(ServerState server) {
+    this.server = server;
+  }
+
+  /** A script call can have two arguments before it: an empty one, and its counts. */
+  Task createTask(Arguments forwarded) {
+    boolean hasCounts = forwarded.getBytes(0).length == 0;
+    Arguments arguments =
+        hasCounts ? new Arguments(forwarded.getRemaining(2).toArray(byte[][]::new)) : forwarded;
+    Command command = server.commands.resolveCommand(arguments);
+    boolean write = command.name().equals("eval");
+    if (!write && !command.name().equals("eval_ro")) {
+      return server.createTask(command, arguments);
+    }
+    ScriptTask task =
+        ScriptCommands.createCall(
+            server, arguments, write ? Access.WRITE : Access.READ, (_, _) -> getScript(arguments));
+    task.setForwardedCounts(hasCounts ? getCounts(forwarded.getBytes(1)) : SubscriberCounts.EMPTY);
+    return task;
+  }
+
+  private Script getScript(Arguments arguments) {
+    return scriptsBySource.computeIfAbsent(
+        arguments.getBytes(1), _ -> ScriptCommands.addScript(server, arguments, 1));
+  }
+
+  private SubscriberCounts getCounts(byte[] encodedCounts) {
+    if (!Arrays.equals(encodedCounts, lastEncodedCounts)) {
+      lastEncodedCounts = encodedCounts;
+      lastCounts = SubscriberCounts.decodeCounts(encodedCounts);
+    }
+    return lastCounts;
+  }
+}

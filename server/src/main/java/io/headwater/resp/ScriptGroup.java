@@ -1,0 +1,91 @@
+package io.headwater.resp;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.headwater.record.Key;
+import io.headwater.script.Script;
+import io.headwater.script.ScriptCall;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The script calls of one request: a single call, or those of a transaction. A sink forwards them
+ * with one {@link SubscriberCounts}. Thread-safe.
+ */
+final class ScriptGroup {
+  /** The bound on names in each transmission, apart from those that the calls name themselves. */
+  private static final List<Integer> MAX_BYTES_BY_ATTEMPT = List.of(4 << 10, 4 << 10, 4 << 20);
+
+  private final MessageBroker broker;
+  private final List<ScriptCall> calls = new ArrayList<>(1);
+  private final Set<Script> scripts = Collections.newSetFromMap(new IdentityHashMap<>(1));
+
+  /** The arguments that precede each command. Computed at their first use. */
+  private @Nullable List<byte[]> forwardedPrefix;
+
+  private long nonce;
+  private int attemptIndex;
+
+  ScriptGroup(MessageBroker broker) {
+    this.broker = broker;
+  }
+
+  /** Returns the size of the source that {@code call} retains, or 0 if an earlier call does. */
+  synchronized int addCall(ScriptCall call) {
+    calls.add(call);
+    return scripts.add(call.script()) ? call.script().getSource().length : 0;
+  }
+
+  synchronized List<byte[]> getForwardedPrefix() {
+    if (forwardedPrefix == null) {
+      forwardedPrefix =
+          broker.hasSubscribers()
+              ? createPrefix(
+                  mentionsPublish() ? collectCounts(List.of()) : SubscriberCounts.createUnknown())
+              : List.of();
+    }
+    return forwardedPrefix;
+  }
+
+  /** See {@link io.headwater.command.Task#addMissingInput}. */
+  synchronized boolean addMissingCounts(String error, boolean speculative) {
+    // Only the first task of a batch may carry the largest list.
+    int attemptCount = MAX_BYTES_BY_ATTEMPT.size() - (speculative ? 1 : 0);
+    if (forwardedPrefix == null || forwardedPrefix.isEmpty() || attemptIndex + 1 >= attemptCount) {
+      return false;
+    }
+    List<Key> requestedChannels = SubscriberCounts.parseRequest(error, nonce);
+    if (requestedChannels == null) {
+      return false;
+    }
+    attemptIndex++;
+    forwardedPrefix = createPrefix(collectCounts(requestedChannels));
+    return true;
+  }
+
+  private SubscriberCounts collectCounts(List<Key> requestedChannels) {
+    return SubscriberCounts.collectCounts(
+        broker, calls, requestedChannels, MAX_BYTES_BY_ATTEMPT.get(attemptIndex));
+  }
+
+  private List<byte[]> createPrefix(SubscriberCounts counts) {
+    nonce = counts.getNonce();
+    return List.of(new byte[0], counts.encodeCounts());
+  }
+
+  private boolean mentionsPublish() {
+    return Stream.concat(
+            scripts.stream().map(Script::getSource),
+            calls.stream()
+                .flatMap(call -> call.arguments().stream())
+                .filter(value -> value.length <= "spublish".length()))
+        .anyMatch(
+            text -> new String(text, ISO_8859_1).toLowerCase(Locale.ROOT).contains("publish"));
+  }
+}
