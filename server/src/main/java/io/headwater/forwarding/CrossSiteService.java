@@ -1,12 +1,12 @@
 package io.headwater.forwarding;
 
-import java.util.function.Supplier;
 import io.headwater.command.Arguments;
 import io.headwater.command.Task;
 import io.headwater.keyspace.KeyValueService;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** What the client port needs of other sites. Methods are thread-safe and do not block. */
 public interface CrossSiteService {
@@ -14,8 +14,8 @@ public interface CrossSiteService {
   int MAX_FORWARDED_BYTES = KeyValueService.MAX_OPERATION_BYTES;
 
   /**
-   * Starts to run the batches of sinks. {@code taskFactory} supplies, for each batch, a function that creates the task of each command, on
-   * any thread.
+   * Starts to run the batches of sinks. {@code taskFactory} supplies, for each batch, a function
+   * that creates the task of each command, on any thread.
    */
   void acceptForwardedBatches(Supplier<Function<Arguments, Task>> taskFactory);
 

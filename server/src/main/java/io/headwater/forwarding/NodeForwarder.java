@@ -1,6 +1,5 @@
 package io.headwater.forwarding;
 
-import java.util.function.Supplier;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.command.Arguments;
 import io.headwater.command.Task;
@@ -23,6 +22,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package io.headwater.partition;
 
-import io.headwater.record.Slots;
-import java.util.BitSet;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
+import io.headwater.record.Slots;
 import io.headwater.storage.PartitionStore;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.headwater.resp;
 
-import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.headwater.command.Arguments;
 import io.headwater.command.CommandException;
 import io.headwater.command.ReplyWriter;
@@ -13,6 +12,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;

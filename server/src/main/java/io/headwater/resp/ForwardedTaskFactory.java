@@ -1,26 +1,16 @@
 package io.headwater.resp;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.headwater.command.Arguments;
-import io.headwater.command.Command.Access;
-import io.headwater.command.Command.KeyPositions;
-import io.headwater.command.CommandException;
-import io.headwater.command.ReplyWriter;
-import io.headwater.command.Task;
-import io.headwater.keyspace.Keyspace;
-import io.headwater.record.Key;
-import io.headwater.script.Script;
-import io.headwater.script.ScriptCall;
-import io.headwater.script.ScriptEngine;
-import java.util.List;
-import java.util.function.BiFunction;
 import io.headwater.command.Command;
+import io.headwater.command.Command.Access;
+import io.headwater.command.Task;
+import io.headwater.script.Script;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 
 /**
- * At the source, creates the tasks of one forwarded batch. Its script calls share their
- * sources and {@link SubscriberCounts}, so each is hashed or decoded once.
+ * At the source, creates the tasks of one forwarded batch. Its script calls share their sources and
+ * {@link SubscriberCounts}, so each is hashed or decoded once.
  */
 final class ForwardedTaskFactory {
   private final ServerState server;

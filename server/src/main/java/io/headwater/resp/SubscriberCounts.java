@@ -1,16 +1,16 @@
 package io.headwater.resp;
 
-import io.headwater.script.ScriptCall;
-import java.util.LinkedHashSet;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.command.GlobPattern;
 import io.headwater.command.MissingInputException;
 import io.headwater.record.Key;
+import io.headwater.script.ScriptCall;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -177,7 +177,9 @@ final class SubscriberCounts {
         List.of(SubscriptionKind.CHANNEL, SubscriptionKind.SHARD_CHANNEL)) {
       Stream.concat(
               channels.stream(),
-              calls.stream().flatMap(SubscriberCounts::streamCandidates).filter(broker.getSubscribers(kind)::containsKey))
+              calls.stream()
+                  .flatMap(SubscriberCounts::streamCandidates)
+                  .filter(broker.getSubscribers(kind)::containsKey))
           .forEach(name -> addCount(broker, kind, name));
     }
     if (!addKind(broker, SubscriptionKind.PATTERN)) {

@@ -185,13 +185,14 @@ class ForwardedWritesTest {
     var delayed = new AtomicBoolean();
     getService("a")
         .acceptForwardedBatches(
-            () -> arguments -> {
-              if (!delayed.getAndSet(true)) {
-                // Only this thread is slow: a paused node would refuse both writes.
-                sites.simulator.runFor(Duration.ofSeconds(3));
-              }
-              return ForwardedCommands.createTask(arguments);
-            });
+            () ->
+                arguments -> {
+                  if (!delayed.getAndSet(true)) {
+                    // Only this thread is slow: a paused node would refuse both writes.
+                    sites.simulator.runFor(Duration.ofSeconds(3));
+                  }
+                  return ForwardedCommands.createTask(arguments);
+                });
     var _ = submitBatch("b", new ForwardedCommands("LPOP q"));
     var _ = submitBatch("b", new ForwardedCommands("LPOP q"));
     sites.simulator.runFor(Duration.ofSeconds(8));

@@ -1,22 +1,22 @@
 package io.headwater.node;
 
-import io.headwater.testing.ExpectedFailure;
-import io.headwater.keyspace.WorkMeter;
-import io.headwater.keyspace.Keyspace;
-import java.util.function.Consumer;
-import java.lang.ref.WeakReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.KeyValueService;
+import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
+import io.headwater.testing.ExpectedFailure;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.command.Arguments;
 import io.headwater.command.ReplyWriter;
 import io.headwater.command.Task;
 import io.headwater.command.TaskBatch;
@@ -22,6 +23,8 @@ import io.headwater.record.Slots;
 import io.headwater.record.Version;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -398,6 +401,53 @@ class ForwardingTest {
       assertThat(sourceServer.connectClient().callCommands("GET a")).containsExactly("$4");
     }
     assertThat(client.readReplies(4)).containsExactly(":1", ":2", ":3", ":4");
+  }
+
+  @Test
+  void oneRoundTripRequestsTheMissingCountsOfATransaction() throws IOException {
+    subscribeToChannels(2000);
+    String script = "EVAL return(redis.call('PUBLISH','other'..ARGV[1],1)) 1 a ";
+    client.callCommands("MULTI", script + 1, "INCR a", script + 2, script + 3);
+    client.sendCommands("EXEC");
+
+    try (var sourceServer = new TestServer()) {
+      runNextBatch(sourceServer);
+      runNextBatch(sourceServer);
+      assertThat(sourceServer.connectClient().callCommands("GET a")).containsExactly("$1");
+    }
+    assertThat(client.readReplies(1)).containsExactly("*[:0, :1, :0, :0]");
+  }
+
+  @Test
+  void scriptsOfATransactionShareOneSetOfCounts() throws IOException {
+    subscribeToChannels(300);
+    client.callCommand("MULTI");
+    for (int index = 0; index < 100; index++) {
+      client.callCommand("EVAL return(redis.call('PUBLISH','news',1)) 1 a");
+    }
+    client.sendCommands("EXEC");
+    // A request encodes each array once.
+    Set<byte[]> arguments = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    TaskCodec.writeTask(source.takeBatch().getTasks().getTask(0), new ByteWriter(), arguments::add);
+
+    assertThat(arguments).filteredOn(argument -> argument.length > 1000).hasSize(1);
+  }
+
+  @Test
+  void callsOfABatchLoadTheirSharedScriptOnce() throws IOException {
+    client.sendCommands("EVAL return(1) 1 a");
+    Arguments call = source.takeBatch().getTasks().getTask(0).getArguments();
+
+    try (var sourceServer = new TestServer()) {
+      WireClient observer = sourceServer.connectClient();
+      String digest = observer.callCommand("SCRIPT LOAD return(1)").text();
+      var _ = sourceServer.crossSite.taskFactory.apply(call);
+      observer.callCommand("SCRIPT FLUSH");
+      var _ = sourceServer.crossSite.taskFactory.apply(call);
+
+      assertThat(observer.callCommands("SCRIPT EXISTS " + digest)).containsExactly("*[:0]");
+    }
   }
 
   private void subscribeToChannels(int otherChannelCount) throws IOException {

@@ -1,10 +1,9 @@
 package io.headwater.resp;
 
-import io.headwater.config.ClientLimits;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.command.ReplyWriter;
+import io.headwater.config.ClientLimits;
 import io.headwater.script.Script;
 import io.headwater.script.ScriptCall;
 import io.headwater.script.ScriptEngine;
@@ -12,6 +11,7 @@ import io.headwater.testing.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;

@@ -1,6 +1,5 @@
 package io.headwater.resp;
 
-import java.util.function.Supplier;
 import static org.awaitility.Awaitility.await;
 
 import io.headwater.command.Arguments;
@@ -19,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** A {@link CrossSiteService} whose calls a test answers. */
 final class ScriptedCrossSiteService implements CrossSiteService {

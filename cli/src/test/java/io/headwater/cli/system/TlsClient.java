@@ -1,6 +1,5 @@
 package io.headwater.cli.system;
 
-import java.net.Socket;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.headwater.client.Credentials;
@@ -11,6 +10,7 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.security.cert.Certificate;
 import java.util.ArrayList;
