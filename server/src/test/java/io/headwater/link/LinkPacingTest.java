@@ -84,10 +84,14 @@ class LinkPacingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1400, 1", "600, 30"})
-  void keepsTheDelayWithinTwoSecondsOnAMuchLongerPathOrWithJitter(
-      int roundTripMillis, int jitterMillis) {
-    double maxLagSeconds = measureMaxLagSeconds(roundTripMillis, jitterMillis);
+  @ValueSource(ints = {15, 30, 60})
+  void keepsTheDelayWithinTwoSecondsOnALongerPathWithJitter(int jitterMillis) {
+    assertThat(measureMaxLagSeconds(600, jitterMillis)).isLessThan(2);
+  }
+
+  @Test
+  void keepsTheDelayWithinTwoSecondsOnAMuchLongerPath() {
+    double maxLagSeconds = measureMaxLagSeconds(1400, 1);
 
     ExpectedFailure.assertStillFails(
         31, "maxLagSeconds", () -> assertThat(maxLagSeconds).as("maxLagSeconds").isLessThan(2));

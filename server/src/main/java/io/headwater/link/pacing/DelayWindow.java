@@ -58,8 +58,8 @@ public final class DelayWindow {
   /** The minimum covers one to two of these periods, and so at least one drain. */
   private static final long BASE_PERIOD_NANOS = 6_000_000_000L;
 
-  /** In a drain, a queue shrinks by at least the margin. A delay that varies less is the path's. */
-  private static final long MAX_PATH_JITTER_NANOS = DRAIN_MARGIN_NANOS / 3;
+  /** A queue shrinks by most of a pause. A delay that varies by this part of it is the path's. */
+  private static final int PATH_JITTER_DIVISOR = 3;
 
   private static final int MIN_PAUSE_SAMPLE_COUNT = 5;
 
@@ -274,8 +274,9 @@ public final class DelayWindow {
     if (chunk.sendNanos >= pauseStartNanos && chunk.sendNanos < pauseEndNanos) {
       pauseDelayNanos.accept(delayNanos);
     } else if (pauseDelayNanos.getCount() > 0) {
+      long maxJitterNanos = (pauseEndNanos - pauseStartNanos) / PATH_JITTER_DIVISOR;
       if (pauseDelayNanos.getCount() >= MIN_PAUSE_SAMPLE_COUNT
-          && pauseDelayNanos.getMax() - pauseDelayNanos.getMin() < MAX_PATH_JITTER_NANOS
+          && pauseDelayNanos.getMax() - pauseDelayNanos.getMin() < maxJitterNanos
           && pauseDelayNanos.getMin() - getBaseNanos() > DRAIN_MARGIN_NANOS) {
         currentBaseNanos = pauseDelayNanos.getMin();
         previousBaseNanos = currentBaseNanos;
