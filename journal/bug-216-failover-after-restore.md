@@ -11,4 +11,4 @@
 - **Regression (bug 272).** A restore without `--above-epoch` starts in a low epoch and raises it. The first version kept that epoch after the sink's higher ones, so a promoted stale sink claimed the whole history and adopted nothing. A random sequence of runbooks found it; the test's case with `aboveEpoch` 0 shows it.
 - **Third cause.** The history is fixed once the site serves clients, so a sink that was paused until then is adopted from as after a promotion. The stream moved its complete position back and replaced its history, and a failover then refused it as above.
 - **Fix of that.** A sink stores the history and complete position that a stream takes from it, and sends them with its offer. A horizon inside that prefix hides no delete from it. This also applies after a promotion. `failoverDuringTheFullsyncAfterARestoreRefusesNoResumedSink` failed with `expected: 200L but was: 24L`. `Offer` and the replication state have a new field.
-- **Limit.** The prefix counts only for a horizon in the last epoch that it shares with the source, because a later horizon may cover the deletes of an abandoned epoch. A sink keeps only its last prefix. Otherwise it is refused and its keys are listed, as in bug 10.
+- **Limit.** The prefix counts only for a horizon in the last epoch that it shares with the source, because a later horizon may cover the deletes of an abandoned epoch. A sink keeps only its last prefix. Otherwise it is refused and its keys are listed, as in bug 10. That happens if the source changed between the backup and a purged delete; the test's case `switchesSource` is the expected failure. Accepting any horizon of the prefix was rejected by reasoning: the inherited horizon is one maximum, so it does not show whether the backup had lost deletes, whose keys the sink would revive.

@@ -198,6 +198,35 @@ class RestoreBesideGapTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"", NO_TOMBSTONES})
+  void adoptsTheReplicatedWritesOfASeedThatIsNewerThanTheBackup(String settings) {
+    startTwoSites(SMALL_QUEUE + settings);
+    List.of("{t}updated=old", "{t}kept=1", "{t}unchanged=old")
+        .forEach(write -> sites.writeKeys("a", write));
+    Backup backup = sites.createBackup("a");
+    sites.writeKeys("a", "{t}updated=new");
+    sites.runForSeconds(5);
+    sites.cutSites("a");
+    List.of("{t}kept", "{t}unchanged=lost").forEach(write -> sites.writeKeys("a", write));
+    sites.runForSeconds(5);
+    Backup seed = sites.createBackup("a");
+    sites.promoteIsolatedSite("b");
+    sites.setSinkPaused("b", "a", true);
+    sites.deployment.wipeNode("a-1");
+    sites.runForSeconds(10);
+    sites.restoreEmptySite("a", seed, /* asSource= */ false, 0);
+    sites.deployment.hosts.get("b-1").process.stopBackgroundTasks();
+    sites.setSinkPaused("b", "a", false);
+    crashSourceWhen("b", () -> getState("a").history.equals(getState("b").history));
+
+    sites.restoreSource("b", backup, 2);
+    sites.waitUntilStreaming("b");
+
+    assertThat(sites.readKeys("a", "{t}updated", "{t}kept", "{t}unchanged"))
+        .containsExactly("new", "1", "old");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"none", "restart", "raise", "raise and restart"})
   void laterEpochOfASinkWithAGapKeepsLostWritesLost(String events) {
     sites = new TakeoverScript(SMALL_QUEUE);
@@ -370,8 +399,9 @@ class RestoreBesideGapTest {
   }
 
   /** The lost delete of a transactional key is offered with the replicated writes of its slot. */
-  @Test
-  void lostExpiryOfATransactionalKeyDeletesNoRenewedKey() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostExpiryOfATransactionalKeyDeletesNoRenewedKey(boolean hasLostTransaction) {
     sites = new TakeoverScript(SMALL_QUEUE);
     Backup backup = sites.createBackup("a");
     sites.runTransaction("a", "SET {t}item 1 EX 100", "SET {t}owner 1");
@@ -381,6 +411,9 @@ class RestoreBesideGapTest {
     sites.writeKeys("a", "{t}first=1", "{t}second=1");
     sites.promoteIsolatedSite("b");
     assertThat(sites.runTransaction("b", "PERSIST {t}item")).isEqualTo(":1");
+    if (hasLostTransaction) {
+      sites.runTransaction("a", "SET {t}item 2 KEEPTTL", "SET {t}owner 2");
+    }
     sites.deployment.network.setBottleneck(
         "b-1", "c-1", new SimulatedBottleneck(sites.deployment.simulator, 1 << 20));
     sites.deployment.network.heal(List.of("b-1"), List.of("c-1"));

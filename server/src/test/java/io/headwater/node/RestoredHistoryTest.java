@@ -133,14 +133,19 @@ class RestoredHistoryTest {
     assertThat(listConflicts("b")).containsExactly("undecidable=1");
   }
 
-  @Test
-  void failoverDuringTheFullsyncAfterARestoreRefusesNoResumedSink() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failoverDuringTheFullsyncAfterARestoreRefusesNoResumedSink(boolean switchesSource) {
     sites = new TakeoverScript("queue_max_bytes = \"16KiB\"");
     sites.writeKeys("a", "deleted=1");
     Backup backup = sites.createBackup("a");
     sites.removeSink("a", "c");
     List<String> keys = IntStream.range(0, 200).mapToObj(index -> "key" + index).toList();
     keys.forEach(key -> sites.writeKeys("a", key + "=" + createValue(key)));
+    if (switchesSource) {
+      promoteSite("b");
+      promoteSite("a");
+    }
     sites.writeKeys("a", "deleted");
     sites.runForSeconds(10);
     sites.deployment.crashNode("b-1");
@@ -158,10 +163,16 @@ class RestoredHistoryTest {
     assertThat(keyCount + sites.listWrites("c", CONFLICT).size())
         .as("adopted or listed keys")
         .isEqualTo(keys.size());
-    assertThat(keyCount).as("adopted keys").isEqualTo(keys.size());
-    assertThat(sites.readKeys("c", "deleted")).containsExactly(ABSENT);
-    sites.removeSink("c", "a");
-    sites.waitUntilStreaming("c");
+    ExpectedFailure.assertStillFailsIf(
+        switchesSource,
+        216,
+        "adopted keys",
+        () -> {
+          assertThat(keyCount).as("adopted keys").isEqualTo(keys.size());
+          assertThat(sites.readKeys("c", "deleted")).containsExactly(ABSENT);
+          sites.removeSink("c", "a");
+          sites.waitUntilStreaming("c");
+        });
   }
 
   @Test
