@@ -234,8 +234,11 @@ final class SinkTracker implements SessionOwner {
             ? checkPosition(reply.runId(), reply.position(), reply.epochKnownToSource())
             : checkPosition(0, Version.ZERO, /* epochKnownToSource= */ false);
     EpochClaim claim = context.findClaim();
-    if (record.aheadOfSource && claim != null) {
-      // The promotion of the sink must choose an epoch above this one.
+    // The promotion of a sink that is ahead must choose an epoch above this one. A sink that has
+    // never streamed from this source may follow a rival, and one of the two must be fenced.
+    if (claim != null
+        && (record.aheadOfSource
+            || !context.state().takeover.isOwnEpoch(reply.position().epoch()))) {
       context.announceClaim(name, claim);
     }
   }

@@ -78,6 +78,22 @@ final class UnknownProgressTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void sinkThatAPromotedSiteHasPausedLeavesOneSource(boolean forced) {
+    var sites = ScriptedSites.startSites(1);
+    sites.isolateSite(sites.siteC);
+    var _ = forced ? sites.forcePromotion(sites.siteC, 0) : sites.promoteSite(sites.siteC, 0);
+    pauseSink(sites, sites.siteC, sites.siteB);
+
+    sites.deployment.healLink(sites.siteB, sites.siteC);
+
+    Site fenced = forced ? sites.siteA : sites.siteC;
+    sites.waitUntil(() -> sites.getLog(fenced).role != Role.SOURCE);
+    sites.writeKey(forced ? sites.siteC : sites.siteA, sites.getKey(0));
+    sites.checkConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void storedTimeInTheFutureIsUnknownEvenAfterItHasPassed(boolean rebooted) {
     var sites = ScriptedSites.startSites(1);
     SiteNode node = sites.siteB.nodes.getFirst();
