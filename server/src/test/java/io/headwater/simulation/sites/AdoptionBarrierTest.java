@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import static io.headwater.testing.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.replication.protocol.SinkMessage;
@@ -9,6 +10,7 @@ import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -194,6 +196,31 @@ final class AdoptionBarrierTest {
       assertThat(update.readRecords[0]).as("the updated record of %s", adoptedKey).isNotNull();
     }
     return update.succeeded;
+  }
+
+  /** {@link AvailableSource} permits 7 s, but the timeout starts at the sink's last reply. */
+  @Test
+  void acceptsWritesSevenSecondsAfterItsEpochAlthoughASinkIsCutDuringItsOffer() {
+    startPromotion(1);
+    long startNanos = sites.deployment.simulator.getNanoTime();
+    sites.runForSeconds(2);
+    var offered = new AtomicBoolean();
+    sites.deployment.packets.filter =
+        (_, _, _, message) -> {
+          offered.compareAndSet(false, message instanceof SinkMessage.Offer);
+          // The offer counts as progress, but follows a lost packet and is not adopted.
+          return message instanceof SinkMessage.Ack;
+        };
+    sites.waitUntil(offered::get);
+    sites.deployment.cutLink(sites.siteB, sites.siteC);
+
+    sites.writeKey(sites.siteB, sites.getKey(1));
+
+    var writeDelay = Duration.ofNanos(sites.deployment.simulator.getNanoTime() - startNanos);
+    assertStillFails(
+        451,
+        "writeDelay",
+        () -> assertThat(writeDelay).as("writeDelay").isLessThan(Duration.ofSeconds(7)));
   }
 
   @Test

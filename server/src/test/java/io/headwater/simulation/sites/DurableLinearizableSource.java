@@ -3,6 +3,7 @@ package io.headwater.simulation.sites;
 import io.headwater.partition.AppliedHeader;
 import io.headwater.partition.Role;
 import io.headwater.record.Records;
+import io.headwater.record.Version;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.util.ArrayList;
@@ -137,16 +138,19 @@ final class DurableLinearizableSource {
   private static boolean renewsTombstone(SourceWrite write, ClientOperation noOp) {
     return write.record == null
         && write.key.getRecord(write.site) == null
-        && write.key.writes.stream()
-            .anyMatch(
-                earlier -> earlier.record == null && earlier.version.epoch() >= noOp.initialEpoch);
+        && write.key.deleteVersions.ceiling(new Version(noOp.initialEpoch, 0)) != null;
   }
 
   private static boolean repeatsExpiry(SourceWrite write, ClientOperation operation) {
+    if (write.record == null) {
+      // A flush has a delete version, but no write, for a key that its source lacked.
+      return !write.key.deleteVersions.isEmpty();
+    }
     long expiryMillis = Records.getExpiryMillis(operation.writtenRecords[0]);
     return write.key.writes.stream()
         .map(earlier -> earlier.record)
-        .map(record -> record == null ? null : Values.replaceExpiry(record, expiryMillis))
+        .filter(record -> record != null)
+        .map(record -> Values.replaceExpiry(record, expiryMillis))
         .anyMatch(record -> Arrays.equals(write.record, record));
   }
 
