@@ -299,8 +299,7 @@ final class PartitionReplicator implements LeaderListener {
 
   private ReplicationStatus getStatus(boolean leadershipConfirmed) {
     PartitionState applied = context.getAppliedState();
-    ReplicationState durable =
-        ReplicationState.decodeState(context.getReplica().getAppliedReplicationState());
+    ReplicationState durable = readDurableState();
     ReplicationStatus.Progress upstream = null;
     List<ReplicationStatus.Sink> sinks = List.of();
     ReplicationStatus.Promotion promotion = null;
@@ -349,14 +348,23 @@ final class PartitionReplicator implements LeaderListener {
   }
 
   TakeoverStatus getTakeoverStatus() {
-    ReplicationState durable =
-        ReplicationState.decodeState(context.getReplica().getAppliedReplicationState());
+    ReplicationState durable = readDurableState();
     return new TakeoverStatus(
         getStatus(/* leadershipConfirmed= */ false),
         role == null ? List.of() : role.listPeers(),
         state.takeover.holdsOwnWrites(context.leader().getState().position()),
         durable.restorePending && durable.seeded && context.getAppliedState().role() != Role.SOURCE,
         LossWindows.forecastPromotion(context, durable, getClockStepMillis()));
+  }
+
+  /** Returns a copy of the applied state, corrected for a clock step that is not committed yet. */
+  private ReplicationState readDurableState() {
+    ReplicationState durable =
+        ReplicationState.decodeState(context.getReplica().getAppliedReplicationState());
+    durable.clockOffset =
+        durable.clockOffset.convertOrigin(context.getClock(), context.site().peerClocks());
+    durable.compensateClockStep(context.getClock());
+    return durable;
   }
 
   private long getClockStepMillis() {

@@ -42,6 +42,22 @@ final class ClockStepTest {
   }
 
   @Test
+  void stepDuringAStalledEpochChangeHidesNoLag() {
+    writeDuringOutage(1);
+    sites.switchSource(sites.siteA, sites.siteC);
+    sites.runForSeconds(1);
+    SiteNode node = sites.findLeader(sites.siteB);
+    node.disk.setFull(true);
+    sites.deployment.healLink(sites.siteB, sites.siteC);
+    sites.runForSeconds(5);
+    assertThat(sites.getStatus(sites.siteB).upstream().cause()).isEqualTo("the epoch is changing");
+
+    node.jumpClock(STEP_MILLIS);
+
+    assertThat(getSinkLagSeconds()).isGreaterThan(OUTAGE_SECONDS);
+  }
+
+  @Test
   void stepAtTheFormerSourceHidesNoLag() {
     writeDuringOutage(1);
     sites.findLeader(sites.siteA).jumpClock(STEP_MILLIS);
