@@ -7,4 +7,6 @@
 - **Fix.** The calls of a transaction form a `ScriptGroup`, which encodes one set of counts when it is sent. The source runs the whole transaction to collect the missing channels,
   and decodes each script and each set of counts once (`ForwardedTaskFactory`). The encoding is unchanged.
 - **Test.** In `ForwardingTest`: `scriptsOfATransactionShareOneSetOfCounts`, `oneRoundTripRequestsTheMissingCountsOfATransaction` and `callsOfABatchLoadTheirSharedScriptOnce`.
-- **Cost.** A transaction has three attempts in all. It fails without effect if it computes more than 256 channel names at a node with more than 4 MiB of subscribed names.
+- **Regression.** An independent model found that the first version discarded each step that lacked a count, so later steps computed and requested the wrong names.
+  The whole run now continues, and is discarded afterwards (`Task.requireInput`). The second test covers that.
+- **Cost.** A transaction has three attempts in all, not three for each call. That matters only with more than 4 MiB of subscribed names, if a name depends on an earlier count.

@@ -5,4 +5,5 @@
 - **Cause.** A call was charged for its digest, but kept the script after the cache had evicted it.
 - **Fix.** A transaction is charged once for each script that it calls.
 - **Test.** `ScriptTest.queuedCallsAreChargedOnceForEachScriptThatTheyRetain`
+- **Regression.** An independent model found that the first version retained a refused call, uncharged (`transactionRetainsNoCallThatItHasRefused`).
 - **Cost.** Those scripts count toward the 64 MiB of a transaction.

@@ -40,6 +40,9 @@ public interface Task {
     return getArguments() != null;
   }
 
+  /** Throws {@link MissingInputException} if the result of the last run must be discarded. */
+  default void requireInput() {}
+
   /**
    * If {@code error} comes from this task's {@link MissingInputException}, adds the input to {@link
    * #getArguments} and returns true. The task must then be forwarded again.

@@ -45,6 +45,7 @@ public interface TaskBatch {
       StagedKeyspace changes;
       try {
         changes = task.evaluateTask(keyspace, getReply(index));
+        task.requireInput();
       } catch (MissingInputException missing) {
         getReply(index).setError(missing.getMessage());
         return tryChargeReply(index) ? probeTasks(keyspace, index + 1) : index;
@@ -71,7 +72,9 @@ public interface TaskBatch {
     for (int index = firstIndex; index < getTaskCount(); index++) {
       String error = "ERR the command did not take effect, because an earlier script failed";
       try {
-        getTask(index).evaluateTask(keyspace, getReply(index));
+        Task task = getTask(index);
+        task.evaluateTask(keyspace, getReply(index));
+        task.requireInput();
       } catch (MissingInputException missing) {
         error = missing.getMessage();
       }

@@ -116,22 +116,18 @@ public final class Transaction implements Task {
     reply.writeArrayHeader(steps.size());
     ReplyWriter stepReply = new ReplyWriter(reply.isResp3());
     long startNanos = containsScript ? System.nanoTime() : 0;
-    MissingInputException lastRequest = null;
     for (Task step : steps) {
       if (step.containsScript()) {
         checkElapsedTime(keyspace, System.nanoTime() - startNanos);
       }
-      try {
-        step.evaluateTask(keyspace, stepReply).commitChanges();
-        reply.writeReply(stepReply);
-      } catch (MissingInputException request) {
-        // The run continues, because each request includes those of the earlier steps.
-        lastRequest = request;
-      }
+      step.evaluateTask(keyspace, stepReply).commitChanges();
+      reply.writeReply(stepReply);
     }
-    if (lastRequest != null) {
-      throw lastRequest;
-    }
+  }
+
+  @Override
+  public void requireInput() {
+    steps.forEach(Task::requireInput);
   }
 
   private static void checkElapsedTime(Keyspace keyspace, long elapsedNanos) {

@@ -25,6 +25,7 @@ final class ScriptGroup {
   private final MessageBroker broker;
   private final List<ScriptCall> calls = new ArrayList<>(1);
   private final Set<Script> scripts = Collections.newSetFromMap(new IdentityHashMap<>(1));
+  private final List<Key> requestedChannels = new ArrayList<>();
 
   /** The arguments that precede each command. Computed at their first use. */
   private @Nullable List<byte[]> forwardedPrefix;
@@ -36,18 +37,20 @@ final class ScriptGroup {
     this.broker = broker;
   }
 
-  /** Returns the size of the source that {@code call} retains, or 0 if an earlier call does. */
-  synchronized int addCall(ScriptCall call) {
+  synchronized boolean containsScript(Script script) {
+    return scripts.contains(script);
+  }
+
+  synchronized void addCall(ScriptCall call) {
     calls.add(call);
-    return scripts.add(call.script()) ? call.script().getSource().length : 0;
+    scripts.add(call.script());
   }
 
   synchronized List<byte[]> getForwardedPrefix() {
     if (forwardedPrefix == null) {
       forwardedPrefix =
           broker.hasSubscribers()
-              ? createPrefix(
-                  mentionsPublish() ? collectCounts(List.of()) : SubscriberCounts.createUnknown())
+              ? createPrefix(mentionsPublish() ? collectCounts() : SubscriberCounts.createUnknown())
               : List.of();
     }
     return forwardedPrefix;
@@ -60,16 +63,17 @@ final class ScriptGroup {
     if (forwardedPrefix == null || forwardedPrefix.isEmpty() || attemptIndex + 1 >= attemptCount) {
       return false;
     }
-    List<Key> requestedChannels = SubscriberCounts.parseRequest(error, nonce);
-    if (requestedChannels == null) {
+    List<Key> channels = SubscriberCounts.parseRequest(error, nonce);
+    if (channels == null) {
       return false;
     }
+    requestedChannels.addAll(channels);
     attemptIndex++;
-    forwardedPrefix = createPrefix(collectCounts(requestedChannels));
+    forwardedPrefix = createPrefix(collectCounts());
     return true;
   }
 
-  private SubscriberCounts collectCounts(List<Key> requestedChannels) {
+  private SubscriberCounts collectCounts() {
     return SubscriberCounts.collectCounts(
         broker, calls, requestedChannels, MAX_BYTES_BY_ATTEMPT.get(attemptIndex));
   }

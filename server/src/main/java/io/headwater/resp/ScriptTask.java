@@ -11,6 +11,7 @@ import io.headwater.command.StagedKeyspace;
 import io.headwater.command.Task;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
+import io.headwater.script.Script;
 import io.headwater.script.ScriptCall;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -55,10 +56,13 @@ final class ScriptTask implements Task {
     forwardedCounts = counts;
   }
 
-  /** Returns the result of {@link ScriptGroup#addCall}. */
-  synchronized int joinGroup(ScriptGroup newGroup) {
+  Script getScript() {
+    return call.script();
+  }
+
+  synchronized void joinGroup(ScriptGroup newGroup) {
     group = newGroup;
-    return newGroup.addCall(call);
+    newGroup.addCall(call);
   }
 
   private synchronized ScriptGroup getGroup() {
@@ -124,17 +128,19 @@ final class ScriptTask implements Task {
           (arguments, result) -> runCommand(keyspace, arguments, carrier, result),
           reply,
           keyspace.isTimeSliced());
-    } catch (CommandException error) {
-      requireExactCounts(); // A wrong count may have caused the error.
-      throw error;
+    } finally {
+      // A wrong count may also have caused an error.
+      if (forwardedCounts != null) {
+        forwardedCounts.addRequestedChannels(uncountedChannels);
+      }
     }
-    requireExactCounts();
     carrier.getPublications().forEach(reply::addPublication);
   }
 
-  private void requireExactCounts() {
+  @Override
+  public void requireInput() {
     if (forwardedCounts != null && !uncountedChannels.isEmpty()) {
-      throw forwardedCounts.createRequest(uncountedChannels);
+      throw forwardedCounts.createRequest();
     }
   }
 

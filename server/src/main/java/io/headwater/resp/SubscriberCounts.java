@@ -77,11 +77,13 @@ final class SubscriberCounts {
     return result;
   }
 
-  /** Returns the request for the counts of {@code channels}, and of those of earlier requests. */
-  MissingInputException createRequest(Collection<Key> channels) {
-    channels.stream()
-        .takeWhile(_ -> requestedChannels.size() < MAX_CANDIDATE_COUNT)
-        .forEach(requestedChannels::add);
+  /** Adds the {@code channels} whose counts one script call has lacked. */
+  void addRequestedChannels(Collection<Key> channels) {
+    channels.stream().limit(MAX_CANDIDATE_COUNT).forEach(requestedChannels::add);
+  }
+
+  /** Returns the request for the counts of all {@link #requestedChannels}. */
+  MissingInputException createRequest() {
     return new MissingInputException(
         requestedChannels.stream()
             .map(channel -> HexFormat.of().formatHex(channel.getBytes()))

@@ -215,7 +215,9 @@ final class TransactionState {
       } else {
         Task task = session.server.createTask(command, arguments);
         requireLocalRoute(task);
-        if (chargeEntry(Math.max(request.argumentBytes, retainScript(task)))) {
+        if (task instanceof ScriptTask call
+            ? chargeScriptCall(call, request.argumentBytes)
+            : chargeEntry(request.argumentBytes)) {
           steps.add(transaction -> transaction.addStep(task));
         }
       }
@@ -226,15 +228,19 @@ final class TransactionState {
     session.connection.finishRequest(request);
   }
 
-  /** Returns the bytes of a script that the transaction now keeps even if the cache evicts it. */
-  private int retainScript(Task task) {
-    if (aborted || !(task instanceof ScriptTask script)) {
-      return 0;
-    }
+  /** Like {@link #chargeEntry}. A call also retains its script if the cache evicts it. */
+  private boolean chargeScriptCall(ScriptTask call, long argumentBytes) {
     if (queuedScripts == null) {
       queuedScripts = new ScriptGroup(session.server.broker);
     }
-    return script.joinGroup(queuedScripts);
+    ScriptGroup group = queuedScripts;
+    int sourceBytes =
+        group.containsScript(call.getScript()) ? 0 : call.getScript().getSource().length;
+    boolean kept = chargeEntry(Math.max(argumentBytes, sourceBytes));
+    if (kept) {
+      call.joinGroup(group);
+    }
+    return kept;
   }
 
   private static void requireQuery(Command command, Arguments arguments) {

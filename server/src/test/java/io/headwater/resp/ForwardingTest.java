@@ -406,16 +406,16 @@ class ForwardingTest {
   @Test
   void oneRoundTripRequestsTheMissingCountsOfATransaction() throws IOException {
     subscribeToChannels(2000);
-    String script = "EVAL return(redis.call('PUBLISH','other'..ARGV[1],1)) 1 a ";
-    client.callCommands("MULTI", script + 1, "INCR a", script + 2, script + 3);
+    String script = "EVAL return(redis.call('PUBLISH','other'..redis.call('INCR','a'),1)) 1 a";
+    client.callCommands("MULTI", script, "INCR a", script, script);
     client.sendCommands("EXEC");
 
     try (var sourceServer = new TestServer()) {
       runNextBatch(sourceServer);
       runNextBatch(sourceServer);
-      assertThat(sourceServer.connectClient().callCommands("GET a")).containsExactly("$1");
+      assertThat(sourceServer.connectClient().callCommands("GET a")).containsExactly("$4");
     }
-    assertThat(client.readReplies(1)).containsExactly("*[:0, :1, :0, :0]");
+    assertThat(client.readReplies(1)).containsExactly("*[:0, :2, :0, :0]");
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.headwater.script.ScriptEngine;
 import io.headwater.testing.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +66,27 @@ class ScriptTest {
 
     assertThat(replies.subList(0, 2 * (scriptCount - 3))).containsOnly("+QUEUED");
     assertThat(replies).anyMatch(reply -> reply.startsWith("-ERR transaction"));
+  }
+
+  @Test
+  void transactionRetainsNoCallThatItHasRefused() throws IOException {
+    String argument = "x".repeat(15 << 20);
+    List<String> replies = new ArrayList<>();
+    long initialBytes = measureLiveBytes();
+    client.callCommand("MULTI");
+    for (int index = 0; index < 2; index++) {
+      replies.add(client.callWithArguments("EVAL", "return 1", "0", argument, argument, argument));
+    }
+
+    assertThat(replies.getLast()).startsWith("-ERR transaction");
+    // The event loop has released the refused request before it answers the next one.
+    client.callCommand("PING");
+    assertThat(measureLiveBytes() - initialBytes).isLessThan(5L * argument.length());
+  }
+
+  private static long measureLiveBytes() {
+    System.gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 
   /** With a hash of every 16th byte, interning them takes 200 million comparisons. */
