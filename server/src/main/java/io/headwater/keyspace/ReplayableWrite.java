@@ -111,6 +111,18 @@ public record ReplayableWrite(
             : merged.subList(0, merged.size() - later.commands.size()));
   }
 
+  /**
+   * Returns whether these writes have each command of {@code other}, and change the expiry time if
+   * it does. Unrepeatable commands count as all commands, because adoption lists their key.
+   */
+  public boolean includesWrite(ReplayableWrite other) {
+    if (expiry.equals(ExpiryChange.NONE) && !other.expiry.equals(ExpiryChange.NONE)) {
+      return false;
+    }
+    List<TimedCommand> merged = appendWrite(other).commands;
+    return commands == null || (merged != null && merged.size() == commands.size());
+  }
+
   /** Returns the size of {@link #commands}. */
   public int countBytes() {
     return commands == null ? 0 : commands.stream().mapToInt(TimedCommand::countBytes).sum();

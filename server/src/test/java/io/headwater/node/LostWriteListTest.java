@@ -10,7 +10,6 @@ import io.headwater.partition.PartitionState;
 import io.headwater.partition.Role;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.storage.Table;
-import io.headwater.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -87,27 +86,111 @@ class LostWriteListTest {
 
   @Test
   void listsAnUndoneUnchangedWriteWhoseKeyGotAnExpiryTime() {
-    ExpectedFailure.assertStillFails(
-        330, "undone and not listed", () -> assertKeepsOrListsAddedMember("EXPIRE set 86400"));
+    assertKeepsOrListsAddedMember("EXPIRE set 86400");
+  }
+
+  @Test
+  void listsAnUndoneUnchangedWriteWhoseKeyGotAnotherUnchangedWrite() {
+    assertKeepsOrListsAddedMember("SADD set other");
   }
 
   /** The source runs {@code command} between the rejoin of site b and the offer of site c. */
   private static void assertKeepsOrListsAddedMember(String command) {
-    var sites = new TakeoverScript(new CoreDeployment(1, List.of("a", "b", "c", "d"), 1, 1, ""));
+    TakeoverScript sites = rejoinAfterUnchangedWrite("", null);
+
+    sites.runTransaction("d", command);
+    sites.healLinks("d");
+
+    assertKeepsOrListsAddedMember(sites);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TTL set", "EXPIRE set 86400", "SADD set other"})
+  void listsAnUndoneUnchangedWriteAfterAFailback(String command) {
+    TakeoverScript sites = rejoinAfterUnchangedWrite("", null);
+    sites.deployment.awaitResult(sites.deployment.getOperations("b-1").promoteSite(false, 0));
+
+    sites.runTransaction("b", command);
+    sites.healLinks("b");
+
+    assertKeepsOrListsAddedMember(sites);
+  }
+
+  @Test
+  void listsAnUndoneUnchangedWriteAfterAFailbackAndASwitchover() {
+    TakeoverScript sites = rejoinAfterUnchangedWrite("", null);
+    for (String node : List.of("b-1", "d-1")) {
+      sites.deployment.awaitResult(sites.deployment.getOperations(node).promoteSite(false, 0));
+      sites.runForSeconds(20);
+    }
+
+    sites.healLinks("d");
+
+    assertKeepsOrListsAddedMember(sites);
+  }
+
+  /** After the last offer, site b gets the adopted value by a repair without a row. */
+  @Test
+  void listsAnUnchangedWriteThatARepairUndoes() {
+    TakeoverScript sites = rejoinAfterUnchangedWrite("queue_max_bytes = \"16KiB\"", null);
+    sites.cutSites("b");
+    sites.runTransaction("d", "EXPIRE set 86400");
+    IntStream.range(0, 1500).forEach(index -> sites.writeKeys("d", "key" + index + "=1"));
+    sites.healLinksExcept("b");
+
+    sites.healLinks("d");
+
+    assertKeepsOrListsAddedMember(sites);
+  }
+
+  @Test
+  void listsAnUndoneUnchangedWriteThatFollowedAReplicatedExpiry() {
+    TakeoverScript sites = rejoinAfterUnchangedWrite("", "EXPIRE set 86400");
+
+    sites.healLinks("d");
+
+    assertKeepsOrListsAddedMember(sites);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SADD set member", "SREM set member", "DEL set"})
+  void listsNoUnchangedWriteThatAClientHasRepeatedOrReplaced(String command) {
+    TakeoverScript sites = rejoinAfterUnchangedWrite("", null);
+
+    sites.runTransaction("d", command);
+    sites.healLinks("d");
+
+    assertThat(sites.listGroups("b", CONFLICT)).isEmpty();
+  }
+
+  /**
+   * Site b streams {@code replicatedCommand}, unless it is null, to site d, adds a member that only site c has removed,
+   * and rejoins site d without having replicated that write. Sites a and c stay unreachable.
+   */
+  private static TakeoverScript rejoinAfterUnchangedWrite(
+      String settings, String replicatedCommand) {
+    var sites =
+        new TakeoverScript(new CoreDeployment(1, List.of("a", "b", "c", "d"), 1, 1, settings));
     sites.runTransaction("a", "SADD set member other");
     sites.waitUntilStreaming("a");
     sites.cutSites("b", "d");
     sites.runTransaction("a", "SREM set member");
     sites.promoteIsolatedSite("b");
+    if (replicatedCommand != null) {
+      sites.deployment.network.heal(List.of("b-1"), List.of("d-1"));
+      sites.runTransaction("b", replicatedCommand);
+      sites.runForSeconds(20);
+      sites.cutSites("d");
+    }
     sites.runTransaction("b", "SADD set member");
     sites.deployment.awaitResult(sites.deployment.getOperations("d-1").promoteSite(false, 2));
     sites.deployment.network.healAll();
     sites.cutSites("a", "c");
     sites.runForSeconds(30);
+    return sites;
+  }
 
-    sites.runTransaction("d", command);
-    sites.healLinks("d");
-
+  private static void assertKeepsOrListsAddedMember(TakeoverScript sites) {
     assertThat(
             sites.runTransaction("d", "SISMEMBER set member").equals(":1")
                 || sites.listGroups("b", CONFLICT).contains("set"))

@@ -132,7 +132,10 @@ public final class ReplayableWrites {
       if (partial) {
         row = row.appendToRow(local, Version.readRelative(reader, row.end().epoch()), current);
       }
-      row = local == null ? row : local.replaceBy(row, current);
+      if (local != null) {
+        row = local.replaceBy(row, current);
+        new OverwrittenWrites(context).listDroppedWrites(key, row);
+      }
     }
     AdoptionEvidence.putRow(context, Table.REPLAYABLE_WRITES, received.key(), row.encodeRow());
   }
@@ -205,6 +208,7 @@ public final class ReplayableWrites {
     byte[] record = change.record();
     ReplayableRow row = findMissingWrites(context, change);
     if (row == null) {
+      new OverwrittenWrites(context).listUndoneWrites(key, record);
       context.leader().writeRecord(key, record, origin, transactional);
       return false;
     }
@@ -263,7 +267,8 @@ public final class ReplayableWrites {
                     .state()
                     .coverage
                     .getCompletePosition(key.getLeaf(), context.leader().getState().position()))
-        && !(row.isCurrent(tombstone, history) && row.isCurrent(null, history))) {
+        && !(row.isCurrent(tombstone, history) && row.isCurrent(null, history))
+        && !new OverwrittenWrites(context).hasLostWrite(key, tombstone)) {
       AdoptionEvidence.deleteRow(context, Table.REPLAYABLE_WRITES, key.getBytes());
     }
   }
@@ -279,6 +284,9 @@ public final class ReplayableWrites {
       ReplayableRow row,
       @Nullable ReplayableRow previous,
       ReplayableWrite addedWrite) {
+    if (previous == null) {
+      new OverwrittenWrites(context).listDroppedWrites(key, row);
+    }
     byte[] value = row.encodeRow();
     AdoptionEvidence.putRow(context, Table.REPLAYABLE_WRITES, key.getBytes(), value);
     // A new span at the limit can have moved the writes of another one.
