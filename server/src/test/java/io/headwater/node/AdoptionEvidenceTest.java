@@ -682,7 +682,7 @@ class AdoptionEvidenceTest {
     sites.runForSeconds(20);
   }
 
-  /** After the last offer, a repair gives site c the changed expiry without its row. */
+  /** After the last offer, site c gets the changed expiry by a repair. */
   @Test
   void repairedExpiryDoesNotReplaceTheValueOfASiteThatIsPromotedDuringItsRejoin() {
     sites = new TakeoverScript("queue_max_bytes = \"16KiB\"");
@@ -707,9 +707,8 @@ class AdoptionEvidenceTest {
 
     sites.healLinksExcept("b");
 
-    String length = runCommands("a", "STRLEN k").getFirst();
-    ExpectedFailure.assertStillFails(410, ":524288", () -> assertThat(length).isEqualTo(":1"));
-    assertThat(sites.listGroups("a", CONFLICT)).containsExactly("k");
+    assertThat(runCommands("a", "STRLEN k;EXPIRETIME k")).containsExactly(":1", ":4000000000");
+    assertThat(sites.listGroups("a", CONFLICT)).isEmpty();
   }
 
   @Test

@@ -182,8 +182,8 @@ public sealed interface SinkMessage extends Message {
    * @param nextHash where the next {@code Pull} starts; 0 after the last key
    * @param keyHashes if the sink has purged tombstones that the source lacks, all its keys of this
    *     part
-   * @param lostWrites the indexes of the statements that are the sink's lost writes. If one has
-   *     changed only an expiry, its base version is the origin of its value.
+   * @param lostWrites the indexes of the statements that are the sink's lost writes
+   * @param lostRows the rows of the lost writes that have kept an older value
    * @param ownEpochs the epochs in which the sink made those writes
    * @param lastForeignPosition it made them without any change of another site with a later origin
    * @param flushEpoch that of a flush that the source lacks, or {@code Epochs.NONE}
@@ -195,6 +195,7 @@ public sealed interface SinkMessage extends Message {
       long flushEpoch,
       @Nullable List<Long> keyHashes,
       BitSet lostWrites,
+      List<EvidenceRow> lostRows,
       List<Long> ownEpochs,
       Version lastForeignPosition,
       boolean partial,
@@ -206,6 +207,7 @@ public sealed interface SinkMessage extends Message {
           reader.readVarint(),
           reader.readNullable(input -> input.readList(ByteReader::readLong)),
           reader.readBitSet(),
+          reader.readList(EvidenceRow::readFrom),
           reader.readList(ByteReader::readLong),
           Version.readFrom(reader),
           reader.readBoolean(),
@@ -218,6 +220,7 @@ public sealed interface SinkMessage extends Message {
           keyHashes, writer.writeEnum(Type.OFFER).writeLong(nextHash).writeVarint(flushEpoch));
       writer
           .writeBitSet(lostWrites)
+          .writeList(lostRows, EvidenceRow::writeTo)
           .writeList(ownEpochs, (epoch, output) -> output.writeLong(epoch));
       lastForeignPosition.writeTo(writer);
       formerPrefix.writeTo(writer.writeBoolean(partial));

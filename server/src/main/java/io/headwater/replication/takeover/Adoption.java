@@ -1,10 +1,12 @@
 package io.headwater.replication.takeover;
 
+import io.headwater.binary.ByteReader;
 import io.headwater.link.Statement;
 import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
 import io.headwater.replication.fullsync.Fullsync;
+import io.headwater.replication.protocol.EvidenceRow;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
@@ -20,7 +22,9 @@ import io.headwater.replication.takeover.AdoptionRule.Outcome;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +106,10 @@ public final class Adoption {
               () -> !window.getScope().isClosed() && !closeIfDraining());
     }
     context.leader().prefetchKeys(keys);
+    Map<Key, ReplayableRow> lostRows = new HashMap<>();
+    for (EvidenceRow row : offer.lostRows()) {
+      lostRows.put(new Key(row.key()), ReplayableRow.readFrom(new ByteReader(row.value())));
+    }
     for (int index = 0; index < statements.size(); index++) {
       Statement statement = statements.get(index);
       var change =
@@ -110,12 +118,13 @@ public final class Adoption {
               statement.version(),
               statement.origin(),
               Statements.getWholeRecord(statement),
-              offer.lostWrites().get(index));
+              offer.lostWrites().get(index),
+ lostRows.get(keys.get(index)));
       // A flush deletes this key together with the unlisted keys of its slot.
       boolean flushed = change.record() == null && offer.flushEpoch() > change.origin().epoch();
       receiveChange(
           rule,
-          rule.resolveOrigin(context, change, statement.baseVersion()),
+          rule.resolveOrigin(context, change),
           statement.transactional() || flushed);
     }
     OfferPublisher current = publisher;

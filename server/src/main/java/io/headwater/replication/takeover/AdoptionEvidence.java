@@ -19,6 +19,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +73,7 @@ public final class AdoptionEvidence {
     }
     if (isAwaitingOffer(context)) {
       setBounds(context, bounds.withPurgedKeysStart(getUnlistedHorizon(context)));
-    } else if (bounds.isRecording() && !hasUnrepairedSink(state)) {
+    } else if (bounds.isRecording() && !hasUnrepairedSink(state, null)) {
       setBounds(context, bounds.endRecording());
     }
     return state.evidence.bounds.isRecording();
@@ -84,9 +85,14 @@ public final class AdoptionEvidence {
         .isAwaitingOffer(Math.max(MIN_BOUND_BYTES, context.getConfig().tombstoneMaxBytes()));
   }
 
-  /** Such a sink may hold a value from before an adoption, and may take over with it. */
-  private static boolean hasUnrepairedSink(ReplicationState state) {
-    return state.source.sinks.values().stream()
+  /**
+   * Returns whether a sink other than {@code ignoredSink} may hold a value that this source has not
+   * replaced yet. It may take over with that value.
+   */
+  static boolean hasUnrepairedSink(ReplicationState state, @Nullable String ignoredSink) {
+    return state.source.sinks.entrySet().stream()
+        .filter(sink -> !sink.getKey().equals(ignoredSink))
+        .map(Map.Entry::getValue)
         .anyMatch(
             sink ->
                 sink.completePosition.epoch() != state.epoch

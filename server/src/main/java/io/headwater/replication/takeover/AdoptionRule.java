@@ -95,13 +95,14 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
 
   /**
    * A lost {@code change} that has only altered the expiry must not replace a newer state with its
-   * value, which is from {@code valueOrigin}. In that case it gets that origin.
+   * value. In that case it gets the origin of that value.
    */
-  OfferedChange resolveOrigin(
-      LeaderContext context, OfferedChange change, @Nullable Version valueOrigin) {
-    if (valueOrigin == null) {
+  OfferedChange resolveOrigin(LeaderContext context, OfferedChange change) {
+    KeyMetadata base = change.lostRow() == null ? null : change.lostRow().findOfferedBase(change);
+    if (base == null) {
       return change;
     }
+    Version valueOrigin = base.origin();
     var value =
         new OfferedChange(change.key(), change.version(), valueOrigin, change.record(), true);
     KeyMetadata local = ReplayableWrites.findBaseMetadata(context, value);

@@ -23,6 +23,7 @@ public final class EvidenceSender implements StreamSender.EvidenceSource {
   private static final int MAX_PAGE_BYTES = 32 << 10;
 
   private final LeaderContext context;
+  private final String sinkName;
   private final SendWindow window;
   private final Version startPosition;
   private EvidenceCursor cursor;
@@ -34,8 +35,9 @@ public final class EvidenceSender implements StreamSender.EvidenceSource {
   private boolean skippedRowsSent;
 
   /** The sink has received the rows through {@code cursor}. */
-  public EvidenceSender(LeaderContext context, SendWindow window, EvidenceCursor cursor) {
+  public EvidenceSender(LeaderContext context, String sinkName, SendWindow window, EvidenceCursor cursor) {
     this.context = context;
+    this.sinkName = sinkName;
     this.window = window;
     this.startPosition = context.getAppliedState().position();
     this.skippedThrough = AdoptionEvidence.pinIndex(context);
@@ -100,9 +102,14 @@ public final class EvidenceSender implements StreamSender.EvidenceSource {
     }
   }
 
-  /** Once every offer is adopted, repairs carry the results of all writes. */
+  /**
+   * Once every offer is adopted, repairs carry the results of all writes. The sink still needs the
+   * rows if it may have to offer those results to another sink that takes over before its repair.
+   */
   private boolean needsRows() {
-    return AdoptionEvidence.isAwaitingOffer(context);
+    return AdoptionEvidence.isAwaitingOffer(context)
+        || (context.state().evidence.bounds.isRecording()
+            && AdoptionEvidence.hasUnrepairedSink(context.state(), sinkName));
   }
 
   private EvidenceBounds computeBounds(ReplicationState state) {

@@ -240,6 +240,10 @@ final class OfferPublisher {
 
   private void decideChanges(OfferTable.Page page, BiConsumer<OfferedChange, Decision> consumer) {
     context.leader().prefetchKeys(page.changes().stream().map(OfferedChange::key).toList());
-    page.changes().forEach(change -> consumer.accept(change, rule.decideChange(context, change)));
+    for (OfferedChange stored : page.changes()) {
+      // Another sink's adoption may have brought a newer value since the change was stored.
+      OfferedChange change = rule.resolveOrigin(context, stored);
+      consumer.accept(change, rule.decideChange(context, change));
+    }
   }
 }

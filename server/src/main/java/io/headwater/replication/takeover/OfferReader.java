@@ -269,6 +269,7 @@ public final class OfferReader {
             flushEpoch,
             listsKeys ? scan.keyHashes : null,
             scan.lostWrites,
+            scan.lostRows,
             state.takeover.ownEpochs,
             state.takeover.lastForeignPosition,
             partial,
@@ -324,6 +325,7 @@ public final class OfferReader {
     private final List<Statement> statements = new ArrayList<>();
     private final LongList keyHashes = new LongArrayList();
     private final BitSet lostWrites = new BitSet();
+    private final List<EvidenceRow> lostRows = new ArrayList<>();
     private long byteCount;
     private int keyCount;
     private long lastHash;
@@ -359,14 +361,19 @@ public final class OfferReader {
         }
         boolean lost = state.takeover.isLostWrite(metadata, successorHistory);
         lostWrites.set(statements.size(), lost);
-        Version valueOrigin =
-            lost && record != null ? ReplayableWrites.findValueOrigin(view, key, metadata) : null;
+        ReplayableRow row =
+            lost && record != null ? ReplayableWrites.findProducingRow(view, key, metadata) : null;
+        if (row != null) {
+          byte[] encodedRow = row.encodeRow();
+          lostRows.add(new EvidenceRow(EvidenceRow.Kind.ALL_WRITES, key.getBytes(), encodedRow));
+          byteCount += key.getBytes().length + encodedRow.length;
+        }
         statements.add(
             Statements.createWhole(
                     key,
                     metadata.version(),
                     metadata.origin(),
-                    valueOrigin,
+                    null,
                     OptionalInt.empty(),
                     record)
                 .withTransactional(isMarked(key, metadata)));

@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * key    sink name | slot group (1) | slot (2) | key
- * value  format version (1) | version | origin | optional record | lost (1)
+ * value  format version (1) | version | origin | optional record | lost (1) | optional row
  * </pre>
  */
 final class OfferTable {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /** A page becomes part of one log entry, which sinks apply like one client's write. */
   private static final long MAX_PAGE_BYTES = 8 << 20;
@@ -57,6 +57,7 @@ final class OfferTable {
     change.version().writeTo(value);
     change.origin().writeTo(value);
     value.writeNullableBytes(change.record()).writeBoolean(change.lost());
+    value.writeNullable(change.lostRow(), (row, output) -> output.writeBytes(row.encodeRow()));
     context.leader().changeRow(Table.OFFERED_CHANGES, encodeKey(change.key()), value.toByteArray());
   }
 
@@ -115,14 +116,15 @@ final class OfferTable {
         return false;
       }
       var reader = new ByteReader(value);
-      reader.readFormatVersion("offered change", FORMAT_VERSION);
+      int formatVersion = reader.readFormatVersion("offered change", 1, FORMAT_VERSION);
       var change =
           new OfferedChange(
               key,
               Version.readFrom(reader),
               Version.readFrom(reader),
               reader.readNullable(ByteReader::readSizedBytes),
-              reader.readBoolean());
+              reader.readBoolean(),
+ formatVersion > 1 ? reader.readNullable(ReplayableRow::readFrom) : null);
       long rowBytes =
           ROW_OVERHEAD_BYTES + (long) rowKey.length + value.length + extraBytes.applyAsInt(change);
       full = !changes.isEmpty() && byteCount + rowBytes > MAX_PAGE_BYTES;

@@ -12,9 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param record null for a delete
  * @param lost whether it is a lost write. It may have replaced part of a transaction, so it is
  *     adopted if, and only if, other changes of its slot are.
+ * @param lostRow if that write has kept an older value, the row that is adopted with it
  */
 record OfferedChange(
-    Key key, Version version, Version origin, byte @Nullable [] record, boolean lost) {
+    Key key, Version version, Version origin, byte @Nullable [] record, boolean lost, @Nullable ReplayableRow lostRow) {
+  OfferedChange(Key key, Version version, Version origin, byte @Nullable [] record, boolean lost) {
+    this(key, version, origin, record, lost, null);
+  }
+
   /** Returns where the change was first made or, for an absence, observed. */
   Version getFirstVersion() {
     return origin.equals(Version.ZERO) ? version : origin;

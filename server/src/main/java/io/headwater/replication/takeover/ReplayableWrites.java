@@ -147,13 +147,12 @@ public final class ReplayableWrites {
     return row == null ? current : row.findBase(current);
   }
 
-  /**
-   * Returns the origin of the value of {@code key}, if these writes have produced {@code current}.
-   */
-  static @Nullable Version findValueOrigin(PartitionView view, Key key, KeyMetadata current) {
+  /** Returns the row of {@code key}, if its writes have produced {@code current} from a record. */
+  static @Nullable ReplayableRow findProducingRow(PartitionView view, Key key, KeyMetadata current) {
     ByteReader reader = AdoptionEvidence.findRow(view, Table.REPLAYABLE_WRITES, key.getBytes());
-    KeyMetadata base = reader == null ? null : ReplayableRow.readFrom(reader).findBase(current);
-    return base == null || base.isTombstone() || base.equals(current) ? null : base.origin();
+    ReplayableRow row = reader == null ? null : ReplayableRow.readFrom(reader);
+    KeyMetadata base = row == null ? null : row.findBase(current);
+    return base == null || base.isTombstone() || base.equals(current) ? null : row;
   }
 
   /**
@@ -206,7 +205,14 @@ public final class ReplayableWrites {
       LeaderContext context, OfferedChange change, Version origin, boolean transactional) {
     Key key = change.key();
     byte[] record = change.record();
+    KeyMetadata current = context.leader().getKeyMetadata(key);
     ReplayableRow row = findMissingWrites(context, change);
+    ReplayableRow previous = row;
+    if (change.lostRow() != null && AdoptionEvidence.updateRecording(context)) {
+      // Without its row, the change would count as a write of its value in later adoptions.
+      row = row == null ? change.lostRow() : row.mergeRow(change.lostRow(), current);
+      previous = null;
+    }
     if (row == null) {
       new OverwrittenWrites(context).listUndoneWrites(key, record);
       context.leader().writeRecord(key, record, origin, transactional);
@@ -223,7 +229,6 @@ public final class ReplayableWrites {
     byte[] renewed = CommandReplay.replayExpiry(record, write);
     byte[] result = CommandReplay.replayWrite(key, record, write);
     // The result must not get a lower origin than a state that this source has shown.
-    KeyMetadata current = context.leader().getKeyMetadata(key);
     boolean ownWrite =
         !Arrays.equals(result, record) || (current != null && current.origin().isAfter(origin));
     context.leader().writeRecord(key, result, ownWrite ? null : origin, transactional);
@@ -231,7 +236,7 @@ public final class ReplayableWrites {
         context,
         key,
         row.addSpans(List.of(new Span(version, base)), null),
-        row,
+        previous,
         ReplayableWrite.NONE);
     return !Arrays.equals(result, renewed);
   }
