@@ -17,8 +17,10 @@ public interface LeaderListener {
 
   /**
    * A write of the entry that is being collected has left {@code key} and its version unchanged.
+   *
+   * @param replayable whether {@link #onReplayableWrite} follows; otherwise it deletes an absent key
    */
-  void onMissedRemoval(Key key);
+  void onMissedRemoval(Key key, boolean replayable);
 
   /**
    * {@code write} is evaluated, and the key had {@code previous} before it. Called only while

@@ -265,7 +265,7 @@ final class WriteKeyspace implements Keyspace {
                 null,
                 transactional);
           } else {
-            listener.onMissedRemoval(key);
+            listener.onMissedRemoval(key, write != null);
           }
           if (write != null) {
             listener.onReplayableWrite(key, previous, write);

@@ -37,6 +37,7 @@ import io.headwater.replication.takeover.EpochTransitions;
 import io.headwater.replication.takeover.ExclusiveAdoption;
 import io.headwater.replication.takeover.LossWindows;
 import io.headwater.replication.takeover.OverwrittenWrites;
+import io.headwater.replication.takeover.PurgedKeys;
 import io.headwater.replication.takeover.ReplayableWrites;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -124,9 +125,12 @@ final class PartitionReplicator implements LeaderListener {
   }
 
   @Override
-  public void onMissedRemoval(Key key) {
+  public void onMissedRemoval(Key key, boolean replayable) {
     if (role instanceof SourceRole) {
       MissedRemovals.recordRemoval(context, key);
+      if (!replayable) {
+        PurgedKeys.recordAbsentKeyDelete(context, key);
+      }
     }
   }
 

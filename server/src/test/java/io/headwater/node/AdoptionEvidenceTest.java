@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -658,6 +659,68 @@ class AdoptionEvidenceTest {
     assertThat(runCommands("d", "SMEMBERS k")).as("sink").containsExactly("*0");
   }
 
+  /** While only removed sinks are awaited, a purge raises the horizon and names no key. */
+  @ParameterizedTest
+  @CsvSource({"EXPIRE k 9000", "SREM k b"})
+  void repeatedWriteDoesNotUndoADeleteBelowAHorizon(String repeatedCommand) {
+    startFourSites("");
+
+    adoptRepeatedWrite(
+        "SADD k a",
+        "SADD k b c",
+        repeatedCommand,
+        () -> {
+          sites.removeSink("b", "c");
+          sites.removeSink("b", "d");
+          runCommands("b", "DEL k");
+          sites.runForSeconds(20);
+          assertThat(sites.getReplica("a").getStore().getTombstoneBytes()).isZero();
+          addSink("b", "c");
+          addSink("b", "d");
+        });
+
+    assertThat(runCommands("a", "SMEMBERS k")).containsExactly("*0");
+    assertThat(sites.listGroups("a", CONFLICT)).containsExactly("k");
+  }
+
+  /** Site d offers the repetition, and then site e what site c has done afterwards. */
+  @ParameterizedTest
+  @CsvSource({"1GiB, SET k 3, 3", "1B, SET k 3, 3", "1GiB, GET k, $-1", "1B, GET k, $-1"})
+  void deleteBeforeARepetitionKeepsItsOrigin(
+      String tombstoneMaxBytes, String lastCommand, String expectedValue) {
+    String settings = "tombstone_max_bytes = \"%s\"".formatted(tombstoneMaxBytes);
+    sites =
+        new TakeoverScript(new CoreDeployment(1, List.of("a", "b", "c", "d", "e"), 1, 1, settings));
+    sites.cutSites("d", "e");
+    promoteLaggingSite("SET k 1", "SET k 2");
+    sites.deployment.network.heal(List.of("b-1"), List.of("a-1", "d-1"));
+    sites.runForSeconds(20);
+    runCommands("b", "EXPIRE k 9000");
+    sites.runForSeconds(5);
+    sites.cutSites("d");
+    runCommands("b", "DEL k");
+    sites.runForSeconds(5);
+    sites.cutSites("a", "b");
+    sites.deployment.network.heal(List.of("c-1"), List.of("d-1", "e-1"));
+    forcePromotion("c", 2);
+    sites.runForSeconds(20);
+    sites.cutSites("d");
+    runCommands("c", lastCommand);
+    sites.runForSeconds(5);
+    sites.cutSites("c");
+    forcePromotion("a", 3);
+    sites.deployment.network.heal(List.of("a-1"), List.of("d-1"));
+    sites.runForSeconds(20);
+    assertThat(runCommands("d", "EXISTS k")).containsExactly(":0");
+
+    sites.deployment.network.heal(List.of("a-1"), List.of("e-1"));
+    sites.runForSeconds(20);
+
+    List<String> values = Stream.of("a", "d", "e").map(site -> sites.runTransaction(site, "GET k")).toList();
+    ExpectedFailure.assertStillFailsIf(tombstoneMaxBytes.equals("1B") && expectedValue.equals("3"), 325, "$-1", () -> assertThat(values).containsOnly(expectedValue));
+    assertThat(List.of("d", "e")).flatMap(site -> sites.listGroups(site, LOST)).isEmpty();
+  }
+
   /** Site a has {@code laterWrite}, and adopts site c's repetition of {@code repeatedCommand}. */
   private void adoptRepeatedWrite(
       String initialCommand, String olderCommand, String repeatedCommand, Runnable laterWrite) {
@@ -792,14 +855,17 @@ class AdoptionEvidenceTest {
   }
 
   private void addSiteC(String source) {
+    addSink(source, "c");
+  }
 
-    var address = Address.parse(sites.deployment.configs.addresses().apply("c-1/link"));
+  private void addSink(String source, String sink) {
+    var address = Address.parse(sites.deployment.configs.addresses().apply(sink + "-1/link"));
     sites.deployment.awaitResult(
         sites
             .deployment
             .getOperations(source + "-1")
             .getMembership()
-            .addSink("c", List.of(address)));
+            .addSink(sink, List.of(address)));
   }
 
   private void promoteLaggingSite(String settings, String initialCommands, String olderCommands) {

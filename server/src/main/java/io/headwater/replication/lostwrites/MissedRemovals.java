@@ -3,7 +3,6 @@ package io.headwater.replication.lostwrites;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
-import io.headwater.replication.state.EvidenceState;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.RowRange;
@@ -27,15 +26,6 @@ public final class MissedRemovals {
   public static void recordRemoval(LeaderContext context, Key key) {
     if (context.state().takeover.missedRemovalEpoch != context.state().epoch) {
       context.state().takeover.missedRemovalEpoch = context.state().epoch;
-      context.addStateToEntry();
-    }
-    EvidenceState evidence = context.state().evidence;
-    if (evidence.bounds.removedSinks().values().stream()
-            .anyMatch(horizon -> horizon.epoch() < context.state().epoch)
-        && context.leader().getRecordBytes(key) == 0) {
-      evidence.bounds = evidence.bounds.withUnrecordedDelete(context.state().epoch);
-      // The bounds precede the stream, so a sink that confirms this position has them.
-      context.leader().advancePosition();
       context.addStateToEntry();
     }
     if (mayHaveLostWrites(context.state())) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param unrecordedWriteEpoch the last epoch in which a replayable write of an absent key got no
  *     row
  * @param removedSinks for each sink that was removed before its offer was adopted, a tombstone
- *     horizon for the deletes that have left no tombstone since, or {@link #DISCARDED}
+ *     horizon for the deletes that no row names, or {@link #DISCARDED}
  */
 @JsonInclude(JsonInclude.Include.ALWAYS) // The body of an admin request may omit no field.
 public record EvidenceBounds(
@@ -87,13 +87,6 @@ public record EvidenceBounds(
   public EvidenceBounds withRemovedSink(String sinkName, @Nullable Version horizon) {
     SortedMap<String, Version> sinks = new TreeMap<>(removedSinks);
     sinks.compute(sinkName, (_, _) -> horizon);
-    return new EvidenceBounds(purgedKeysStart, unrecordedWriteEpoch, sinks);
-  }
-
-  /** Returns these bounds after a delete in {@code epoch} that has left no tombstone. */
-  public EvidenceBounds withUnrecordedDelete(long epoch) {
-    SortedMap<String, Version> sinks = new TreeMap<>(removedSinks);
-    sinks.replaceAll((_, horizon) -> Version.max(horizon, new Version(epoch, 0)));
     return new EvidenceBounds(purgedKeysStart, unrecordedWriteEpoch, sinks);
   }
 }

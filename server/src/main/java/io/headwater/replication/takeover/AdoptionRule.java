@@ -271,13 +271,13 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
         Version.max(
             PurgedKeys.getHorizon(context, key),
             context.state().evidence.bounds.removedSinks().getOrDefault(sinkName, Version.ZERO));
-    // The horizon of an awaited removed sink covers the deletes that have left no tombstone.
+    // The evidence for an awaited removed sink covers the deletes that have left no tombstone.
     if (context.state().takeover.hasMissedRemoval()
         && !context.state().evidence.bounds.removedSinks().containsKey(sinkName)) {
       horizon = Version.max(horizon, context.state().source.getAdditionPosition(sinkName));
     }
     // A sink that is complete through a horizon has applied every delete below it.
-    if ((horizon.isAfter(change.origin())
+    if ((horizon.isAfter(ReplayableWrites.findValueOrigin(context, change))
             && !isInFormerPrefix(context, horizon)
             && (!basis.includesChange(key, horizon) || isOutsideSinkHistory(context, horizon)))
         || (change.lost() && hasPurgedUnknownDelete(context, key))) {

@@ -81,6 +81,12 @@ public record EvidenceAdoption(
       return;
     }
     if (isWrittenAfter(key, base, offered)) {
+      if (lacksOrigin(base) && offered.getLastChange().isAfter(offered.end())) {
+        // A delete may have followed the writes, but the repeated record needs its value's origin.
+        ReplayableRow spans = offered.withOnlyWrite(ReplayableWrite.NONE);
+        context.leader().advancePosition();
+        writeAdoptedRow(key, own == null ? spans : own.mergeRow(spans, current), base, current);
+      }
       return;
     }
     KeyMetadata offeredBase = offered.spans().getLast().base();

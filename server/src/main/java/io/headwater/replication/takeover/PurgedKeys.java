@@ -6,6 +6,7 @@ import io.headwater.partition.TombstonePurger;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
+import io.headwater.replication.protocol.EvidenceRow;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.storage.Table;
@@ -53,6 +54,13 @@ public final class PurgedKeys {
     static Row readFrom(ByteReader reader) {
       return new Row(Version.readFrom(reader), reader.readList(Purge::readFrom));
     }
+
+    byte[] encodeRow() {
+      var writer = new ByteWriter();
+      evictedThrough.writeTo(writer);
+      writer.writeList(purges, Purge::writeTo);
+      return writer.toByteArray();
+    }
   }
 
   private PurgedKeys() {}
@@ -83,6 +91,23 @@ public final class PurgedKeys {
         AdoptionEvidence.getUnlistedHorizon(context), findLastPurge(context, key).version);
   }
 
+  /**
+   * At the source, records a delete of the absent {@code key} like a purged one, if a removed sink
+   * may yet offer that key. It has left no tombstone from which sinks could record it themselves.
+   */
+  public static void recordAbsentKeyDelete(LeaderContext context, Key key) {
+    if (!context.state().evidence.bounds.isAwaitingRemovedSink()
+        || !AdoptionEvidence.updateRecording(context)) {
+      return;
+    }
+    context.leader().advancePosition();
+    var purge = new Purge(key.getHash(), context.leader().getState().position(), true);
+    var added = new Row(Version.ZERO, List.of(purge));
+    addPurges(context, encodeKey(key), added);
+    AdoptionEvidence.queueRow(
+        context, new EvidenceRow(EvidenceRow.Kind.PURGES, encodeKey(key), added.encodeRow()));
+  }
+
   /** Adds the purges of the source's row to those of this sink. */
   static void mergeRow(LeaderContext context, byte[] rowKey, byte[] value) {
     addPurges(context, rowKey, Row.readFrom(new ByteReader(value)));
@@ -93,13 +118,16 @@ public final class PurgedKeys {
       return;
     }
     ReplayableWrites.deleteOutdatedRow(context, key, tombstone);
+    if (tombstone.origin().equals(Version.ZERO)) {
+      // Without an origin, it stands for no delete or for one that the source's evidence covers.
+      return;
+    }
     ReplicationState state = context.state();
     if (state.evidence.bounds.isAwaitingRemovedSink()
         && context.getStore().getTombstoneBytes() <= context.getConfig().tombstoneMaxBytes()) {
       // Every current sink has this delete, and a removed one may never return.
       AdoptionEvidence.setBounds(context, state.evidence.bounds.raiseHorizon(tombstone.version()));
-    } else if (!tombstone.origin().equals(Version.ZERO)) {
-      // Without an origin, it stands for no delete or for one that the source's evidence covers.
+    } else {
       var purge =
           new Purge(
               key.getHash(), tombstone.version(), tombstone.origin().equals(tombstone.version()));
@@ -121,10 +149,8 @@ public final class PurgedKeys {
         evictedThrough = Version.max(evictedThrough, purge.version);
       }
     }
-    var value = new ByteWriter();
-    evictedThrough.writeTo(value);
-    value.writeList(newestPurges.values(), Purge::writeTo);
-    AdoptionEvidence.putRow(context, Table.PURGED_KEYS, rowKey, value.toByteArray());
+    var merged = new Row(evictedThrough, List.copyOf(newestPurges.values()));
+    AdoptionEvidence.putRow(context, Table.PURGED_KEYS, rowKey, merged.encodeRow());
   }
 
   private static Row readRow(LeaderContext context, byte[] rowKey) {

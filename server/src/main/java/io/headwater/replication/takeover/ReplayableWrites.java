@@ -147,6 +147,13 @@ public final class ReplayableWrites {
     return row == null ? current : row.findBase(current);
   }
 
+  /** Returns the origin of the value that {@code change} has kept, or else that of the change. */
+  static Version findValueOrigin(LeaderContext context, OfferedChange change) {
+    ReplayableRow row = findRow(context, change.key());
+    KeyMetadata base = row == null ? null : row.findOfferedBase(change);
+    return base == null || base.isTombstone() ? change.origin() : base.origin();
+  }
+
   /** Returns the row of {@code key}, if its writes have produced {@code current} from a record. */
   static @Nullable ReplayableRow findProducingRow(PartitionView view, Key key, KeyMetadata current) {
     ByteReader reader = AdoptionEvidence.findRow(view, Table.REPLAYABLE_WRITES, key.getBytes());
