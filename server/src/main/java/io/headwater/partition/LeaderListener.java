@@ -15,6 +15,9 @@ public interface LeaderListener {
   /** Returns whether the delete of a missing key must leave a tombstone. */
   boolean isEveryDeleteRecorded();
 
+  /** A write of the entry that is being collected is about to give {@code key} a new version. */
+  void beforeWrite(Key key);
+
   /**
    * A write of the entry that is being collected has left {@code key} and its version unchanged.
    *

@@ -258,6 +258,7 @@ final class WriteKeyspace implements Keyspace {
           KeyMetadata previous = write == null ? null : leader.getKeyMetadata(key);
           // A new origin would make a stale value win over the newer one of a sink.
           if (changesRecord(key) || (everyWriteRecorded && write == null)) {
+            listener.beforeWrite(key);
             leader.writeRecord(
                 key,
                 record,

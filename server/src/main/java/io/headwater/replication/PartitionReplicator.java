@@ -39,6 +39,7 @@ import io.headwater.replication.takeover.LossWindows;
 import io.headwater.replication.takeover.OverwrittenWrites;
 import io.headwater.replication.takeover.PurgedKeys;
 import io.headwater.replication.takeover.ReplayableWrites;
+import io.headwater.replication.takeover.ReplacedChanges;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,6 +123,11 @@ final class PartitionReplicator implements LeaderListener {
   @Override
   public boolean isEveryDeleteRecorded() {
     return role instanceof SourceRole source && source.hasSinkWithUnknownRecords();
+  }
+
+  @Override
+  public void beforeWrite(Key key) {
+    ReplacedChanges.recordReplacement(context, key);
   }
 
   @Override

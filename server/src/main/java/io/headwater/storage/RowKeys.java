@@ -42,7 +42,8 @@ public final class RowKeys {
     PURGED_KEYS,
     SENT_GROUPS,
     REPLAYABLE_WRITES,
-    EVIDENCE_INDEX;
+    EVIDENCE_INDEX,
+    REPLACED_CHANGES;
 
     public static Section getSection(Table table) {
       return switch (table) {
@@ -60,6 +61,7 @@ public final class RowKeys {
         case SENT_GROUPS -> SENT_GROUPS;
         case REPLAYABLE_WRITES -> REPLAYABLE_WRITES;
         case EVIDENCE_INDEX -> EVIDENCE_INDEX;
+        case REPLACED_CHANGES -> REPLACED_CHANGES;
       };
     }
   }

@@ -33,7 +33,9 @@ public enum Table {
   /**
    * The rows of {@link #PURGED_KEYS} and {@link #REPLAYABLE_WRITES} in the order of their changes.
    */
-  EVIDENCE_INDEX;
+  EVIDENCE_INDEX,
+  /** At a promoted site, the changes of other sites that its own writes have replaced. */
+  REPLACED_CHANGES;
 
   /** The tables that describe acknowledged writes. A restore keeps only these. */
   public static final List<Table> EVIDENCE_TABLES =

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     missing; null while they are not kept
  * @param unrecordedWriteEpoch the last epoch in which a replayable write of an absent key got no
  *     row
+ * @param discardedWriteEpoch the last epoch in which rows of replayable writes were deleted or not
+ *     kept, because no sink was awaited
  * @param removedSinks for each sink that was removed before its offer was adopted, a tombstone
  *     horizon for the deletes that no row names, or {@link #DISCARDED}
  */
@@ -25,9 +27,10 @@ import org.jspecify.annotations.Nullable;
 public record EvidenceBounds(
     @Nullable Version purgedKeysStart,
     long unrecordedWriteEpoch,
+    long discardedWriteEpoch,
     SortedMap<String, Version> removedSinks) {
   public static final EvidenceBounds NONE =
-      new EvidenceBounds(null, Epochs.NONE, Collections.emptySortedMap());
+      new EvidenceBounds(null, Epochs.NONE, Epochs.NONE, Collections.emptySortedMap());
 
   private static final Version DISCARDED = new Version(Long.MAX_VALUE, 0);
 
@@ -37,7 +40,7 @@ public record EvidenceBounds(
         .readList(input -> Map.entry(input.readString(), Version.readFrom(input)))
         .forEach(sink -> removedSinks.put(sink.getKey(), sink.getValue()));
     return new EvidenceBounds(
-        reader.readNullable(Version::readFrom), reader.readVarint(), removedSinks);
+        reader.readNullable(Version::readFrom), reader.readVarint(), reader.readVarint(), removedSinks);
   }
 
   public void writeTo(ByteWriter writer) {
@@ -45,6 +48,7 @@ public record EvidenceBounds(
         removedSinks.entrySet(),
         (sink, output) -> sink.getValue().writeTo(output.writeString(sink.getKey())));
     writer.writeNullable(purgedKeysStart, Version::writeTo).writeVarint(unrecordedWriteEpoch);
+    writer.writeVarint(discardedWriteEpoch);
   }
 
   public boolean isRecording() {
@@ -65,11 +69,11 @@ public record EvidenceBounds(
   public EvidenceBounds endRecording() {
     SortedMap<String, Version> sinks = new TreeMap<>(removedSinks);
     sinks.replaceAll((_, _) -> DISCARDED);
-    return new EvidenceBounds(null, Epochs.NONE, sinks);
+    return new EvidenceBounds(null, Epochs.NONE, discardedWriteEpoch, sinks);
   }
 
   public EvidenceBounds withPurgedKeysStart(Version start) {
-    return new EvidenceBounds(start, unrecordedWriteEpoch, removedSinks);
+    return new EvidenceBounds(start, unrecordedWriteEpoch, discardedWriteEpoch, removedSinks);
   }
 
   /** Returns these bounds if any tombstone through {@code horizon} may be missing without a row. */
@@ -80,13 +84,17 @@ public record EvidenceBounds(
   }
 
   public EvidenceBounds withUnrecordedWrite(long epoch) {
-    return new EvidenceBounds(purgedKeysStart, epoch, removedSinks);
+    return new EvidenceBounds(purgedKeysStart, epoch, discardedWriteEpoch, removedSinks);
+  }
+
+  public EvidenceBounds withDiscardedWrite(long epoch) {
+    return new EvidenceBounds(purgedKeysStart, unrecordedWriteEpoch, epoch, removedSinks);
   }
 
   /** A null {@code horizon} removes {@code sinkName} from {@link #removedSinks}. */
   public EvidenceBounds withRemovedSink(String sinkName, @Nullable Version horizon) {
     SortedMap<String, Version> sinks = new TreeMap<>(removedSinks);
     sinks.compute(sinkName, (_, _) -> horizon);
-    return new EvidenceBounds(purgedKeysStart, unrecordedWriteEpoch, sinks);
+    return new EvidenceBounds(purgedKeysStart, unrecordedWriteEpoch, discardedWriteEpoch, sinks);
   }
 }

@@ -182,7 +182,9 @@ public sealed interface SinkMessage extends Message {
    * @param nextHash where the next {@code Pull} starts; 0 after the last key
    * @param keyHashes if the sink has purged tombstones that the source lacks, all its keys of this
    *     part
-   * @param lostWrites the indexes of the statements that are the sink's lost writes
+   * @param lostWrites the indexes of the statements that are the sink's lost writes. The base
+   *     version of one is the origin of another site's change that it has replaced, if the source's
+   *     history lacks that.
    * @param lostRows the rows of the lost writes that have kept an older value
    * @param ownEpochs the epochs in which the sink made those writes
    * @param lastForeignPosition it made them without any change of another site with a later origin

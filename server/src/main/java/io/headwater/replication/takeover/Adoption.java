@@ -112,6 +112,7 @@ public final class Adoption {
     }
     for (int index = 0; index < statements.size(); index++) {
       Statement statement = statements.get(index);
+      Version replaced = statement.baseVersion();
       var change =
           new OfferedChange(
               keys.get(index),
@@ -119,13 +120,14 @@ public final class Adoption {
               statement.origin(),
               Statements.getWholeRecord(statement),
               offer.lostWrites().get(index),
- lostRows.get(keys.get(index)));
+ lostRows.get(keys.get(index)),
+ replaced != null && ReplacedChanges.isMissing(context, keys.get(index), replaced));
       // A flush deletes this key together with the unlisted keys of its slot.
       boolean flushed = change.record() == null && offer.flushEpoch() > change.origin().epoch();
       receiveChange(
           rule,
           rule.resolveOrigin(context, change),
-          statement.transactional() || flushed);
+          statement.transactional() || flushed || change.required());
     }
     OfferPublisher current = publisher;
     List<Long> keyHashes = offer.keyHashes();
@@ -246,6 +248,13 @@ public final class Adoption {
           "the writes to repeat on its records exceeded replication.tombstone_max_bytes after `sink remove`, so its state of key "
               + key
               + " cannot be adopted; its changes are saved as conflicts in `lost-writes list`; run `sink reset`");
+      return;
+    }
+    if (AdoptionRule.lacksDiscardedEpoch(context, hello.history())) {
+      sink.refuseSession(
+          "writes that changed only an expiry time were not recorded before `sink add`, or tombstones were purged beyond replication.tombstone_max_bytes, so it may have shown a newer state of key "
+              + key
+              + "; its changes that the source has not adopted are saved as conflicts in `lost-writes list`; delete that key at the source, or run `sink reset`");
       return;
     }
     sink.refuseSession(

@@ -86,7 +86,8 @@ final class AdoptionConflicts {
   private boolean overwritesUnknownWrite(OfferedChange change, Version origin) {
     KeyMetadata local = ReplayableWrites.findBaseMetadata(context, change);
     return (local != null && rule.isConcurrentChange(context, change.key(), local, origin))
-        || ReplayableWrites.hasUnrepeatableWrite(context, change, origin);
+        || ReplayableWrites.hasUnrepeatableWrite(context, change, origin)
+        || rule.mayLackDiscardedWrite(context, change);
   }
 
   private boolean isAbsentAtBothSites(OfferedChange change) {

@@ -74,7 +74,12 @@ public final class AdoptionEvidence {
     if (isAwaitingOffer(context)) {
       setBounds(context, bounds.withPurgedKeysStart(getUnlistedHorizon(context)));
     } else if (bounds.isRecording() && !hasUnrepairedSink(state, null)) {
-      setBounds(context, bounds.endRecording());
+      // The rows of a backup are not counted.
+      boolean hasWrites =
+          state.evidence.writeRowBytes > 0
+              || ALL_ROWS.findFirstValue(context.getStore(), Table.REPLAYABLE_WRITES) != null;
+      setBounds(
+          context, (hasWrites ? bounds.withDiscardedWrite(state.epoch) : bounds).endRecording());
     }
     return state.evidence.bounds.isRecording();
   }
@@ -147,6 +152,7 @@ public final class AdoptionEvidence {
       for (Table table : Table.EVIDENCE_TABLES) {
         ALL_ROWS.deleteRows(context.leader(), table);
       }
+      ALL_ROWS.deleteRows(context.leader(), Table.REPLACED_CHANGES);
       evidence.absentKeyBytes = 0;
       evidence.writeRowBytes = 0;
     }
@@ -302,7 +308,7 @@ public final class AdoptionEvidence {
   }
 
   /** Returns a zero byte and {@code key} or, if that is no longer, its SHA-256. */
-  private static byte[] encodeRowKey(byte[] key) {
+  static byte[] encodeRowKey(byte[] key) {
     try {
       return new ByteWriter()
           .writeByte(0)

@@ -2,10 +2,12 @@ package io.headwater.replication.takeover;
 
 import static java.util.Objects.requireNonNull;
 
+import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.HistoryPrefix;
+import io.headwater.replication.protocol.History;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.OfferBasis;
 import io.headwater.replication.state.ReplicationState;
@@ -61,6 +63,9 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
     if (decision.outcome() == Outcome.ADOPTED && mayBeOutdatedExpiry(context, change)) {
       decision = new Decision(Outcome.SUPERSEDED, change.getFirstVersion(), true);
     }
+    if (decision.outcome() == Outcome.SUPERSEDED && mayHaveKeptOlderValue(context, change)) {
+      return Decision.UNDECIDABLE;
+    }
     // Without the rows, any key may have had replayable writes that would change the decision.
     return context.state().evidence.bounds.isDiscardedFor(sinkName)
             && !change.lost()
@@ -91,6 +96,36 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
     return !context.state().restorePending
         && basis.isUnconfirmedOwnChange(latestOrigin)
         && takeover.isOwnEpoch(current.origin().epoch());
+  }
+
+  /**
+   * Returns whether the sink with {@code sinkHistory} was no member when replayable writes were
+   * discarded. Every member was complete in that epoch.
+   */
+  static boolean lacksDiscardedEpoch(LeaderContext context, History sinkHistory) {
+    long epoch = context.state().evidence.bounds.discardedWriteEpoch();
+    return epoch != Epochs.NONE
+        && !sinkHistory.containsEpoch(epoch)
+        && !context.state().isAdoptingOverBackup();
+  }
+
+  /** Returns whether a discarded replayable write may have followed {@code change}. */
+  boolean mayLackDiscardedWrite(LeaderContext context, OfferedChange change) {
+    return !change.lost()
+        && lacksDiscardedEpoch(context, basis.history())
+        && change.getFirstVersion().epoch() < context.state().evidence.bounds.discardedWriteEpoch();
+  }
+
+  /** Returns whether the local record may be older than {@code change}, apart from its expiry. */
+  private boolean mayHaveKeptOlderValue(LeaderContext context, OfferedChange change) {
+    if (!mayLackDiscardedWrite(context, change)
+        || (change.origin().equals(Version.ZERO) && !basis.deletesUnknown())) {
+      return false;
+    }
+    KeyMetadata local = ReplayableWrites.findBaseMetadata(context, change);
+    return local != null
+        && !local.isTombstone()
+        && local.origin().epoch() <= context.state().evidence.bounds.discardedWriteEpoch();
   }
 
   /**

@@ -177,7 +177,7 @@ final class OfferPublisher {
 
   /** Returns whether {@code change} may require a change that readers of the source notice. */
   private static boolean isVisible(OfferedChange change, Decision decision) {
-    return !change.lost() && decision.mayChangeRecord();
+    return change.lost() ? change.required() && decision.isAdopted() : decision.mayChangeRecord();
   }
 
   private boolean isConflict(Assessment slot) {

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * At a sink, finds what it holds outside the history of a new source. The sink does not change
@@ -49,6 +50,7 @@ public final class OfferReader {
   private final boolean offersReplicatedWrites;
 
   private final Version commonPrefix;
+  private final boolean sourceRestored;
   private final boolean partial;
   private final boolean offersAllRecords;
   private final boolean listsKeys;
@@ -62,6 +64,7 @@ public final class OfferReader {
   public OfferReader(LeaderContext context, SourceMessage.Open open) {
     this.state = ReplicationState.decodeState(context.getReplica().getAppliedReplicationState());
     this.sourceHistory = open.history();
+    this.sourceRestored = open.restored();
     this.commonPrefix = state.history.findCommonPrefix(sourceHistory);
     PartitionState applied = context.getAppliedState();
     this.offersReplicatedWrites = mayOfferReplicatedWrites(open, applied);
@@ -319,6 +322,12 @@ public final class OfferReader {
     return listsKeys || metadata.lastTransaction().isAfter(getThreshold(key.getLeaf()));
   }
 
+  /** See {@link ReplacedChanges}. The history of a backup does not show what a failover has lost. */
+  private @Nullable Version findReplacedOrigin(PartitionView view, Key key) {
+    Version origin = sourceRestored ? null : ReplacedChanges.findOrigin(view, key);
+    return origin == null || sourceHistory.containsVersion(origin) ? null : origin;
+  }
+
   private final class Scan implements BiPredicate<Key, KeyMetadata> {
     private final PartitionView view;
     private final long firstHash;
@@ -373,7 +382,7 @@ public final class OfferReader {
                     key,
                     metadata.version(),
                     metadata.origin(),
-                    null,
+                    lost ? findReplacedOrigin(view, key) : null,
                     OptionalInt.empty(),
                     record)
                 .withTransactional(isMarked(key, metadata)));

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * key    sink name | slot group (1) | slot (2) | key
- * value  format version (1) | version | origin | optional record | lost (1) | optional row
+ * value  format version (1) | version | origin | optional record | lost (1) | optional row |
+ *        required (1)
  * </pre>
  */
 final class OfferTable {
@@ -58,6 +59,7 @@ final class OfferTable {
     change.origin().writeTo(value);
     value.writeNullableBytes(change.record()).writeBoolean(change.lost());
     value.writeNullable(change.lostRow(), (row, output) -> output.writeBytes(row.encodeRow()));
+    value.writeBoolean(change.required());
     context.leader().changeRow(Table.OFFERED_CHANGES, encodeKey(change.key()), value.toByteArray());
   }
 
@@ -124,7 +126,7 @@ final class OfferTable {
               Version.readFrom(reader),
               reader.readNullable(ByteReader::readSizedBytes),
               reader.readBoolean(),
- formatVersion > 1 ? reader.readNullable(ReplayableRow::readFrom) : null);
+ formatVersion > 1 ? reader.readNullable(ReplayableRow::readFrom) : null, formatVersion > 1 && reader.readBoolean());
       long rowBytes =
           ROW_OVERHEAD_BYTES + (long) rowKey.length + value.length + extraBytes.applyAsInt(change);
       full = !changes.isEmpty() && byteCount + rowBytes > MAX_PAGE_BYTES;

@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  *     version}
  * @param record null for a delete
  * @param lost whether it is a lost write. It may have replaced part of a transaction, so it is
- *     adopted if, and only if, other changes of its slot are.
+ *     adopted if other changes of its slot are, and otherwise only if it is {@code required}.
  * @param lostRow if that write has kept an older value, the row that is adopted with it
+ * @param required whether that write has replaced a change that the source lacks; see {@link
+ *     ReplacedChanges}
  */
 record OfferedChange(
-    Key key, Version version, Version origin, byte @Nullable [] record, boolean lost, @Nullable ReplayableRow lostRow) {
+    Key key, Version version, Version origin, byte @Nullable [] record, boolean lost, @Nullable ReplayableRow lostRow, boolean required) {
   OfferedChange(Key key, Version version, Version origin, byte @Nullable [] record, boolean lost) {
-    this(key, version, origin, record, lost, null);
+    this(key, version, origin, record, lost, null, false);
   }
 
   /** Returns where the change was first made or, for an absence, observed. */

@@ -10,6 +10,7 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.MissedRemovals;
+import io.headwater.replication.protocol.EvidenceBounds;
 import io.headwater.replication.protocol.EvidenceRow;
 import io.headwater.replication.protocol.History;
 import io.headwater.replication.state.EvidenceState;
@@ -45,16 +46,26 @@ public final class ReplayableWrites {
   /** Call this once {@code write} is evaluated. {@code previous} is the metadata before it. */
   public static void recordWrite(
       LeaderContext context, Key key, @Nullable KeyMetadata previous, ReplayableWrite write) {
-    if (isFirstEpoch(context) || !AdoptionEvidence.updateRecording(context)) {
+    if (isFirstEpoch(context)) {
       return;
     }
+    boolean recording = AdoptionEvidence.updateRecording(context);
     long epoch = context.state().epoch;
     ReplayableRow row = findCurrentRow(context, key, previous);
     if (row == null && previous != null && previous.origin().epoch() == epoch) {
       return;
     }
+    EvidenceBounds bounds = context.state().evidence.bounds;
+    if (!recording && bounds.discardedWriteEpoch() == epoch) {
+      return;
+    }
     if (!write.changesRecord()) {
       context.leader().advancePosition();
+    }
+    if (!recording) {
+      // The bounds precede the stream, so a sink that confirms this position has them.
+      AdoptionEvidence.setBounds(context, bounds.withDiscardedWrite(epoch));
+      return;
     }
     Version position = context.leader().getState().position();
     ReplayableRow next;
@@ -239,6 +250,9 @@ public final class ReplayableWrites {
     boolean ownWrite =
         !Arrays.equals(result, record) || (current != null && current.origin().isAfter(origin));
     context.leader().writeRecord(key, result, ownWrite ? null : origin, transactional);
+    if (ownWrite) {
+      ReplacedChanges.putRow(context, key, base.origin());
+    }
     writeRow(
         context,
         key,
