@@ -117,8 +117,8 @@ final class SinkMembershipTest {
     addSink(sites.siteB, sites.siteC);
 
     assertThat(sites.readKey(sites.siteB, key)).isEqualTo(-1);
-    assertThat(sites.getSinkProgress(sites.siteB, sites.siteC).cause())
-        .contains("saved as conflicts");
+    assertThat(sites.readKey(sites.siteC, key)).isEqualTo(-1);
+    assertThat(sites.getStatus(sites.siteB).unresolvedWrites().conflictCount()).isOne();
   }
 
   @Test
