@@ -12,7 +12,7 @@
 | 325: 400001687 | The source dropped a row whose writes preceded its value, although a later adoption had repeated them on an older value. | It compares with the row's last change. | `repeatedExpiryDoesNotReplaceAValueThatWasWrittenAfterIt`: `2` |
 
 - **Cost.** One row lookup for each offered lost write.
-- **Open.** Seed 200001353 is [bug 410](bug-410-repair-omits-expiry-row.md).
+- Seed 200001353 was [bug 410](bug-410-repair-omits-expiry-row.md).
 
 ## 325 after a flush or a purged delete
 
@@ -20,5 +20,12 @@
 - **Fix.** If the source's flush epoch or listed purge lies between the row's writes and their repetition, the source writes a new tombstone. It keeps the row, with the delete as its base.
 - **Test.** `repeatedWriteDoesNotUndoALaterDelete`. Six of its first eight cases failed without the fix: `SMEMBERS` returned, for example, `*3 a b c` instead of `*0`.
 - **Cost.** One purge lookup for each offered row.
-- **Not covered, by the code.** A purge that only a horizon records; one script with removed sinks did not reproduce it.
-  If the new tombstone is purged in turn, a value of the repeating epoch that a further sink offers is listed as a conflict instead of being adopted.
+
+## 325 below a horizon
+
+- **Found by** a script for a case that reading had predicted. Two sinks are removed, so that the purge raises a horizon and names no key.
+- **Symptom.** The deleted set returned, as `*3 a b c`.
+- **Cause.** The source dropped the row, and compared the horizon with the origin of the repetition.
+- **Fix.** It keeps the row's spans without their writes, and compares the horizon with the origin of the value. The change is then undecidable, like that value itself.
+- **Test.** `repeatedWriteDoesNotUndoADeleteBelowAHorizon`; both cases failed.
+- **Cost.** The sink is refused until the key is written. One row lookup for each offered record that the source lacks.

@@ -17,10 +17,12 @@
 - **Test.** `LostWriteListTest.listsARecreatedSourcesDeleteOfAKeyThatOnlyItsSinksHave` failed with `could not find the following elements: ["key"]`.
 - **Cost.** Until then, such deletes and a `SET` of the present value are replicated like other writes.
 
-## Open: the newer value arrives after the rejoin
+## The newer value arrives after the rejoin
 
 - **Found by** an independent model that tested the fix.
-- **Symptom.** The write is undone and not listed if the key gets an expiry time, or the former source takes over again, before the sink with the newer value returns.
-- **Cause.** `OverwrittenWrites` runs only at a sink, and only while it holds the record on which the write was made.
-- **No fix was tried.** The former source would have to tell a later write of the value from a replayable one, and adoption would need the same check.
-- **Expected failure.** `LostWriteListTest.listsAnUndoneUnchangedWriteWhoseKeyGotAnExpiryTime`. The second takeover has no test.
+- **Symptom.** The write was undone and not listed if the key got an expiry time, or the former source took over again, before the sink with the newer value returned.
+- **Cause.** The check ran only at a sink, only for its last period as the source, and only while it held the record on which the write was made. A merge with the source's row dropped the commands.
+- **Fix.** The write stays in its row while an offer can undo it, and each repair and adoption is checked against it, at a source too. If another row replaces that one without the same commands, the write is listed at once.
+- **Test.** Eight cases of `LostWriteListTest` failed with `undone and not listed`: after an `EXPIRE`, another unchanged write, a failback, a failback and a switchover, a repair, and a replicated `EXPIRE` before the lost write.
+- **Cost.** A lost write that is listed at once may never be undone. So may one that a client's write replaces during a gap. Listing only undone writes would need a second table for them.
+  At a site that has made such a write, each repair and adoption reads one row while the evidence is kept.

@@ -45,12 +45,14 @@ class UnawaitedSinkOfferTest {
     promoteLaggingSite();
     sites.healLinksExcept("c");
     sites.runTransaction("b", "SREM members second");
+    sites.deployment.awaitResult(sites.deployment.getOperations("a-1").promoteSite(false, 0));
+    sites.runForSeconds(10);
 
-    addRemovedSink("b");
+    addRemovedSink("a");
 
-    sites.waitUntilStreaming("b");
+    sites.waitUntilStreaming("a");
     assertThat(sites.readKeys("c", "updated")).containsExactly("new");
-    assertThat(sites.listGroups("b", CONFLICT)).contains("members");
+    assertThat(sites.listGroups("a", CONFLICT)).contains("members");
   }
 
   @Test

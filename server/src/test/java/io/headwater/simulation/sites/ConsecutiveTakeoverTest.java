@@ -255,14 +255,31 @@ final class ConsecutiveTakeoverTest {
     sites.isolateSite(sites.siteC);
     transferBalance();
     promoteIsolatedSite(sites.siteB, 1);
-    sites.writeKey(sites.siteB, sites.getAccount(0));
+    sites.transferBalance(sites.siteB, sites.getAccount(2), sites.getAccount(3));
     promoteIsolatedSite(sites.siteC, 2);
+    sites.writeKey(sites.siteC, sites.getAccount(0));
     sites.writeKey(sites.siteC, sites.getAccount(1));
     rejoinSite(sites.siteB, sites.siteC);
 
-    assertThat(applyLostWrites(sites.siteB).conflictCount()).isEqualTo(1);
+    assertThat(applyLostWrites(sites.siteB).conflictCount()).isEqualTo(2);
 
-    assertThat(sites.readKey(sites.siteC, sites.getAccount(0))).isEqualTo(ABSENT);
+    assertThat(sites.readKey(sites.siteC, sites.getAccount(2))).isEqualTo(ABSENT);
+  }
+
+  @Test
+  void adoptsALostWriteThatHasReplacedPartOfAShownTransaction() {
+    sites = ScriptedSites.startSites(1);
+    sites.isolateSite(sites.siteC);
+    transferBalance();
+    promoteIsolatedSite(sites.siteB, 1);
+    int lostWrite = sites.writeKey(sites.siteB, sites.getAccount(0));
+    promoteIsolatedSite(sites.siteC, 2);
+    sites.writeKey(sites.siteC, sites.getAccount(1));
+
+    rejoinSite(sites.siteB, sites.siteC);
+
+    assertThat(sites.readKey(sites.siteB, sites.getAccount(0))).isEqualTo(lostWrite);
+    assertThat(sites.getStatus(sites.siteC).unresolvedWrites().conflictCount()).isEqualTo(2);
   }
 
   @Test

@@ -1,0 +1,14 @@
+# Bug 431: a former source went back beyond what it had shown as a sink
+
+- **Found by** an independent model that tested takeover on real processes.
+- **Symptom.** Site c showed a newer value and a delete, was promoted, wrote those keys, and was lost. After its rejoin to a site that had missed all of that, it returned the older values and the deleted key. Only its own writes were listed.
+- **Cause.** Its lost writes had replaced the changes that it would have offered, and a lost write was adopted only with other changes of its slot.
+- **Fix.** While it keeps adoption evidence, a source records each change of another site that a write replaces before all sinks have confirmed it (`ReplacedChanges`).
+  Its offer names that change, and a source that lacks it adopts the lost write, with the lost transactions of its slot. A write of the new source still wins.
+- **Rejected, by reasoning.** Adopting all lost writes of a site that holds any such change would apply a rival's writes, a flush included, without an operator. The queue has base versions only for deltas, and can overflow.
+- **Test.** `ReplacedChangeTest`; six of its seven cases failed with `old`.
+- **Changed test.** `ConsecutiveTakeoverTest.keepsALostWriteThatIsBasedOnAnUnadoptedTransaction` expected a site to lose a key that it had shown as a sink. That script now expects the adoption and a conflict, under another name.
+  The old name has a script whose lost transaction replaces no such key.
+- **Cost.** One small row for each key that some sink lacked at the takeover and that the new source writes. Such a write is no longer left to `lost-writes apply`. The store has another table.
+- **Limits, by the code.** A restored source does not adopt such a write, because its history does not show what a failover has lost. A replaced delete whose tombstone was already purged gets no row.
+  `MonotonicSinkReads` still exempts each key that a former source wrote last, so the simulation does not check this.
