@@ -392,7 +392,8 @@ final class OutboundSession {
               startOffset =
                   window.sendMessage(
                       new SourceMessage.Start(received.nonce(), runId, start, firstStream));
-              evidence = new EvidenceSender(context, sink.getName(), window, received.evidenceCursor());
+              evidence =
+                  new EvidenceSender(context, sink.getName(), window, received.evidenceCursor());
               stream =
                   new StreamSender(context, window, sink.getRecord(), start, received, evidence);
               fullsync = new Fullsync(context, window, stream, sink.getRequests());

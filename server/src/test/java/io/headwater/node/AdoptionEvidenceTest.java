@@ -716,8 +716,13 @@ class AdoptionEvidenceTest {
     sites.deployment.network.heal(List.of("a-1"), List.of("e-1"));
     sites.runForSeconds(20);
 
-    List<String> values = Stream.of("a", "d", "e").map(site -> sites.runTransaction(site, "GET k")).toList();
-    ExpectedFailure.assertStillFailsIf(tombstoneMaxBytes.equals("1B") && expectedValue.equals("3"), 325, "$-1", () -> assertThat(values).containsOnly(expectedValue));
+    List<String> values =
+        Stream.of("a", "d", "e").map(site -> sites.runTransaction(site, "GET k")).toList();
+    ExpectedFailure.assertStillFailsIf(
+        tombstoneMaxBytes.equals("1B") && expectedValue.equals("3"),
+        325,
+        "$-1",
+        () -> assertThat(values).containsOnly(expectedValue));
     assertThat(List.of("d", "e")).flatMap(site -> sites.listGroups(site, LOST)).isEmpty();
   }
 

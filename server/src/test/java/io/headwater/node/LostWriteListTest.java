@@ -164,8 +164,9 @@ class LostWriteListTest {
   }
 
   /**
-   * Site b streams {@code replicatedCommand}, unless it is null, to site d, adds a member that only site c has removed,
-   * and rejoins site d without having replicated that write. Sites a and c stay unreachable.
+   * Site b streams {@code replicatedCommand}, unless it is null, to site d, adds a member that only
+   * site c has removed, and rejoins site d without having replicated that write. Sites a and c stay
+   * unreachable.
    */
   private static TakeoverScript rejoinAfterUnchangedWrite(
       String settings, String replicatedCommand) {

@@ -40,7 +40,10 @@ public record EvidenceBounds(
         .readList(input -> Map.entry(input.readString(), Version.readFrom(input)))
         .forEach(sink -> removedSinks.put(sink.getKey(), sink.getValue()));
     return new EvidenceBounds(
-        reader.readNullable(Version::readFrom), reader.readVarint(), reader.readVarint(), removedSinks);
+        reader.readNullable(Version::readFrom),
+        reader.readVarint(),
+        reader.readVarint(),
+        removedSinks);
   }
 
   public void writeTo(ByteWriter writer) {

@@ -120,8 +120,8 @@ public final class Adoption {
               statement.origin(),
               Statements.getWholeRecord(statement),
               offer.lostWrites().get(index),
- lostRows.get(keys.get(index)),
- replaced != null && ReplacedChanges.isMissing(context, keys.get(index), replaced));
+              lostRows.get(keys.get(index)),
+              replaced != null && ReplacedChanges.isMissing(context, keys.get(index), replaced));
       // A flush deletes this key together with the unlisted keys of its slot.
       boolean flushed = change.record() == null && offer.flushEpoch() > change.origin().epoch();
       receiveChange(

@@ -35,7 +35,8 @@ public final class EvidenceSender implements StreamSender.EvidenceSource {
   private boolean skippedRowsSent;
 
   /** The sink has received the rows through {@code cursor}. */
-  public EvidenceSender(LeaderContext context, String sinkName, SendWindow window, EvidenceCursor cursor) {
+  public EvidenceSender(
+      LeaderContext context, String sinkName, SendWindow window, EvidenceCursor cursor) {
     this.context = context;
     this.sinkName = sinkName;
     this.window = window;

@@ -322,7 +322,9 @@ public final class OfferReader {
     return listsKeys || metadata.lastTransaction().isAfter(getThreshold(key.getLeaf()));
   }
 
-  /** See {@link ReplacedChanges}. The history of a backup does not show what a failover has lost. */
+  /**
+   * See {@link ReplacedChanges}. The history of a backup does not show what a failover has lost.
+   */
   private @Nullable Version findReplacedOrigin(PartitionView view, Key key) {
     Version origin = sourceRestored ? null : ReplacedChanges.findOrigin(view, key);
     return origin == null || sourceHistory.containsVersion(origin) ? null : origin;

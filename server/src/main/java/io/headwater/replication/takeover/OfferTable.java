@@ -126,7 +126,8 @@ final class OfferTable {
               Version.readFrom(reader),
               reader.readNullable(ByteReader::readSizedBytes),
               reader.readBoolean(),
- formatVersion > 1 ? reader.readNullable(ReplayableRow::readFrom) : null, formatVersion > 1 && reader.readBoolean());
+              formatVersion > 1 ? reader.readNullable(ReplayableRow::readFrom) : null,
+              formatVersion > 1 && reader.readBoolean());
       long rowBytes =
           ROW_OVERHEAD_BYTES + (long) rowKey.length + value.length + extraBytes.applyAsInt(change);
       full = !changes.isEmpty() && byteCount + rowBytes > MAX_PAGE_BYTES;

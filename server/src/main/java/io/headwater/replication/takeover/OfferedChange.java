@@ -17,7 +17,13 @@ import org.jspecify.annotations.Nullable;
  *     ReplacedChanges}
  */
 record OfferedChange(
-    Key key, Version version, Version origin, byte @Nullable [] record, boolean lost, @Nullable ReplayableRow lostRow, boolean required) {
+    Key key,
+    Version version,
+    Version origin,
+    byte @Nullable [] record,
+    boolean lost,
+    @Nullable ReplayableRow lostRow,
+    boolean required) {
   OfferedChange(Key key, Version version, Version origin, byte @Nullable [] record, boolean lost) {
     this(key, version, origin, record, lost, null, false);
   }

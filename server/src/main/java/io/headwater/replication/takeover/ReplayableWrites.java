@@ -166,7 +166,8 @@ public final class ReplayableWrites {
   }
 
   /** Returns the row of {@code key}, if its writes have produced {@code current} from a record. */
-  static @Nullable ReplayableRow findProducingRow(PartitionView view, Key key, KeyMetadata current) {
+  static @Nullable ReplayableRow findProducingRow(
+      PartitionView view, Key key, KeyMetadata current) {
     ByteReader reader = AdoptionEvidence.findRow(view, Table.REPLAYABLE_WRITES, key.getBytes());
     ReplayableRow row = reader == null ? null : ReplayableRow.readFrom(reader);
     KeyMetadata base = row == null ? null : row.findBase(current);
