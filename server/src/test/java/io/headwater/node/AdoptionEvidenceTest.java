@@ -9,6 +9,8 @@ import io.headwater.config.Address;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.partition.ChangeQueue;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.state.EvidenceState;
@@ -724,6 +726,36 @@ class AdoptionEvidenceTest {
         "$-1",
         () -> assertThat(values).containsOnly(expectedValue));
     assertThat(List.of("d", "e")).flatMap(site -> sites.listGroups(site, LOST)).isEmpty();
+  }
+
+  /** Site d adopts the delete of site c between the row and the record of site e. */
+  @Test
+  void adoptedDeleteGetsNoLowerOriginThanAnOfferedExpiry() {
+    sites = new TakeoverScript(new CoreDeployment(1, List.of("a", "b", "c", "d", "e"), 1, 1, ""));
+    sites.cutSites("d");
+    runCommands("a", "SET k " + new BigInteger(1 << 21, new Random(1)).toString(16));
+    sites.runForSeconds(5);
+    sites.cutSites("b", "e");
+    runCommands("a", "DEL k");
+    sites.promoteIsolatedSite("b");
+    sites.deployment.network.heal(List.of("b-1"), List.of("e-1"));
+    runCommands("b", "EXPIRE k 9000");
+    sites.runForSeconds(20);
+    sites.cutSites("b");
+    var key = new Key(new byte[] {'k'});
+    Version shownOrigin = sites.getReplica("e").getStore().getMetadata(key).origin();
+    forcePromotion("d", 2);
+    var bottleneck = new SimulatedBottleneck(sites.deployment.simulator, 2000);
+    sites.deployment.network.setBottleneck("e-1", "d-1", bottleneck);
+    sites.deployment.network.heal(List.of("d-1"), List.of("e-1"));
+    sites.deployment.simulator.runUntil(() -> countRows("d") > 0, CoreDeployment.TIMEOUT);
+
+    sites.deployment.network.heal(List.of("d-1"), List.of("c-1"));
+    sites.runForSeconds(20);
+
+    KeyMetadata adopted = sites.getReplica("d").getStore().getMetadata(key);
+    assertThat(adopted.isTombstone()).isTrue();
+    assertThat(adopted.origin()).isGreaterThan(shownOrigin);
   }
 
   /** Site a has {@code laterWrite}, and adopts site c's repetition of {@code repeatedCommand}. */

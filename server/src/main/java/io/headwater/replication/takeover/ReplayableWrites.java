@@ -247,9 +247,11 @@ public final class ReplayableWrites {
     ReplayableWrite write = row.getWritesAfter(base.origin());
     byte[] renewed = CommandReplay.replayExpiry(record, write);
     byte[] result = CommandReplay.replayWrite(key, record, write);
-    // The result must not get a lower origin than a state that this source has shown.
+    // The result must not get a lower origin than a state that this source or a sink has shown.
     boolean ownWrite =
-        !Arrays.equals(result, record) || (current != null && current.origin().isAfter(origin));
+        !Arrays.equals(result, record)
+            || (current != null && current.origin().isAfter(origin))
+            || row.getWritesAfter(origin).changesRecord();
     context.leader().writeRecord(key, result, ownWrite ? null : origin, transactional);
     if (ownWrite) {
       ReplacedChanges.putRow(context, key, base.origin());

@@ -3,7 +3,6 @@ package io.headwater.simulation.sites;
 import io.headwater.record.Version;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -20,7 +19,8 @@ import java.util.stream.Stream;
  */
 final class MonotonicSinkReads {
   private final CommitHistory history;
-  private final Map<KeyHistory, NavigableSet<Version>> missingKeyDeletes = new IdentityHashMap<>();
+  private final IdentityHashMap<KeyHistory, NavigableSet<Version>> missingKeyDeletes =
+      new IdentityHashMap<>();
 
   MonotonicSinkReads(CommitHistory history) {
     this.history = history;
