@@ -22,4 +22,10 @@ public record ReceivedOffer(OfferBasis basis, long nextHash) {
   public boolean coversKey(Key key) {
     return Long.compareUnsigned(key.getHash(), nextHash - 1) <= 0;
   }
+
+  /** Returns whether the offer has reached the end of the slot group of {@code key}. */
+  public boolean coversSlotGroup(Key key) {
+    return nextHash == 0
+        || key.getSlotGroup() < Key.getLeaf(nextHash) * Key.SLOT_GROUP_COUNT / Key.LEAF_COUNT;
+  }
 }

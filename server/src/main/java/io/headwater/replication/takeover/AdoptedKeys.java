@@ -28,6 +28,7 @@ public final class AdoptedKeys {
       Version origin,
       boolean transactional) {
 
+    rule.deferPurgedDeletes(context, change);
     var conflicts = new AdoptionConflicts(context, rule);
     conflicts.addIfOverwritten(change, origin);
     if (ReplayableWrites.writeAdoptedRecord(context, change, origin, transactional)) {

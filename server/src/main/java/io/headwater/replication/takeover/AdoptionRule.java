@@ -10,10 +10,11 @@ import io.headwater.replication.protocol.History;
 import io.headwater.replication.protocol.HistoryPrefix;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.OfferBasis;
+import io.headwater.replication.state.ReceivedOffer;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.TakeoverState;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -318,30 +319,62 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
         || (change.lost() && hasPurgedUnknownDelete(context, key))) {
       return Decision.UNDECIDABLE;
     }
-    List<OfferBasis> others =
-        findOtherOffers(
-            context,
-            key,
-            other ->
-                other.tombstoneHorizon().isAfter(change.origin())
-                    && (!basis.includesChange(key, other.tombstoneHorizon())
-                        || hasUnknownHorizon(other)));
-    for (OfferBasis other : others) {
-      // A sink without lost writes that had the record, and has not offered it, has deleted it.
-      if (other.deletesUnknown()
-          && other.ownEpochs().isEmpty()
-          && (other.includesChange(key, change.version())
-              || other.includesChange(key, change.origin()))) {
+    boolean undecidable = false;
+    for (ReceivedOffer other : findOffersWithPurgedDeletes(context, change).values()) {
+      if (!hasDeletedRecord(other.basis(), change)) {
+        undecidable = true;
+      } else if (other.coversSlotGroup(key)) {
         return Decision.KNOWN;
       }
     }
-    return others.isEmpty() ? null : Decision.UNDECIDABLE;
+    return undecidable ? Decision.UNDECIDABLE : null;
+  }
+
+  /**
+   * Call this before {@code change} is adopted. If another sink has deleted its record, in a slot
+   * group that has not arrived whole, that delete is adopted with the rest of its transaction.
+   */
+  void deferPurgedDeletes(LeaderContext context, OfferedChange change) {
+    Key key = change.key();
+    KeyMetadata local = ReplayableWrites.findBaseMetadata(context, change);
+    if (change.record() == null || (local != null && !local.isTombstone())) {
+      return;
+    }
+    findOffersWithPurgedDeletes(context, change)
+        .forEach(
+            (name, other) -> {
+              if (!other.coversSlotGroup(key) && hasDeletedRecord(other.basis(), change)) {
+                Version position = other.basis().getCompletePosition(key);
+                new OfferTable(context, name)
+                    .addChange(new OfferedChange(key, position, Version.ZERO, null, false));
+              }
+            });
+  }
+
+  /** Returns the other offers that may omit a delete after {@code change}, by their sinks' names. */
+  private Map<String, ReceivedOffer> findOffersWithPurgedDeletes(
+      LeaderContext context, OfferedChange change) {
+    return findOtherOffers(
+        context,
+        change.key(),
+        other ->
+            other.tombstoneHorizon().isAfter(change.origin())
+                && (!basis.includesChange(change.key(), other.tombstoneHorizon())
+                    || hasUnknownHorizon(other)));
+  }
+
+  /** A sink without lost writes that had the record, and has not offered it, has deleted it. */
+  private static boolean hasDeletedRecord(OfferBasis other, OfferedChange change) {
+    return other.deletesUnknown()
+        && other.ownEpochs().isEmpty()
+        && (other.includesChange(change.key(), change.version())
+            || other.includesChange(change.key(), change.origin()));
   }
 
   /** Returns the other sinks' offers that match {@code filter} and are adopted for {@code key}. */
-  private List<OfferBasis> findOtherOffers(
+  private Map<String, ReceivedOffer> findOtherOffers(
       LeaderContext context, Key key, Predicate<OfferBasis> filter) {
-    List<OfferBasis> offers = new ArrayList<>();
+    Map<String, ReceivedOffer> offers = new TreeMap<>();
     context
         .state()
         .takeover
@@ -352,7 +385,7 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
                   && offer.coversKey(key)
                   && filter.test(offer.basis())
                   && !new OfferTable(context, name).containsKey(key)) {
-                offers.add(offer.basis());
+                offers.put(name, offer);
               }
             });
     return offers;
