@@ -108,7 +108,7 @@ final class EpochHistory {
       if (state.write != null
           && state.write.acknowledgedNanos < timeNanos
           && (inherited
-              ? !state.tombstoneReplaced
+              ? !state.tombstoneReplaced && !isDroppedByRestore(key, state)
               : state.write.version.epoch() == start.epoch())) {
         return state.write;
       }
@@ -117,5 +117,16 @@ final class EpochHistory {
       }
     }
     return null;
+  }
+
+  /** Returns whether this epoch has adopted a sink's absence over {@code state} of its backup. */
+  private boolean isDroppedByRestore(KeyHistory key, KeyHistory.State state) {
+    return restored
+        && key.getTimeline(source.site).states.stream()
+            .filter(later -> later.changeCount > state.changeCount)
+            .findFirst()
+            .filter(next -> next.changeCount <= changeCounts.getLast())
+            .filter(next -> next.record == null && next.write == null)
+            .isPresent();
   }
 }
