@@ -63,6 +63,8 @@ These came with restores and a fourth site. An independent model reviewed them; 
 | A late handover names a site that has left the drained epoch | That site rejects it, and is checked if it does not ([bug 320](bug-320-raised-epoch-refuses-promote.md)). |
 | A sink is added without a command | A restore renumbers earlier changes. A source cancels a removal that it has not made, and a sink that of its source. |
 
+Five rules that failed correct runs were [replaced](extended-simulation.md#verdicts-on-failing-seeds).
+
 ## Kept in `headwater check`
 
 These were read, not counted. It sees only requests and replies, so some exemptions are limits of observation.

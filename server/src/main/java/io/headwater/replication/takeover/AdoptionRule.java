@@ -351,7 +351,9 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
             });
   }
 
-  /** Returns the other offers that may omit a delete after {@code change}, by their sinks' names. */
+  /**
+   * Returns the other offers that may omit a delete after {@code change}, by their sinks' names.
+   */
   private Map<String, ReceivedOffer> findOffersWithPurgedDeletes(
       LeaderContext context, OfferedChange change) {
     return findOtherOffers(
