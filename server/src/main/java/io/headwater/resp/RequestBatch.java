@@ -9,7 +9,12 @@ import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * prefix of them, which may be empty; the {@link SlotQueue} submits the rest again.
  */
 final class RequestBatch implements Operation, TaskBatch {
+  /** About 6% of distinct keys then share their bit. */
+  private static final int FILTER_BITS_PER_KEY = 16;
+
   final SlotQueue queue;
   final int partition;
   final List<RoutedTask> tasks;
@@ -77,9 +85,35 @@ final class RequestBatch implements Operation, TaskBatch {
     for (int index = 1; singleKey && index < tasks.size(); index++) {
       singleKey = tasks.get(index).task.getKeys().equals(firstKeys);
     }
-    return singleKey
-        ? firstKeys
-        : tasks.stream().flatMap(routed -> routed.task.getKeys().stream()).distinct().toList();
+    if (singleKey) {
+      return firstKeys;
+    }
+    List<Key> allKeys = new ArrayList<>();
+    tasks.forEach(routed -> allKeys.addAll(routed.task.getKeys()));
+    return selectDistinctKeys(allKeys);
+  }
+
+  /**
+   * Returns the first occurrence of each of {@code keys}, in order. A hash set of a million keys
+   * would occupy the event loop for most of an election timeout, so only the keys that share a bit
+   * of a filter with another key enter one (journal/bug-493-read-of-many-keys.md).
+   */
+  static List<Key> selectDistinctKeys(List<Key> keys) {
+    int bitCount = Math.clamp((long) keys.size() * FILTER_BITS_PER_KEY, 1, Integer.MAX_VALUE);
+    var usedBits = new BitSet(bitCount);
+    var sharedBits = new BitSet(bitCount);
+    for (Key key : keys) {
+      int bitIndex = Math.floorMod(key.hashCode(), bitCount);
+      (usedBits.get(bitIndex) ? sharedBits : usedBits).set(bitIndex);
+    }
+    Set<Key> collidingKeys = new HashSet<>();
+    List<Key> distinctKeys = new ArrayList<>(keys.size());
+    for (Key key : keys) {
+      if (!sharedBits.get(Math.floorMod(key.hashCode(), bitCount)) || collidingKeys.add(key)) {
+        distinctKeys.add(key);
+      }
+    }
+    return Collections.unmodifiableList(distinctKeys);
   }
 
   @Override
