@@ -29,7 +29,7 @@ public final class BackupWriter {
   public BackupWriter(AdminClient client, Transfer transfer, BackupDirectory directory) {
     this.transfer = transfer;
     this.directory = directory;
-    site = new SiteConnection(client, transfer);
+    site = new SiteConnection(client, transfer, /* failoverEnabled= */ true);
     copier = new ReplicaCopier(site, transfer, directory);
   }
 

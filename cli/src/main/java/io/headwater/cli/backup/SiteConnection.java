@@ -4,17 +4,26 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.client.AdminClient;
 import io.headwater.cluster.model.Json;
 import io.headwater.cluster.operations.CopyOperations.ReplicaMap;
+import io.headwater.cluster.operations.CopyOperations.ReplicaNode;
 import io.headwater.cluster.operations.CopyOperations.SiteList;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the requests of a backup or a restore to the nodes of one site. Thread-safe. */
 final class SiteConnection {
+  private interface EntryRequest<T> {
+    T sendTo(AdminClient client) throws IOException;
+  }
+
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
 
   /** How long requests are forwarded after a direct one has failed. */
@@ -26,27 +35,111 @@ final class SiteConnection {
   /** Leaves most of the entry node's admin connections to others. */
   private static final int MAX_ENTRY_REQUESTS = 16;
 
-  private final AdminClient entryClient;
+  private final boolean failoverEnabled;
   private final Transfer transfer;
   private final Semaphore entryPermits = new Semaphore(MAX_ENTRY_REQUESTS, true);
   private final Map<String, AdminClient> clients = new ConcurrentHashMap<>();
   private final Map<String, Long> failureTimesNanos = new ConcurrentHashMap<>();
+  private final Set<String> triedEntryAddresses = new HashSet<>();
+  private volatile AdminClient entryClient;
   private @Nullable ReplicaMap replicaMap;
   private long replicaMapNanos;
 
+  /** The result of {@link #fetchSiteIdentity} at the entry node. Null disables failover. */
+  private @Nullable String siteIdentity;
+
   /** {@code entryClient} is a client of the node that {@code --admin} names. */
   SiteConnection(AdminClient entryClient, Transfer transfer) {
+    this(entryClient, transfer, /* failoverEnabled= */ false);
+  }
+
+  /**
+   * With {@code failoverEnabled}, another node of the site replaces an entry node that does not
+   * answer, and receives the unanswered request.
+   */
+  SiteConnection(AdminClient entryClient, Transfer transfer, boolean failoverEnabled) {
+    this.failoverEnabled = failoverEnabled;
     this.entryClient = entryClient;
     this.transfer = transfer;
   }
 
   synchronized ReplicaMap getReplicaMap() throws IOException {
+    if (failoverEnabled && replicaMap == null) {
+      siteIdentity = fetchSiteIdentity(entryClient);
+    }
     if (replicaMap == null || System.nanoTime() - replicaMapNanos > MAX_REPLICA_MAP_AGE.toNanos()) {
-      JsonNode reply = entryClient.postJson("/v1/backup/replicas", Map.of(), REQUEST_TIMEOUT);
+      JsonNode reply =
+          callWithFailover(client -> client.postJson("/v1/backup/replicas", Map.of(), REQUEST_TIMEOUT));
       replicaMap = Json.MAPPER.treeToValue(reply, ReplicaMap.class);
       replicaMapNanos = System.nanoTime();
     }
     return replicaMap;
+  }
+
+  /**
+   * Returns the site's name and its epoch, whose random identifier differs between deployments.
+   * Returns null if the node of {@code client} does not answer or has no epoch.
+   */
+  private @Nullable String fetchSiteIdentity(AdminClient client) throws InterruptedIOException {
+    try {
+      JsonNode status = client.getStatus();
+      return status.path("epoch").asInt() == 0
+          ? null
+          : status.path("site").asText() + " " + status.path("epoch_id").asText();
+    } catch (InterruptedIOException e) {
+      throw e;
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  private <T> T callWithFailover(EntryRequest<T> request) throws IOException {
+    while (true) {
+      AdminClient client = entryClient;
+      try {
+        return request.sendTo(client);
+      } catch (AdminClient.RejectedException | InterruptedIOException e) {
+        throw e;
+      } catch (IOException e) {
+        if (!failoverEnabled || !replaceEntryNode(client)) {
+          throw e;
+        }
+        transfer.reportRetry(e);
+      }
+    }
+  }
+
+  /**
+   * Returns whether the entry node now differs from that of {@code failedClient}. Each address is
+   * tried at most once, which bounds the repetitions of a request.
+   */
+  private synchronized boolean replaceEntryNode(AdminClient failedClient) throws IOException {
+    if (!entryClient.equals(failedClient)) {
+      return true;
+    }
+    ReplicaMap knownMap = replicaMap;
+    if (knownMap == null || siteIdentity == null) {
+      return false;
+    }
+    List<String> addresses =
+        knownMap.partitions().stream()
+            .flatMap(List::stream)
+            .sorted(Comparator.comparing(node -> !node.reachable()))
+            .map(ReplicaNode::adminAddress)
+            .distinct()
+            .toList();
+    for (String address : addresses) {
+      if (!triedEntryAddresses.add(address)) {
+        continue;
+      }
+      AdminClient candidate = clients.computeIfAbsent(address, failedClient::withAddress);
+      // Behind a tunnel, the address may belong to a node of another deployment.
+      if (siteIdentity.equals(fetchSiteIdentity(candidate))) {
+        entryClient = candidate;
+        return true;
+      }
+    }
+    return false;
   }
 
   SiteList listSites() throws IOException, InterruptedException {
@@ -94,7 +187,7 @@ final class SiteConnection {
       throws IOException, InterruptedException {
     entryPermits.acquire();
     try {
-      return entryClient.postBytes(path, body, REQUEST_TIMEOUT);
+      return callWithFailover(client -> client.postBytes(path, body, REQUEST_TIMEOUT));
     } finally {
       entryPermits.release();
     }

@@ -2,6 +2,7 @@ package io.headwater.cli.backup;
 
 import static io.headwater.cli.system.TestDeployment.SOURCE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.headwater.backup.BackupImporter;
 import io.headwater.backup.CopyRequest;
@@ -15,11 +16,65 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Map;
+import java.net.InetSocketAddress;
+import com.sun.net.httpserver.HttpServer;
+import io.headwater.cluster.model.Json;
+import io.headwater.cluster.operations.CopyOperations.ReplicaMap;
+import io.headwater.cluster.operations.CopyOperations.ReplicaNode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class SiteConnectionTest {
   @RegisterExtension final TestDeployment deployment = new TestDeployment();
+
+  /** Bug 492: behind a tunnel, a node's address can lead to another site of the same name. */
+  @ParameterizedTest
+  @CsvSource({"1, 1.aa, a, 1.aa, true", "1, 1.aa, a, 1.bb, false", "1, 1.aa, b, 1.aa, false", "0, 0.00, a, 0.00, false"})
+  void failoverRequiresTheSameSiteAndEpoch(int epoch, String epochId, String otherSite, String otherEpochId, boolean failoverExpected)
+      throws Exception {
+    var loopback = new InetSocketAddress("127.0.0.1", 0);
+    HttpServer entryServer = HttpServer.create(loopback, 0);
+    HttpServer otherServer = HttpServer.create(loopback, 0);
+    try {
+      var partitions = List.of(List.of(new ReplicaNode(1, "a-2", getAddress(otherServer), true)));
+      serveJson(entryServer, Map.of("site", "a", "epoch", epoch, "epoch_id", epochId, "partitions", partitions));
+      serveJson(otherServer, Map.of("site", otherSite, "epoch", epoch, "epoch_id", otherEpochId, "partitions", partitions));
+      var transfer = new Transfer(1, 1, new ProgressReporter(new PrintWriter(Writer.nullWriter())));
+      var site = new SiteConnection(new AdminClient(getAddress(entryServer)), transfer, true);
+      ReplicaMap expected = site.getReplicaMap();
+
+      entryServer.stop(0);
+
+      if (failoverExpected) {
+        assertThat(site.callEntryNode("/", "", ReplicaMap.class)).isEqualTo(expected);
+        otherServer.stop(0);
+      }
+      assertThatIOException().isThrownBy(() -> site.callEntryNode("/", "", ReplicaMap.class));
+    } finally {
+      entryServer.stop(0);
+      otherServer.stop(0);
+    }
+  }
+
+  private static String getAddress(HttpServer server) {
+    return "127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  private static void serveJson(HttpServer server, Map<String, Object> reply) {
+    byte[] body = Json.encodeValue(reply);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+          }
+        });
+    server.start();
+  }
 
   @Test
   void entryNodeForwardsWhenTheReplicaIsUnreachable() throws Exception {

@@ -371,6 +371,26 @@ class BackupTest {
     awaitFiles(sitesDirectory, ".*/(restore|export)-.*", 0, false);
   }
 
+  /** Bug 492. */
+  @Test
+  void backupSurvivesTheFailureOfItsAdminNode() throws Exception {
+    String adminNode = "site-a-1";
+    startSites(1, 3, true);
+    var data = new ExpectedData(deployment.getClient(SOURCE));
+    data.writeKeys(createKeys("key", 8000), 1000);
+    Path sitesDirectory = deployment.getLocalDeployment().getDirectory();
+
+    var backup = startTransfer("backup", "--max-rate=1MiB");
+    awaitFiles(sitesDirectory, ".*/" + adminNode + "/.*/export-.*", 0, true);
+    deployment.runLocal("node", "kill", adminNode);
+
+    backup.join().assertSuccess();
+    deployment.runLocal("node", "start", adminNode);
+    recreateSites(SOURCE);
+    startTransfer("restore", "--as=source", "--yes").join().assertSuccess();
+    data.assertMatches(deployment.getClient(SOURCE).readAllData());
+  }
+
   @Test
   void interruptedBackupResumesAndLeavesTheEarlierOneIntact() throws Exception {
     startSites(1, 1, true);
