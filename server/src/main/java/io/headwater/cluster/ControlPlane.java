@@ -182,7 +182,7 @@ public final class ControlPlane {
                 controller::computeDocument,
                 collector::computeDocument));
     scrubs = new ScrubScheduler(context, node);
-    var procedures = new Procedures(context, metadata, scrubs, node);
+    var procedures = new Procedures(context, metadata, discovery, scrubs, node);
     procedures.registerHandlers(server);
     var dataOperations =
         new DataOperations(

@@ -257,6 +257,57 @@ class DataLossTest {
     assertThat(deployment.hasKey("b-3", "new")).isTrue();
   }
 
+  /** Bug 491: the running empty nodes pass the survivor's metadata back to it. */
+  @Test
+  void siteWhoseSurvivorIsEmptiedLastReportsThatAllNodesMustStop() {
+    startWithKey(3);
+    wipeNodes("a-1", "a-2");
+    deployment.awaitResult(deployment.getOperations("b-1").forcePromotion(false, 0));
+
+    wipeNodes("a-3");
+
+    for (String name : deployment.configs.getNodeNames("a")) {
+      assertOutage(name, "stop all its nodes");
+      assertThat(deployment.getStatus(name).outages().getFirst().partitions()).hasSize(3);
+    }
+    deployment.configs.getNodeNames("a").forEach(deployment::crashNode);
+    deployment.configs.getNodeNames("a").forEach(deployment::startNode);
+    deployment.waitUntilReady();
+    assertThat(deployment.hasKey("a-3", "old")).isTrue();
+  }
+
+  /** Bug 490: an empty node cannot distinguish a removed node from a stopped one with data. */
+  @Test
+  void emptiedSiteReportsItsReplacedNodeAndFormsOnceTheFilesListTheCurrentNodes() {
+    startWithKey(3);
+    deployment.addNode("b-1", "b-4", "b-3");
+    deployment.startNode("b-4");
+    deployment.awaitResult(deployment.getCore("b-3").getRemoval());
+    deployment.simulator.runFor(SETTLING_TIME);
+    List.of("b-1", "b-2", "b-3", "b-4").forEach(deployment::crashNode);
+    String[] currentNames = {"b-1", "b-2", "b-4"};
+
+    wipeNodes(currentNames);
+    assertOutage("b-1", "it has had nodes that cluster.nodes does not list");
+    deployment.siteMarkers.clear();
+    wipeNodes(currentNames);
+
+    assertOutage("b-1", "waiting for the nodes [b-3 at ");
+    assertOutage("b-4", "to list this node");
+    TestConfigs configs = deployment.configs;
+    for (String name : currentNames) {
+      deployment.crashNode(name);
+      deployment.configTexts.put(
+          name,
+          configs
+              .formatConfig("b", name)
+              .replace(configs.formatMember("b-3"), configs.formatMember("b-4")));
+    }
+    wipeNodes(currentNames);
+    deployment.waitUntilReady();
+    assertThat(deployment.hasKey("b-4", "old")).isTrue();
+  }
+
   @Test
   void sourceWithdrawsTheCompletenessOfAnEmptiedSink() {
     startWithKey(1);

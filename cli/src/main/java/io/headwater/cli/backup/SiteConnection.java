@@ -69,7 +69,8 @@ final class SiteConnection {
     }
     if (replicaMap == null || System.nanoTime() - replicaMapNanos > MAX_REPLICA_MAP_AGE.toNanos()) {
       JsonNode reply =
-          callWithFailover(client -> client.postJson("/v1/backup/replicas", Map.of(), REQUEST_TIMEOUT));
+          callWithFailover(
+              client -> client.postJson("/v1/backup/replicas", Map.of(), REQUEST_TIMEOUT));
       replicaMap = Json.MAPPER.treeToValue(reply, ReplicaMap.class);
       replicaMapNanos = System.nanoTime();
     }

@@ -54,11 +54,21 @@ record Inventory(int formatVersion, List<Site> sites, Map<String, String> settin
         sites.stream().filter(site -> site.name().equals(siteName)).findAny().orElseThrow().nodes();
     for (Host host : hosts) {
       if (nodes.stream().noneMatch(node -> node.host().equals(host))) {
-        var node = new Node(siteName + "-" + (nodes.size() + 1), host);
+        var node = new Node(generateNodeName(siteName, nodes), host);
         requireNoConflict(node);
         nodes.add(node);
       }
     }
+  }
+
+  /** The numbers have gaps once an operator has deleted a node to create its site again. */
+  private static String generateNodeName(String siteName, List<Node> nodes) {
+    List<String> usedNames = nodes.stream().map(Node::name).toList();
+    int number = nodes.size() + 1;
+    while (usedNames.contains(siteName + "-" + number)) {
+      number++;
+    }
+    return siteName + "-" + number;
   }
 
   String formatConfig(Site site, Node node) {

@@ -4,6 +4,7 @@ import static io.headwater.cli.system.TestDeployment.SOURCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.sun.net.httpserver.HttpServer;
 import io.headwater.backup.BackupImporter;
 import io.headwater.backup.CopyRequest;
 import io.headwater.backup.CopyStep;
@@ -12,36 +13,53 @@ import io.headwater.backup.PartitionFiles;
 import io.headwater.cli.system.ExpectedData;
 import io.headwater.cli.system.TestDeployment;
 import io.headwater.client.AdminClient;
-import java.io.PrintWriter;
-import java.io.Writer;
-import java.nio.file.Files;
-import java.util.List;
-import java.util.Map;
-import java.net.InetSocketAddress;
-import com.sun.net.httpserver.HttpServer;
 import io.headwater.cluster.model.Json;
 import io.headwater.cluster.operations.CopyOperations.ReplicaMap;
 import io.headwater.cluster.operations.CopyOperations.ReplicaNode;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SiteConnectionTest {
   @RegisterExtension final TestDeployment deployment = new TestDeployment();
 
   /** Bug 492: behind a tunnel, a node's address can lead to another site of the same name. */
   @ParameterizedTest
-  @CsvSource({"1, 1.aa, a, 1.aa, true", "1, 1.aa, a, 1.bb, false", "1, 1.aa, b, 1.aa, false", "0, 0.00, a, 0.00, false"})
-  void failoverRequiresTheSameSiteAndEpoch(int epoch, String epochId, String otherSite, String otherEpochId, boolean failoverExpected)
+  @CsvSource({
+    "1, 1.aa, a, 1.aa, true",
+    "1, 1.aa, a, 1.bb, false",
+    "1, 1.aa, b, 1.aa, false",
+    "0, 0.00, a, 0.00, false"
+  })
+  void failoverRequiresTheSameSiteAndEpoch(
+      int epoch, String epochId, String otherSite, String otherEpochId, boolean failoverExpected)
       throws Exception {
     var loopback = new InetSocketAddress("127.0.0.1", 0);
     HttpServer entryServer = HttpServer.create(loopback, 0);
     HttpServer otherServer = HttpServer.create(loopback, 0);
     try {
       var partitions = List.of(List.of(new ReplicaNode(1, "a-2", getAddress(otherServer), true)));
-      serveJson(entryServer, Map.of("site", "a", "epoch", epoch, "epoch_id", epochId, "partitions", partitions));
-      serveJson(otherServer, Map.of("site", otherSite, "epoch", epoch, "epoch_id", otherEpochId, "partitions", partitions));
+      serveJson(
+          entryServer,
+          Map.of("site", "a", "epoch", epoch, "epoch_id", epochId, "partitions", partitions));
+      serveJson(
+          otherServer,
+          Map.of(
+              "site",
+              otherSite,
+              "epoch",
+              epoch,
+              "epoch_id",
+              otherEpochId,
+              "partitions",
+              partitions));
       var transfer = new Transfer(1, 1, new ProgressReporter(new PrintWriter(Writer.nullWriter())));
       var site = new SiteConnection(new AdminClient(getAddress(entryServer)), transfer, true);
       ReplicaMap expected = site.getReplicaMap();

@@ -3,6 +3,9 @@ package io.headwater.cli.init;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.headwater.cli.init.CertificateAuthority.CertifiedKey;
 import io.headwater.cli.system.CommandResult;
 import io.headwater.client.Credentials;
@@ -10,6 +13,7 @@ import io.headwater.config.NodeConfig;
 import io.headwater.security.NodeSecurity;
 import io.headwater.security.PemFiles;
 import io.headwater.security.SecurityFileException;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -98,6 +102,24 @@ class InitCommandTest {
 
     assertThat(runInit(SITES).output()).startsWith("No node's files changed.");
     assertThat(readFiles()).isEqualTo(expected);
+  }
+
+  /** Bug 490: the manual's steps to create a site again without a removed node. */
+  @Test
+  void inventoryWithoutARemovedNodeListsTheCurrentNodesAndRepeatsNoName() throws IOException {
+    runInit("--site=east=e4.invalid").assertSuccess();
+    var mapper = new ObjectMapper();
+    File inventoryFile = directory.resolve("deployment.json").toFile();
+    JsonNode inventory = mapper.readTree(inventoryFile);
+    ((ArrayNode) inventory.at("/sites/0/nodes")).remove(2);
+    mapper.writeValue(inventoryFile, inventory);
+
+    runInit("--site=east=e5.invalid").assertSuccess();
+
+    assertThat(loadConfig("east-4").node().id()).isEmpty();
+    assertThat(loadConfig("east-5").cluster().nodes())
+        .map(node -> node.name())
+        .containsExactly("east-1", "east-2", "east-4", "east-5");
   }
 
   @Test

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -169,6 +170,33 @@ public final class MetadataDiscovery {
       nextLogNanos = context.computeDeadline(LOG_PERIOD);
       logWaitCause(addresses);
     }
+  }
+
+  /** Returns why this node has neither found nor bootstrapped its site, or null if it has. */
+  public @Nullable String findWaitCause() {
+    if (metadata.hasJoined()) {
+      return null;
+    }
+    if (context.config().node().id().isPresent()) {
+      return "waiting for a node of the site to list this node; run `node add`, or, to create the site again, list exactly its current nodes in cluster.nodes of every file and delete node.id";
+    }
+    if (context.siteMarker().isPresent()) {
+      return "not creating the site, because it has had nodes that cluster.nodes does not list; this node's log has the steps to rejoin it or create it again";
+    }
+    if (hasUnlistedMember()) {
+      return "not creating the site, because its node with id=%d is running; this node's log has the steps to rejoin it or create it again"
+          .formatted(context.network().getHighestRefusedNodeId());
+    }
+    List<String> awaitedNodes =
+        context.config().cluster().nodes().stream()
+            .filter(node -> !node.name().equals(context.config().node().name()))
+            .filter(node -> !emptyNodeAddresses.contains(node.addresses().peer().toString()))
+            .map(node -> node.name() + " at " + node.addresses().peer())
+            .toList();
+    return awaitedNodes.isEmpty()
+        ? "creating the site"
+        : "waiting for the nodes %s to create or rejoin the site; start them, or, if they were removed and all other nodes are empty, list exactly the current nodes in cluster.nodes of every file"
+            .formatted(awaitedNodes);
   }
 
   private void logWaitCause(List<String> addresses) {

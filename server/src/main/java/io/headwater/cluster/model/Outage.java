@@ -26,7 +26,7 @@ public record Outage(String cause, List<Integer> partitions) {
 
   public static String describeFailure(ElectionFailure failure, SiteLayout layout) {
     if (failure.majorityLost()) {
-      return "most replicas have lost their data; bring their disks back, or promote a sink"
+      return "most replicas have lost their data; bring their disks back, or promote a sink; to refill this site as a sink, stop all its nodes before you start any with an empty directory"
           + (failure.silentNodeIds().isEmpty()
               ? ""
               : "; no answer from " + formatNodes(failure.silentNodeIds(), layout));

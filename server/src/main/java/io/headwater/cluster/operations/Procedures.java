@@ -1,6 +1,7 @@
 package io.headwater.cluster.operations;
 
 import io.headwater.cluster.membership.MembershipOperations;
+import io.headwater.cluster.membership.MetadataDiscovery;
 import io.headwater.cluster.metadata.MetadataClient;
 import io.headwater.cluster.metadata.MetadataGroup;
 import io.headwater.cluster.model.ControlContext;
@@ -44,13 +45,19 @@ public final class Procedures {
 
   private final ControlContext context;
   private final MetadataGroup metadata;
+  private final MetadataDiscovery discovery;
   private final ScrubScheduler scrubs;
   private final LocalNode node;
 
   public Procedures(
-      ControlContext context, MetadataGroup metadata, ScrubScheduler scrubs, LocalNode node) {
+      ControlContext context,
+      MetadataGroup metadata,
+      MetadataDiscovery discovery,
+      ScrubScheduler scrubs,
+      LocalNode node) {
     this.context = context;
     this.metadata = metadata;
+    this.discovery = discovery;
     this.scrubs = scrubs;
     this.node = node;
   }
@@ -152,9 +159,19 @@ public final class Procedures {
         node.getLinks());
   }
 
-  /** Empty nodes start no partition while the metadata group has lost its majority. */
+  /**
+   * Empty nodes start no partition before they have a site, or while the metadata group has lost
+   * its majority. The cause then applies to every partition.
+   */
   private List<Outage> listLeaderlessPartitions() {
     ElectionFailure metadataLoss = metadata.findMajorityLoss();
+    String siteCause =
+        metadataLoss != null && node.getReplicas().isEmpty()
+            ? Outage.describeFailure(metadataLoss, metadata.getDocument().layout())
+            : discovery.findWaitCause();
+    if (siteCause != null) {
+      return List.of(new Outage(siteCause, metadata.getDocument().placement().getPartitions()));
+    }
     SortedMap<Integer, String> causes = new TreeMap<>();
     node.getReplicas()
         .forEach(
