@@ -18,6 +18,7 @@ import io.headwater.cluster.operations.CopyOperations.ReplicaMap;
 import io.headwater.cluster.operations.CopyOperations.ReplicaNode;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.util.List;
@@ -41,7 +42,7 @@ class SiteConnectionTest {
   void failoverRequiresTheSameSiteAndEpoch(
       int epoch, String epochId, String otherSite, String otherEpochId, boolean failoverExpected)
       throws Exception {
-    var loopback = new InetSocketAddress("127.0.0.1", 0);
+    var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     HttpServer entryServer = HttpServer.create(loopback, 0);
     HttpServer otherServer = HttpServer.create(loopback, 0);
     try {
