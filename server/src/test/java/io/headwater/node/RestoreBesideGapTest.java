@@ -151,6 +151,40 @@ class RestoreBesideGapTest {
     assertThat(sites.readKeys("b", "old")).containsExactly("1");
   }
 
+  /** The fullsync has passed the source's tombstone horizon to the seeded sink. */
+  @Test
+  void refusesNoResumedSeededSinkForTheKeysOfItsGap() {
+    startTwoSites(SMALL_QUEUE);
+    sites.writeKeys("a", "deleted=1");
+    Backup seed = sites.createBackup("a");
+    writeLargeRecords("a");
+    Backup backup = sites.createBackup("a");
+    sites.writeKeys("a", "deleted");
+    sites.runForSeconds(30);
+    sites.setSinkPaused("a", "b", true);
+    sites.deployment.wipeNode("b-1");
+    sites.runForSeconds(10);
+    sites.restoreEmptySite("b", seed, /* asSource= */ false, 0);
+    sites.deployment.network.setBottleneck(
+        "a-1", "b-1", new SimulatedBottleneck(sites.deployment.simulator, 1 << 18));
+    sites.cutSites("b");
+    sites.setSinkPaused("a", "b", false);
+    sites.deployment.network.healAll();
+    crashSourceWhen("a", () -> getState("b").inheritedHorizon.isAfter(Version.ZERO));
+    sites.runForSeconds(5);
+    assertThat(getState("b").restorePending).isTrue();
+    sites.deployment.crashNode("b-1");
+
+    sites.restoreSource("a", backup, 0);
+    sites.setSinkPaused("a", "b", true);
+    sites.waitForStatus("a", status -> status.acceptingWrites());
+    sites.setSinkPaused("a", "b", false);
+    sites.deployment.startNode("b-1");
+    sites.waitUntilStreaming("a");
+
+    assertThat(KEYS).noneMatch(key -> sites.readKeys("b", key).contains(ABSENT));
+  }
+
   @Test
   void seedChangesNoSourceThatServesClients() {
     startTwoSites("");
@@ -349,7 +383,6 @@ class RestoreBesideGapTest {
         () -> assertThat(values).as("deleted key").containsExactly(ABSENT));
   }
 
-  /** The lost write of {@code {t}to} has replaced part of a replicated transaction. */
   @ParameterizedTest
   @ValueSource(strings = {"none", "purged tombstone", "paused"})
   void adoptsTheReplicatedWritesOfAFormerSourceButNotItsLostWrites(String condition) {
@@ -371,7 +404,7 @@ class RestoreBesideGapTest {
     sites.writeKeys("a", "{t}updated=new");
     sites.writeKeys("a", "{t}from", "{t}to=item");
     sites.promoteIsolatedSite("b");
-    List.of("{t}kept", "{t}unchanged=lost", "{t}created=lost", "{t}to=upgraded item")
+    List.of("{t}kept", "{t}unchanged=lost", "{t}created=lost")
         .forEach(write -> sites.writeKeys("a", write));
     assertThat(sites.getReplica("a").getAppliedState().purgedThrough().isAfter(Version.ZERO))
         .isEqualTo(condition.equals("purged tombstone"));
@@ -390,7 +423,7 @@ class RestoreBesideGapTest {
     sites.waitUntilStreaming("b");
 
     assertThat(sites.readKeys("c", "{t}deleted", "{t}updated", "{t}from", "{t}to"))
-        .containsExactly(ABSENT, "new", ABSENT, "upgraded item");
+        .containsExactly(ABSENT, "new", ABSENT, "item");
     assertThat(sites.readKeys("c", "{t}kept", "{t}unchanged", "{t}created"))
         .containsExactly("1", "old", ABSENT);
     assertThat(sites.listWrites("a", LOST))
@@ -427,7 +460,115 @@ class RestoreBesideGapTest {
     sites.waitUntilStreaming("b");
 
     assertThat(sites.runTransaction("c", "TTL {t}item")).isEqualTo(":-1");
-    assertThat(sites.readKeys("c", "{t}first", "{t}second")).containsExactly("1", "1");
+    String expectedValue = hasLostTransaction ? ABSENT : "1";
+    assertThat(sites.readKeys("c", "{t}first", "{t}second", "{t}owner"))
+        .containsExactly(expectedValue, expectedValue, "1");
+    if (hasLostTransaction) {
+      assertThat(sites.listWrites("a", LOST))
+          .map(write -> new String(write.key(), UTF_8))
+          .contains("{t}first", "{t}second", "{t}owner");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"flush", "delete", "write"})
+  void adoptsNoLostWriteWithAReplicatedTransaction(String lostCommand) {
+    sites = new TakeoverScript(SMALL_QUEUE);
+    sites.writeKeys("a", "{t}session=1");
+    Backup backup = sites.createBackup("a");
+    sites.writeKeys("a", "{t}gold=1", "{t}items=1");
+    sites.runForSeconds(5);
+    sites.cutSites("c");
+    writeLargeRecords("a");
+    sites.writeKeys("a", "{t}gold=2", "{t}items=2");
+    sites.writeKeys("a", "{t}session", "{t}token=1");
+    sites.promoteIsolatedSite("b");
+    switch (lostCommand) {
+      case "flush" -> UnchangedWriteTest.flushSite(sites, "a");
+      case "delete" -> sites.writeKeys("a", "{t}gold");
+      default -> sites.writeKeys("a", "{t}gold=lost");
+    }
+    sites.deployment.crashNode("a-1");
+    crashSourceBeforeRepairs();
+
+    sites.restoreSource("b", backup, 2);
+    sites.deployment.startNode("a-1");
+    sites.waitUntilStreaming("b");
+
+    assertThat(sites.readKeys("c", "{t}gold", "{t}items", "{t}session", "{t}token"))
+        .containsExactly("1", "1", "1", ABSENT);
+    assertThat(sites.listWrites("a", LOST))
+        .map(write -> new String(write.key(), UTF_8))
+        .contains("{t}gold", "{t}items", "{t}session");
+  }
+
+  /** With {@code keysInBackup}, the sink repeats its offer after some of them are replaced. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesNoSiteIfTheSinkHasPurgedTombstonesInItsGap(boolean keysInBackup) {
+    Backup backup = crashSuccessorAfterAPurgeInTheGap(keysInBackup, /* hasLostWrite= */ true);
+
+    sites.restoreSource("b", backup, 2);
+    sites.deployment.network.setBottleneck(
+        "a-1", "b-1", new SimulatedBottleneck(sites.deployment.simulator, 1 << 18));
+    sites.deployment.startNode("a-1");
+    if (keysInBackup) {
+      sites.runForSeconds(8);
+      assertThat(getState("b").restorePending).isTrue();
+      sites.deployment.network.resetConnections("b-1", "c-1");
+    }
+    sites.waitUntilStreaming("b");
+
+    List<String> lostKeys =
+        sites.listWrites("a", LOST).stream().map(write -> new String(write.key(), UTF_8)).toList();
+    assertThat(KEYS)
+        .as("keys whose replicated write is neither kept nor listed")
+        .noneMatch(
+            key ->
+                !lostKeys.contains(key)
+                    && List.of("old", ABSENT).containsAll(sites.readKeys("c", key)));
+    assertThat(sites.readKeys("c", "deleted")).containsExactly(ABSENT);
+  }
+
+  /** A former source without a lost write offers like an ordinary sink. */
+  @Test
+  void refusesNoSinkWithAGapBesideALosslessFormerSource() {
+    Backup backup =
+        crashSuccessorAfterAPurgeInTheGap(/* keysInBackup= */ false, /* hasLostWrite= */ false);
+
+    sites.restoreSource("b", backup, 2);
+    sites.deployment.startNode("a-1");
+
+    ExpectedFailure.assertStillFails(
+        424, "c cannot be replicated to", () -> sites.waitUntilStreaming("b"));
+  }
+
+  /** Gives site c a tombstone horizon in site b's epoch, and returns a backup of site a. */
+  private Backup crashSuccessorAfterAPurgeInTheGap(boolean keysInBackup, boolean hasLostWrite) {
+    sites = new TakeoverScript(SMALL_QUEUE + NO_TOMBSTONES);
+    sites.writeKeys("a", "deleted=1");
+    sites.runForSeconds(5);
+    sites.cutSites("c");
+    if (keysInBackup) {
+      KEYS.forEach(key -> sites.writeKeys("a", key + "=old"));
+    }
+    Backup backup = sites.createBackup("a");
+    writeLargeRecords("a");
+    sites.promoteIsolatedSite("b");
+    if (hasLostWrite) {
+      sites.writeKeys("a", "unreplicated=1");
+    }
+    sites.deployment.crashNode("a-1");
+    sites.deployment.network.setBottleneck(
+        "b-1", "c-1", new SimulatedBottleneck(sites.deployment.simulator, 1 << 18));
+    sites.deployment.network.healAll();
+    sites.deployment.simulator.runUntil(
+        () -> getState("c").history.equals(getState("b").history), CoreDeployment.TIMEOUT);
+    sites.writeKeys("b", "deleted");
+    crashSourceWhen(
+        "b", () -> sites.getReplica("c").getAppliedState().purgedThrough().isAfter(Version.ZERO));
+    assertThat(getState("c").coverage.hasGap()).isTrue();
+    return backup;
   }
 
   /** Crashes site b once site c has taken its history. */

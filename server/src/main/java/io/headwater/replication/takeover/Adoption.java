@@ -216,7 +216,9 @@ public final class Adoption {
   }
 
   private void continueAdoption(OfferPublisher current) {
-    Key refusedKey = undecidableKey != null ? undecidableKey : current.getUndecidableKey();
+    Key listedKey = undecidableKey != null ? undecidableKey : current.getUndecidableKey();
+    Key refusedKey =
+        AdoptionRule.isReplacedSource(context, current.getProgress().basis) ? null : listedKey;
     ReplicationState state = context.state();
     // The next session must find a refused key or a skipped slot again.
     if (firstHash == 0 || (refusedKey == null && !current.hasSkippedLargeSlot())) {
@@ -233,6 +235,9 @@ public final class Adoption {
       // That ends this session. The next one finds nothing to adopt.
       state.takeover.exclusiveAdoption = current.getProgress();
     } else {
+      if (listedKey != null && refusedKey == null) {
+        table.clearRows();
+      }
       state.takeover.flushEpoch =
           Math.max(state.takeover.flushEpoch, current.getProgress().basis.flushEpoch());
       commitEntry(

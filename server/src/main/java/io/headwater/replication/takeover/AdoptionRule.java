@@ -67,6 +67,10 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
     if (decision.outcome() == Outcome.SUPERSEDED && mayHaveKeptOlderValue(context, change)) {
       return Decision.UNDECIDABLE;
     }
+    // Its slot is then listed instead of adopted, so that a lost write stays lost.
+    if (change.lost() && decision.isAdopted() && isReplacedSource(context, basis)) {
+      return Decision.UNDECIDABLE;
+    }
     // Without the rows, any key may have had replayable writes that would change the decision.
     return context.state().evidence.bounds.isDiscardedFor(sinkName)
             && !change.lost()
@@ -217,6 +221,32 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
                             && hasUnknownHorizon(offer.getValue().basis())));
   }
 
+  /**
+   * Returns whether {@code offer} is from a former source whose successor had received writes that
+   * this restored source lacks. Those that are not adopted become its lost writes.
+   */
+  static boolean isReplacedSource(LeaderContext context, OfferBasis offer) {
+    ReplicationState state = context.state();
+    History successorHistory = state.takeover.latestSinkHistory;
+    long epoch = offer.position().epoch();
+    if (!offer.ownEpochs().contains(epoch) || successorHistory.getLastEpoch() <= epoch) {
+      return false;
+    }
+    Version fork = offer.history().findCommonPrefix(successorHistory);
+    return offer.ownEpochs().contains(fork.epoch())
+        && fork.isAfter(offer.history().findCommonPrefix(state.history));
+  }
+
+  /** Returns whether {@code local} is a write of a site that {@link #isReplacedSource}. */
+  private static boolean isFromReplacedSource(LeaderContext context, KeyMetadata local) {
+    return context.state().takeover.receivedOffers.values().stream()
+        .map(ReceivedOffer::basis)
+        .anyMatch(
+            offer ->
+                offer.ownEpochs().contains(local.origin().epoch())
+                    && isReplacedSource(context, offer));
+  }
+
   /** See {@link RestoredHistory#hasLostChanges}. Such an offer has all of the sink's records. */
   boolean replacesAllKeys(LeaderContext context) {
     return context.state().isAdoptingOverBackup()
@@ -244,7 +274,12 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
           context.state().restorePending
               && !context.state().takeover.isOwnEpoch(local.version().epoch());
       if (!onlyInBackup) {
-        return Decision.UNDECIDABLE;
+        // A replaced source's write from the sink's gap stays, like a record of the backup.
+        return context.state().restorePending
+                && basis.history().containsVersion(local.origin())
+                && isFromReplacedSource(context, local)
+            ? Decision.KNOWN
+            : Decision.UNDECIDABLE;
       }
       // A record of the sink's own history is in its gap, so its absence shows no delete.
       return basis.history().containsChange(local)

@@ -75,10 +75,12 @@ public final class OfferReader {
           open.restored() && state.incidents.export != null ? state.history : sourceHistory;
     }
     // No client has read the data of a first fullsync, a seed or a reset, so only a backup needs
-    // it. In a seed with lost writes, an absence may be a lost delete.
+    // it. In a seed with lost writes, an absence may be a lost delete. A source that serves clients
+    // could not tell the absences of any seed from its gap.
     this.partial =
         (!state.seeded && !context.getReplica().isServing())
-            || (state.restorePending && state.getDivergentChangeCount() > 0);
+            || (state.restorePending
+                && (state.getDivergentChangeCount() > 0 || !open.restorePending()));
     boolean mayOffer =
         !state.history.isEmpty()
             && (!partial || open.restored())
