@@ -75,6 +75,20 @@ class CancelledApplyTest {
         () -> assertThat(values).containsExactly("later"));
   }
 
+  /** Every write during the apply is newer than what the former source has acknowledged. */
+  @Test
+  void overwriteAppliesALostWriteToABusyKey() {
+    loseWrite();
+    sites.deployment.network.setLatency("a-1", "b-1", Duration.ofMillis(20), Duration.ZERO);
+
+    var result = partition.applyLostWrites(WriteSelection.DEFAULT, /* overwrite= */ true);
+    for (int writeCount = 0; !result.isDone(); writeCount++) {
+      sites.writeKeys("b", "key=" + writeCount);
+    }
+
+    assertThat(result.join().appliedCount()).isOne();
+  }
+
   private void loseWrite() {
     sites.cutSites("a");
     sites.writeKeys("a", "key=lost");
