@@ -55,6 +55,7 @@ At `8b5ba36`, 10 of 3,000 seeds failed: 1,000 each from 200,000,000, 300,000,000
 | 400001215, 400001399 | `af9f6dc` | `NoReplacedValueReturns` | The same. In the first, a sink goes back. |
 | 200000611, 300000459 | `8b5ba36` | `AvailableSource` | [Bug 451](bug-451-cut-during-offer-delays-writes.md), open |
 | 200000067 | `d325c68` and bug 450's fix | `NoReplacedValueReturns` | [Bug 453](bug-453-expiry-replaces-removed-site-value.md), open |
+| 400002209 | Just before `683b893` | `MonotonicSinkReads` | [Bug 455](bug-455-row-ahead-of-record-loses-expiry.md), open |
 | 200000912 | `8b5ba36` | `LossWithinReportedWindow` | [Bug 155](bug-155-removed-source-in-no-window.md), open. The removed site had been added again 0.9 s earlier, and a further promotion had just begun; why the report still had the old end was not traced. |
 | 2340 | `2132a57` | `EndedCommandNeverActs` | Checker error 1 |
 | 400000223 | `8b5ba36` | `NoSilentLoss` | Checker error 2 |
