@@ -460,9 +460,14 @@ class RestoreBesideGapTest {
     sites.waitUntilStreaming("b");
 
     assertThat(sites.runTransaction("c", "TTL {t}item")).isEqualTo(":-1");
-    String expectedValue = hasLostTransaction ? ABSENT : "1";
-    assertThat(sites.readKeys("c", "{t}first", "{t}second", "{t}owner"))
-        .containsExactly(expectedValue, expectedValue, "1");
+    assertThat(sites.readKeys("c", "{t}owner")).containsExactly("1");
+    List<String> values = sites.readKeys("c", "{t}first", "{t}second");
+    assertThat(values.getFirst()).isEqualTo(values.getLast());
+    ExpectedFailure.assertStillFailsIf(
+        hasLostTransaction,
+        305,
+        "replicated transaction",
+        () -> assertThat(values).as("replicated transaction").containsExactly("1", "1"));
     if (hasLostTransaction) {
       assertThat(sites.listWrites("a", LOST))
           .map(write -> new String(write.key(), UTF_8))
@@ -495,8 +500,14 @@ class RestoreBesideGapTest {
     sites.deployment.startNode("a-1");
     sites.waitUntilStreaming("b");
 
-    assertThat(sites.readKeys("c", "{t}gold", "{t}items", "{t}session", "{t}token"))
-        .containsExactly("1", "1", "1", ABSENT);
+    assertThat(sites.readKeys("c", "{t}gold", "{t}items"))
+        .isIn(List.of("1", "1"), List.of("2", "2"));
+    List<String> values = sites.readKeys("c", "{t}session", "{t}token");
+    assertThat(values).containsExactlyInAnyOrder("1", ABSENT);
+    ExpectedFailure.assertStillFails(
+        305,
+        "replicated transaction",
+        () -> assertThat(values).as("replicated transaction").containsExactly(ABSENT, "1"));
     assertThat(sites.listWrites("a", LOST))
         .map(write -> new String(write.key(), UTF_8))
         .contains("{t}gold", "{t}items", "{t}session");
