@@ -29,3 +29,12 @@
 - **Fix.** It keeps the row's spans without their writes, and compares the horizon with the origin of the value. The change is then undecidable, like that value itself.
 - **Test.** `repeatedWriteDoesNotUndoADeleteBelowAHorizon`; both cases failed.
 - **Cost.** The sink is refused until the key is written. One row lookup for each offered record that the source lacks.
+
+## 325 after a purge of the renewed tombstone
+
+- **Found by** a script with five sites for a case that reading had predicted.
+- **Symptom.** A value of the repeating epoch, which a further sink offered, was dropped, and that sink went back to the absence.
+- **Cause.** The purge recorded the version of the renewed tombstone as that of a client's delete.
+- **Fix.** It records the delete that the row names. A listed purge is compared with the origin of an offered value, and an adopted record gets an origin above the purged tombstone's.
+- **Test.** `deleteBeforeARepetitionKeepsItsOrigin` failed with `$-1` instead of `3` for a bound of 1 byte.
+- **Cost.** One more row read for each recorded purge.

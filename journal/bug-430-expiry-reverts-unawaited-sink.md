@@ -7,4 +7,5 @@
   The sink is then refused and keeps its data, and its changes are listed. Its other changes are adopted, and the source's state of each is listed.
 - **Rejected, by reasoning.** Keeping the rows after every takeover, for a site that nobody knows, would make their cost permanent. They would still end at their bound, and need this rule then.
 - **Test.** `UnawaitedSinkOfferTest`; the four cases of `discardedExpiryTakesNoSinkBack` failed with `old`.
+- **Limit.** Bug 453 is the reverse case, in which the sink has discarded the rows.
 - **Cost.** Such a sink is also refused if the superseding write was one of the value, because a record does not show that. It needs `sink reset`, or a delete of each named key. The bounds have another field, in the replication state, the session and a backup.

@@ -720,11 +720,7 @@ class AdoptionEvidenceTest {
 
     List<String> values =
         Stream.of("a", "d", "e").map(site -> sites.runTransaction(site, "GET k")).toList();
-    ExpectedFailure.assertStillFailsIf(
-        tombstoneMaxBytes.equals("1B") && expectedValue.equals("3"),
-        325,
-        "$-1",
-        () -> assertThat(values).containsOnly(expectedValue));
+    assertThat(values).containsOnly(expectedValue);
     assertThat(List.of("d", "e")).flatMap(site -> sites.listGroups(site, LOST)).isEmpty();
   }
 

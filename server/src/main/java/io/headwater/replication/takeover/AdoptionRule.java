@@ -334,7 +334,7 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
         || !findOtherOffers(context, key, other -> other.flushEpoch() > change.origin().epoch())
             .isEmpty()
         || (purge.ownDelete()
-            && purge.version().epoch() > change.origin().epoch()
+            && purge.version().epoch() > ReplayableWrites.findValueOrigin(context, change).epoch()
             && context.state().history.containsVersion(purge.version()))) {
       return Decision.SUPERSEDED;
     }

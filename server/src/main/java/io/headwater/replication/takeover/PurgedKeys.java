@@ -128,9 +128,9 @@ public final class PurgedKeys {
       // Every current sink has this delete, and a removed one may never return.
       AdoptionEvidence.setBounds(context, state.evidence.bounds.raiseHorizon(tombstone.version()));
     } else {
+      KeyMetadata delete = ReplayableWrites.findRenewedDelete(context, key, tombstone);
       var purge =
-          new Purge(
-              key.getHash(), tombstone.version(), tombstone.origin().equals(tombstone.version()));
+          new Purge(key.getHash(), delete.version(), delete.origin().equals(delete.version()));
       addPurges(context, encodeKey(key), new Row(Version.ZERO, List.of(purge)));
     }
   }

@@ -165,6 +165,12 @@ record ReplayableRow(Version start, Version end, List<Span> spans) {
     return current;
   }
 
+  /** Returns the base of the last span if that is a delete that followed all the writes. */
+  @Nullable KeyMetadata findLaterDelete() {
+    KeyMetadata base = spans.getLast().base;
+    return base != null && base.isTombstone() && base.origin().equals(base.version()) && base.origin().isAfter(end) ? base : null;
+  }
+
   /** Returns {@code change} without the writes, or null if it does not result from them. */
   @Nullable KeyMetadata findOfferedBase(OfferedChange change) {
     for (Span span : spans) {

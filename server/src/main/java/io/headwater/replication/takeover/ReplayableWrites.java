@@ -158,6 +158,13 @@ public final class ReplayableWrites {
     return row == null ? current : row.findBase(current);
   }
 
+  /** Returns the delete that an adoption has renewed as {@code tombstone}, or else that. */
+  static KeyMetadata findRenewedDelete(LeaderContext context, Key key, KeyMetadata tombstone) {
+    ReplayableRow row = findRow(context, key);
+    KeyMetadata delete = row == null ? null : row.findLaterDelete();
+    return row != null && delete != null && row.getLastChange().equals(tombstone.version()) ? delete : tombstone;
+  }
+
   /** Returns the origin of the value that {@code change} has kept, or else that of the change. */
   static Version findValueOrigin(LeaderContext context, OfferedChange change) {
     ReplayableRow row = findRow(context, change.key());
@@ -251,7 +258,7 @@ public final class ReplayableWrites {
     boolean ownWrite =
         !Arrays.equals(result, record)
             || (current != null && current.origin().isAfter(origin))
-            || row.getWritesAfter(origin).changesRecord();
+            || row.getWritesAfter(origin).changesRecord() || (current == null && row.findLaterDelete() != null);
     context.leader().writeRecord(key, result, ownWrite ? null : origin, transactional);
     if (ownWrite) {
       ReplacedChanges.putRow(context, key, base.origin());
