@@ -52,6 +52,26 @@ class ReplacedChangeTest {
     assertThat(sites.runTransaction("c", "EXPIRETIME key")).isEqualTo(":4000000000");
   }
 
+  /** Site c expires the key after site b has acknowledged {@code renewal}. */
+  @ParameterizedTest
+  @CsvSource({"EX 3600, EXPIRE key 86400", "EX 3600, PERSIST key", "GET, PERSIST key"})
+  void lostExpiryDeletesNoRenewedKey(String initialOption, String renewal) {
+    sites.runTransaction("a", "SET key old " + initialOption);
+    sites.waitUntilStreaming("a");
+    sites.cutSites("b");
+    sites.runTransaction("a", "SET key new EX 90");
+    sites.promoteIsolatedSite("c");
+    sites.deployment.awaitResult(sites.deployment.getOperations("b-1").promoteSite(false, 2));
+    sites.runTransaction("b", renewal);
+    assertThat(sites.runTransaction("c", "EXISTS key")).isEqualTo(":1");
+    sites.runForSeconds(90);
+
+    sites.healLinks("b");
+
+    assertThat(sites.runTransaction("b", "EXISTS key")).isEqualTo(":1");
+    assertThat(sites.listGroups("c", LOST)).containsExactly("key");
+  }
+
   private void loseWrite(String shownCommand, String lostCommand) {
     sites.runTransaction("a", "SET key old");
     sites.runTransaction("a", "SET unrelated old");

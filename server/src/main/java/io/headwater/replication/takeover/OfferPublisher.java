@@ -1,7 +1,9 @@
 package io.headwater.replication.takeover;
 
+import io.headwater.keyspace.ExpiryChange;
 import io.headwater.partition.EntryReservation;
 import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.replication.state.AdoptionProgress;
 import io.headwater.replication.state.LeaderContext;
@@ -243,7 +245,27 @@ final class OfferPublisher {
     for (OfferedChange stored : page.changes()) {
       // Another sink's adoption may have brought a newer value since the change was stored.
       OfferedChange change = rule.resolveOrigin(context, stored);
-      consumer.accept(change, rule.decideChange(context, change));
+      Decision decision = rule.decideChange(context, change);
+      consumer.accept(
+          change,
+          decision.outcome() == Outcome.ADOPTED && mayExpireRenewedKey(change)
+              ? new Decision(Outcome.SUPERSEDED, Version.ZERO, true)
+              : decision);
     }
+  }
+
+  /** A lost delete may be an expiry at a time that this source has changed meanwhile. */
+  private boolean mayExpireRenewedKey(OfferedChange change) {
+    if (!change.lost() || change.record() != null) {
+      return false;
+    }
+    KeyMetadata current = context.leader().getKeyMetadata(change.key());
+    ReplayableRow row = ReplayableWrites.findCurrentRow(context, change.key(), current);
+    return row != null
+        && row.spans().stream()
+            .anyMatch(
+                span ->
+                    !span.write().expiry().equals(ExpiryChange.NONE)
+                        && progress.basis.isUnknownToLostWrites(span.last()));
   }
 }
