@@ -10,6 +10,6 @@
 - **Changed test.** `ConsecutiveTakeoverTest.keepsALostWriteThatIsBasedOnAnUnadoptedTransaction` expected a site to lose a key that it had shown as a sink. That script now expects the adoption and a conflict, under another name.
   The old name has a script whose lost transaction replaces no such key.
 - **Cost.** One small row for each key that some sink lacked at the takeover and that the new source writes. Such a write is no longer left to `lost-writes apply`. The store has another table.
-- **Regression, [bug 433](bug-433-lost-expiry-deletes-renewed-key.md).** Since its fix, the former source still goes back if it deleted a key whose expiry the new source has changed.
+- **Regressions.** Bugs [433](bug-433-lost-expiry-deletes-renewed-key.md) and [434](bug-434-lost-write-and-flush.md). Since their fixes, the former source still goes back if it deleted a key whose expiry the new source has changed, or deleted it in a period with its own flush.
 - **Limits, by the code.** A restored source does not adopt such a write, because its history does not show what a failover has lost. A replaced delete whose tombstone was already purged gets no row.
   `MonotonicSinkReads` still exempts each key that a former source wrote last, so the simulation does not check this.

@@ -72,6 +72,34 @@ class ReplacedChangeTest {
     assertThat(sites.listGroups("c", LOST)).containsExactly("key");
   }
 
+  @Test
+  void lostWriteOfAHigherEpochDoesNotSurviveAFlush() {
+    sites.cutSites("b");
+    sites.runTransaction("a", "SET key new");
+    sites.promoteIsolatedSite("b");
+    sites.deployment.awaitResult(sites.deployment.getOperations("c-1").promoteSite(false, 2));
+    sites.runTransaction("c", "SET key lost");
+    sites.healLinksExcept("c");
+    UnchangedWriteTest.flushSite(sites, "b");
+
+    sites.deployment.network.healAll();
+    sites.waitUntilStreaming("b");
+
+    assertThat(sites.runTransaction("b", "EXISTS key")).isEqualTo(":0");
+    assertThat(sites.listGroups("c", LOST)).containsExactly("key");
+  }
+
+  @Test
+  void lostFlushDeletesNoKeyAtTheSource() {
+    loseWrite("SET key new", "TTL key");
+    UnchangedWriteTest.flushSite(sites, "c");
+
+    sites.healLinks("b");
+
+    assertThat(sites.runTransaction("b", "GET key")).isEqualTo("old");
+    assertThat(sites.listGroups("c", LOST)).anyMatch(group -> group.contains("key"));
+  }
+
   private void loseWrite(String shownCommand, String lostCommand) {
     sites.runTransaction("a", "SET key old");
     sites.runTransaction("a", "SET unrelated old");

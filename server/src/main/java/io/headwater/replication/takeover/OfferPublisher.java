@@ -2,6 +2,7 @@ package io.headwater.replication.takeover;
 
 import io.headwater.keyspace.ExpiryChange;
 import io.headwater.partition.EntryReservation;
+import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
@@ -248,10 +249,19 @@ final class OfferPublisher {
       Decision decision = rule.decideChange(context, change);
       consumer.accept(
           change,
-          decision.outcome() == Outcome.ADOPTED && mayExpireRenewedKey(change)
+          decision.outcome() == Outcome.ADOPTED
+                  && (mayExpireRenewedKey(change) || isFlushedLostWrite(change))
               ? new Decision(Outcome.SUPERSEDED, Version.ZERO, true)
               : decision);
     }
+  }
+
+  /** A lost write can have a higher epoch than a flush that its site did not know. */
+  private boolean isFlushedLostWrite(OfferedChange change) {
+    long flushEpoch = context.state().takeover.flushEpoch;
+    return change.lost()
+        && flushEpoch != Epochs.NONE
+        && progress.basis.isUnknownToLostWrites(new Version(flushEpoch, 0));
   }
 
   /** A lost delete may be an expiry at a time that this source has changed meanwhile. */

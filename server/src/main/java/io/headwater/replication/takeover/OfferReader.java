@@ -386,7 +386,9 @@ public final class OfferReader {
                     key,
                     metadata.version(),
                     metadata.origin(),
-                    lost ? findReplacedOrigin(view, key) : null,
+                    lost && (record != null || !hasOwnFlush())
+                        ? findReplacedOrigin(view, key)
+                        : null,
                     OptionalInt.empty(),
                     record)
                 .withTransactional(isMarked(key, metadata)));

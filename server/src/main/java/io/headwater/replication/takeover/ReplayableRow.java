@@ -168,7 +168,12 @@ record ReplayableRow(Version start, Version end, List<Span> spans) {
   /** Returns the base of the last span if that is a delete that followed all the writes. */
   @Nullable KeyMetadata findLaterDelete() {
     KeyMetadata base = spans.getLast().base;
-    return base != null && base.isTombstone() && base.origin().equals(base.version()) && base.origin().isAfter(end) ? base : null;
+    return base != null
+            && base.isTombstone()
+            && base.origin().equals(base.version())
+            && base.origin().isAfter(end)
+        ? base
+        : null;
   }
 
   /** Returns {@code change} without the writes, or null if it does not result from them. */

@@ -162,7 +162,9 @@ public final class ReplayableWrites {
   static KeyMetadata findRenewedDelete(LeaderContext context, Key key, KeyMetadata tombstone) {
     ReplayableRow row = findRow(context, key);
     KeyMetadata delete = row == null ? null : row.findLaterDelete();
-    return row != null && delete != null && row.getLastChange().equals(tombstone.version()) ? delete : tombstone;
+    return row != null && delete != null && row.getLastChange().equals(tombstone.version())
+        ? delete
+        : tombstone;
   }
 
   /** Returns the origin of the value that {@code change} has kept, or else that of the change. */
@@ -258,7 +260,8 @@ public final class ReplayableWrites {
     boolean ownWrite =
         !Arrays.equals(result, record)
             || (current != null && current.origin().isAfter(origin))
-            || row.getWritesAfter(origin).changesRecord() || (current == null && row.findLaterDelete() != null);
+            || row.getWritesAfter(origin).changesRecord()
+            || (current == null && row.findLaterDelete() != null);
     context.leader().writeRecord(key, result, ownWrite ? null : origin, transactional);
     if (ownWrite) {
       ReplacedChanges.putRow(context, key, base.origin());
