@@ -22,11 +22,7 @@ final class PromotionFormatter {
         report.path("lossless").asBoolean()
             ? "No write of " + source + " was lost.\n"
             : formatLossWindow(report));
-    for (JsonNode removed : report.path("unfenced_removed_sites")) {
-      text.append(
-          "Loss window of %s: from %s, without end (it was removed before it was fenced)%n"
-              .formatted(removed.path("site").asText(), removed.path("start").asText()));
-    }
+    text.append(formatRemovedSites(report));
     text.append(
         String.format(
             Locale.ROOT,
@@ -40,6 +36,17 @@ final class PromotionFormatter {
     if (report.path("revocable").asBoolean()) {
       text.append(
           "No other site has accepted this promotion yet; a source that a sink follows can still undo it.\n");
+    }
+    return text.toString();
+  }
+
+  /** Returns one line for each entry of {@code unfenced_removed_sites} in {@code report}. */
+  static String formatRemovedSites(JsonNode report) {
+    var text = new StringBuilder();
+    for (JsonNode removed : report.path("unfenced_removed_sites")) {
+      text.append(
+          "Loss window of %s: from %s, without end (it was removed before it was fenced)%n"
+              .formatted(removed.path("site").asText(), removed.path("start").asText()));
     }
     return text.toString();
   }

@@ -30,14 +30,17 @@ final class SwitchoverCommand extends AdminCommand {
                 .put("to", target)
                 .put("yes", confirmed)
                 .put("drain_timeout", drainTimeout));
-    return printResult(
-        result,
-        report ->
-            String.format(
-                Locale.ROOT,
-                "%s is the source in epoch %d; the switchover took %.2f s.",
-                report.path("source").asText(),
-                report.path("epoch").asInt(),
-                report.path("duration_seconds").asDouble()));
+    return printResult(result, SwitchoverCommand::formatSwitchover);
+  }
+
+  static String formatSwitchover(JsonNode report) {
+    return String.format(
+            Locale.ROOT,
+            "%s is the source in epoch %d; the switchover took %.2f s.%n%s",
+            report.path("source").asText(),
+            report.path("epoch").asInt(),
+            report.path("duration_seconds").asDouble(),
+            PromotionFormatter.formatRemovedSites(report))
+        .stripTrailing();
   }
 }

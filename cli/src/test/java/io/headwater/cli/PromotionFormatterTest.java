@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.cluster.model.DrainResult;
 import io.headwater.cluster.model.Json;
 import io.headwater.cluster.model.PromotionReport;
+import io.headwater.cluster.operations.SiteOperations.SwitchoverReport;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,16 @@ class PromotionFormatterTest {
     var removed = new PromotionReport.RemovedSite("site-d", Instant.ofEpochSecond(1));
 
     assertThat(formatReport(DrainResult.DRAINED, removed))
+        .contains("Loss window of site-d: from 1970-01-01T00:00:01.000Z, without end");
+  }
+
+  @Test
+  void printsTheWindowOfARemovedSiteAfterASwitchover() {
+    var removed = new PromotionReport.RemovedSite("site-d", Instant.ofEpochSecond(1));
+    var report = new SwitchoverReport(3, "site-b", 1.5, List.of(removed));
+
+    assertThat(SwitchoverCommand.formatSwitchover(Json.MAPPER.valueToTree(report)))
+        .startsWith("site-b is the source in epoch 3; the switchover took 1.50 s.")
         .contains("Loss window of site-d: from 1970-01-01T00:00:01.000Z, without end");
   }
 

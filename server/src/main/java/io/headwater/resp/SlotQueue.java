@@ -130,14 +130,19 @@ final class SlotQueue {
         }
         case LOCAL -> error = admitTask(routed, Routing.getPartition(topology, slot));
         case READ_ONLY -> error = formatFailure(Failure.READ_ONLY);
-        case NO_LEADER ->
-            error =
-                holdUntilTimeout(
-                    routed,
-                    formatFailure(
-                        connection.server.service.isLoading()
-                            ? Failure.LOADING
-                            : Failure.UNAVAILABLE));
+        case NO_LEADER -> {
+          if (routed.failure == Failure.AWAITING_SINKS) {
+            // Only a leader awaits the sinks, so hasTimedOut must no longer extend the timeout.
+            routed.failure = Failure.UNAVAILABLE;
+          }
+          error =
+              holdUntilTimeout(
+                  routed,
+                  formatFailure(
+                      connection.server.service.isLoading()
+                          ? Failure.LOADING
+                          : Failure.UNAVAILABLE));
+        }
         case REDIRECT -> {
           error = Routing.formatRedirect(topology, slot);
           connection.server.metrics.addCount(Counter.REDIRECTS, 1);

@@ -151,6 +151,22 @@ class RoutingTest {
     }
   }
 
+  @Test
+  void writeThatAwaitedTheSinksFailsAfterTheHoldTimeoutWithoutALeader() throws IOException {
+    try (TestServer source = createServerWithoutHoldTimeout(Duration.ofHours(1))) {
+      WireClient writer = source.connectClient();
+      source.service.holding = true;
+      writer.sendCommands("SET a 1");
+      Submission write = source.service.takeSubmission();
+      source.setLeaders(false, _ -> TestServer.NO_LEADER);
+
+      write.operation().onFailure(Failure.AWAITING_SINKS);
+
+      assertThat(writer.readReplies(1))
+          .containsExactly("-CLUSTERDOWN No leader is serving slot 15495");
+    }
+  }
+
   private static TestServer createServerWithoutHoldTimeout(Duration stallTimeout) {
     return new TestServer(
         new ClientLimits(

@@ -109,7 +109,8 @@ public record PromotionReport(
         List.copyOf(partitions));
   }
 
-  private static List<RemovedSite> listRemovedSites(Collection<Promotion> promotions) {
+  /** Returns the removed sites of {@code promotions} by name, each with its earliest start. */
+  public static List<RemovedSite> listRemovedSites(Collection<Promotion> promotions) {
     SortedMap<String, Long> startMillisBySite = new TreeMap<>();
     for (Promotion promotion : promotions) {
       promotion

@@ -64,8 +64,17 @@ public final class SiteOperations {
   public record RebuildReport(
       int replicaCount, int damagedReplicaCount, long keysRead, double durationSeconds) {}
 
-  /** The result of a switchover. */
-  public record SwitchoverReport(int epoch, String source, double durationSeconds) {}
+  /**
+   * The result of a switchover.
+   *
+   * @param unfencedRemovedSites as in {@link PromotionReport}, at the previous source before its
+   *     drain
+   */
+  public record SwitchoverReport(
+      int epoch,
+      String source,
+      double durationSeconds,
+      List<PromotionReport.RemovedSite> unfencedRemovedSites) {}
 
   /** The work that an operation has started without waiting for it. */
   public record StartReport(boolean started) {}

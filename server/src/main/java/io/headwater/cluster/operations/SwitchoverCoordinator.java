@@ -7,6 +7,8 @@ import io.headwater.cluster.metadata.MetadataClient;
 import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.DrainResult;
 import io.headwater.cluster.model.OperationException;
+import io.headwater.cluster.model.PromotionReport;
+import io.headwater.cluster.model.PromotionReport.RemovedSite;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.model.SiteMetadata.Drain;
 import io.headwater.cluster.operations.DrainMessages.Reply;
@@ -23,6 +25,7 @@ import io.headwater.replication.state.TakeoverStatus;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -51,6 +54,8 @@ public final class SwitchoverCoordinator {
 
   /** Bounds the write outage of a promotion's drain, and the lag at which one is attempted. */
   private static final Duration PROMOTION_DRAIN_TIMEOUT = Duration.ofSeconds(5);
+
+  private record CommittedSwitchover(long epoch, List<RemovedSite> removedSites) {}
 
   private final ControlContext context;
   private final MetadataClient metadata;
@@ -87,23 +92,31 @@ public final class SwitchoverCoordinator {
     long startNanos = context.clock().getNanoTime();
     return drainForSwitchover(document.epoch(), target, drainTimeout)
         .thenCompose(
-            newEpoch -> awaitNewSource(newEpoch, target, drainTimeout).thenApply(_ -> newEpoch))
+            result -> awaitNewSource(result.epoch(), target, drainTimeout).thenApply(_ -> result))
         .thenApply(
-            newEpoch ->
+            result ->
                 new SwitchoverReport(
-                    Epochs.getNumber(newEpoch),
+                    Epochs.getNumber(result.epoch()),
                     target,
-                    context.getElapsedMillis(startNanos) / 1000.0));
+                    context.getElapsedMillis(startNanos) / 1000.0,
+                    result.removedSites()));
   }
 
-  /** Returns the committed epoch of {@code target}. A raise of {@code epoch} restarts the drain. */
-  private CompletableFuture<Long> drainForSwitchover(
+  /** Commits an epoch of {@code target}. A raise of {@code epoch} restarts the drain. */
+  private CompletableFuture<CommittedSwitchover> drainForSwitchover(
       long epoch, String target, Duration drainTimeout) {
     return awaitStreaming(target, Long.MAX_VALUE)
         .thenCompose(
             statuses -> {
               requireStreaming(statuses, target, Long.MAX_VALUE);
-              return drainAndCommit(epoch, target, drainTimeout, () -> true);
+              List<RemovedSite> removedSites =
+                  PromotionReport.listRemovedSites(
+                      statuses.stream()
+                          .map(status -> status.replication().promotion())
+                          .filter(Objects::nonNull)
+                          .toList());
+              return drainAndCommit(epoch, target, drainTimeout, () -> true)
+                  .thenApply(newEpoch -> new CommittedSwitchover(newEpoch, removedSites));
             })
         .exceptionallyCompose(
             failure ->

@@ -96,6 +96,12 @@ public final class SourceState {
     additionPositions.remove(sinkName);
   }
 
+  /** Returns whether {@code sinkName} confirmed a position in {@code epoch} before its removal. */
+  public boolean wasRemovedAfterConfirming(String sinkName, long epoch) {
+    SinkRecord record = removedSinks.get(sinkName);
+    return record != null && record.completePosition.epoch() == epoch;
+  }
+
   /** Forgets all sinks, at a site that is no longer the source. */
   public void clearSinks() {
     sinks.clear();

@@ -75,7 +75,9 @@ public final class LossWindows {
     for (String site : hello.unfencedSites()) {
       // The sender may have missed that the predecessor has answered this source.
       boolean tracked = site.equals(state.takeover.previousSource) && !state.takeover.isRestored();
+      // A site that has confirmed this epoch was fenced after every epoch that the sender missed.
       if (!tracked
+          && !state.source.wasRemovedAfterConfirming(site, state.epoch)
           && !site.equals(context.getConfig().siteName())
           && !state.source.sinks.containsKey(site)) {
         state.takeover.unfencedSinceMillis.putIfAbsent(site, sinceMillis);
