@@ -17,4 +17,4 @@
   `RestoredLossWindowTest.reportOfARestoreCoversARemovedUnfencedSource`, with the state only in the backup, only at a sink, or in both.
   `LossWithinReportedWindow` demands a removed site's writes of every descendant of the takeover that awaited it, in either window. Before `b5376d0` it checked only the next takeover.
 - **Cost.** One field each in `Hello`, marks and backups. A site that is lost for good stays in every report, and so does a sink that was removed before it had answered a takeover.
-- **Open.** If the backup precedes the takeover and no sink has kept its data, no site knows of the removed one. The fourth case of the restore test is the expected failure.
+- **Open.** If the backup precedes the takeover and no sink has kept its data, no site knows of its removal. The restore then needs `--ignore-site` for it, since the backup lists it. Reporting ignored sites as unfenced was not tried. The fourth case of the restore test is the expected failure.

@@ -82,7 +82,7 @@ final class CommitHistory {
 
   final RunLog log;
   final List<Partition> partitions = new ArrayList<>();
-  final DurableLinearizableSource durability = new DurableLinearizableSource(this);
+  final DurableLinearizableSource durability;
   final MonotonicSinkReads monotonicReads = new MonotonicSinkReads(this);
   final LossWithinReportedWindow loss = new LossWithinReportedWindow(this);
   final AtomicTransactions transactions = new AtomicTransactions(this);
@@ -97,7 +97,8 @@ final class CommitHistory {
   private final RunParameters parameters;
   private final Map<Key, KeyHistory> keys = new HashMap<>();
 
-  CommitHistory(RunParameters parameters, List<Site> sites, RunLog log) {
+  CommitHistory(RunParameters parameters, List<Site> sites, RunLog log, long wallTimeOriginMillis) {
+    durability = new DurableLinearizableSource(this, wallTimeOriginMillis);
     this.parameters = parameters;
     this.log = log;
     for (int index = 0; index < parameters.partitionCount(); index++) {
@@ -292,7 +293,10 @@ final class CommitHistory {
               state.position().epoch(),
               _ ->
                   new EpochHistory(
-                      partitionLog, state.position(), partitions.get(partitionLog.partition).logs));
+                      partitionLog,
+                      state.position(),
+                      partitions.get(partitionLog.partition).logs,
+                      partitions.get(partitionLog.partition).epochs));
     }
     if (isOwnEpoch(partitionLog, state.position().epoch())) {
       partitions
@@ -326,8 +330,7 @@ final class CommitHistory {
     partitionLog.hasData |= partitionLog.isStreaming() || partitionLog.isRestoredSource();
   }
 
-  private void recordChange(
-      PartitionLog partitionLog, KeyHistory key, KeyState next, boolean hidden) {
+  void recordChange(PartitionLog partitionLog, KeyHistory key, KeyState next, boolean hidden) {
     Partition partition = partitions.get(partitionLog.partition);
     Version version = next.metadata().version();
     EpochHistory epoch = partition.epochs.get(version.epoch());

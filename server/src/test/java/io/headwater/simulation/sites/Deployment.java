@@ -53,7 +53,7 @@ final class Deployment {
     for (Site site : sites) {
       getOtherSites(site).forEach(other -> setLatency(site, other, random.nextInt(5, 75)));
     }
-    history = new CommitHistory(parameters, sites, log);
+    history = new CommitHistory(parameters, sites, log, wallTimeOriginMillis);
     clients = new Clients(this);
     operator = new Operator(this);
   }

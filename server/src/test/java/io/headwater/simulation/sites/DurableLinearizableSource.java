@@ -23,8 +23,10 @@ final class DurableLinearizableSource {
   private final List<EarlyRead> earlyReads = new ArrayList<>();
 
   private final CommitHistory history;
+  private final long wallTimeOriginMillis;
 
-  DurableLinearizableSource(CommitHistory history) {
+  DurableLinearizableSource(CommitHistory history, long wallTimeOriginMillis) {
+    this.wallTimeOriginMillis = wallTimeOriginMillis;
     this.history = history;
   }
 
@@ -144,7 +146,12 @@ final class DurableLinearizableSource {
   private static boolean repeatsExpiry(SourceWrite write, ClientOperation operation) {
     if (write.record == null) {
       // A flush has a delete version, but no write, for a key that its source lacked.
-      return !write.key.deleteVersions.isEmpty();
+      byte[] removed = write.key.getRecord(write.site);
+      return removed == null
+          ? !write.key.deleteVersions.isEmpty()
+          : write.key.writes.stream()
+              .filter(earlier -> Values.getWriteId(earlier.record) == Values.getWriteId(removed))
+              .anyMatch(earlier -> write.key.deleteVersions.higher(earlier.version) != null);
     }
     long expiryMillis = Records.getExpiryMillis(operation.writtenRecords[0]);
     return write.key.writes.stream()
@@ -173,9 +180,14 @@ final class DurableLinearizableSource {
   }
 
   /** A delete has no write identifier, so it is matched by the record that it removes. */
-  private static boolean matchDelete(SourceWrite write) {
+  private boolean matchDelete(SourceWrite write) {
     byte[] removed = write.key.getRecord(write.site);
-    return Values.hasExpiry(removed)
+    long maxTimeMillis =
+        wallTimeOriginMillis
+            + write.committedNanos / 1_000_000
+            + 1
+            + write.site.maxClockOffsetMillis;
+    return (Values.hasExpiry(removed) && Records.getExpiryMillis(removed) <= maxTimeMillis)
         || write.key.pendingDeletes.stream()
             .filter(
                 operation ->

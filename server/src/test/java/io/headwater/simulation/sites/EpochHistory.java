@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 
 /** What the source of one epoch did in one partition. */
@@ -39,10 +40,18 @@ final class EpochHistory {
   /** The last epoch of each site that was wiped and not yet refilled when this one started. */
   private final Map<PartitionLog, Long> wipedEpochs = new HashMap<>();
 
+  /** All epochs of the partition. */
+  private final NavigableMap<Long, EpochHistory> epochs;
+
   /** The size of the source's log at the start and after each position of the epoch. */
   final List<Integer> changeCounts = new ArrayList<>();
 
-  EpochHistory(PartitionLog source, Version start, List<PartitionLog> logs) {
+  EpochHistory(
+      PartitionLog source,
+      Version start,
+      List<PartitionLog> logs,
+      NavigableMap<Long, EpochHistory> epochs) {
+    this.epochs = epochs;
     this.unfencedEpochs =
         logs.stream()
             .filter(log -> log.role == Role.SOURCE && !log.equals(source))
@@ -119,9 +128,14 @@ final class EpochHistory {
     return null;
   }
 
-  /** Returns whether this epoch has adopted a sink's absence over {@code state} of its backup. */
+  /**
+   * Returns whether this epoch has adopted a sink's absence over {@code state} of its backup, a
+   * write that a failover had lost.
+   */
   private boolean isDroppedByRestore(KeyHistory key, KeyHistory.State state) {
     return restored
+        && epochs.tailMap(state.write.version.epoch(), false).values().stream()
+            .anyMatch(other -> !other.equals(this) && !other.startsWith(state.write))
         && key.getTimeline(source.site).states.stream()
             .filter(later -> later.changeCount > state.changeCount)
             .findFirst()
