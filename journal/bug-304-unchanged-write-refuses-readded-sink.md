@@ -10,10 +10,12 @@
 
 - **Symptom.** `SREM` or `DEL` of any absent key still refused such a sink.
 - **Cause.** Either raised one horizon for all keys.
-- **Fix.** The `SREM` has a row already. The `DEL` takes a position, and is recorded and streamed as a purge of its key.
+- **Fix.** The `SREM` has a row already. The `DEL` leaves a tombstone while a removed sink is awaited.
 - **Same mistake.** The purge of a placeholder tombstone, which a rejoin leaves, raised the horizon too. A site that was promoted after its rejoin then refused the sink.
 - **Test.** Five cases of `ReaddedSinkAbsentKeyTest` failed with `["(absent)"]`.
-- **Changed checks.** `SinkMembershipTest.sinkThatIsAddedAgainRevivesNoDeletedKey` expected the refusal; it now expects the absence at both sites, and one conflict.
-  `MonotonicSinkReads` knew the delete of a missing key only at the source, and now accepts it as the cause of an absence at a sink.
-- **Cost.** While a removed sink is awaited, each such `DEL` writes three rows at every site. A transaction's heap reservation does not include them.
-- **Limit.** The purge of a real tombstone still raises the horizon while a removed sink is awaited, which is [bug 10](bug-010-purge-forces-reset.md). Seed 200000211 showed that on an intermediate commit.
+- **Changed test.** `SinkMembershipTest.sinkThatIsAddedAgainRevivesNoDeletedKey` expected the refusal; it now expects the absence at both sites, and one conflict.
+- **Cost.** While a removed sink is awaited, such a `DEL` is replicated like any other.
+- **Failed attempt.** The first fix recorded and streamed the `DEL` as a purge of its key, without a tombstone. An independent model that tested it found that a lost one was in no list (`listsALostDeleteOfAnAbsentKey`).
+  On a busy host, such deletes also ran 5 to 10 times slower, and raised a sink's lag from 0.7 s to between 2.7 and 5.2 s. It was undone.
+- **Open.** While a removed sink is awaited, the purge of any tombstone raises the horizon, so the sink is then still refused. Listing each purge by its key has the cost of that attempt.
+  The expected failure is `purgedDeleteOfAnAbsentKeyRefusesNoSink`.

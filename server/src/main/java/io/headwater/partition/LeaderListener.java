@@ -20,11 +20,8 @@ public interface LeaderListener {
 
   /**
    * A write of the entry that is being collected has left {@code key} and its version unchanged.
-   *
-   * @param replayable whether {@link #onReplayableWrite} follows; otherwise it deletes an absent
-   *     key
    */
-  void onMissedRemoval(Key key, boolean replayable);
+  void onMissedRemoval(Key key);
 
   /**
    * {@code write} is evaluated, and the key had {@code previous} before it. Called only while

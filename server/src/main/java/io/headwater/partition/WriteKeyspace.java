@@ -266,7 +266,7 @@ final class WriteKeyspace implements Keyspace {
                 null,
                 transactional);
           } else {
-            listener.onMissedRemoval(key, write != null);
+            listener.onMissedRemoval(key);
           }
           if (write != null) {
             listener.onReplayableWrite(key, previous, write);

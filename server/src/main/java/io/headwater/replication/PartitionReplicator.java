@@ -37,7 +37,6 @@ import io.headwater.replication.takeover.EpochTransitions;
 import io.headwater.replication.takeover.ExclusiveAdoption;
 import io.headwater.replication.takeover.LossWindows;
 import io.headwater.replication.takeover.OverwrittenWrites;
-import io.headwater.replication.takeover.PurgedKeys;
 import io.headwater.replication.takeover.ReplacedChanges;
 import io.headwater.replication.takeover.ReplayableWrites;
 import java.time.Duration;
@@ -131,12 +130,9 @@ final class PartitionReplicator implements LeaderListener {
   }
 
   @Override
-  public void onMissedRemoval(Key key, boolean replayable) {
+  public void onMissedRemoval(Key key) {
     if (role instanceof SourceRole) {
       MissedRemovals.recordRemoval(context, key);
-      if (!replayable) {
-        PurgedKeys.recordAbsentKeyDelete(context, key);
-      }
     }
   }
 

@@ -174,7 +174,7 @@ final class SourceRole implements SiteRole {
         return true;
       }
     }
-    return false;
+    return state.evidence.bounds.isAwaitingRemovedSink();
   }
 
   boolean isAwaitingRefusedSink() {

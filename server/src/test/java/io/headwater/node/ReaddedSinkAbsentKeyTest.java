@@ -1,11 +1,15 @@
 package io.headwater.node;
 
 import static io.headwater.replication.state.UnresolvedWrite.Kind.CONFLICT;
+import static io.headwater.replication.state.UnresolvedWrite.Kind.LOST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.config.Address;
+import io.headwater.replication.state.WriteSelection;
+import io.headwater.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +30,33 @@ class ReaddedSinkAbsentKeyTest {
     sites.waitUntilStreaming("b");
   }
 
+  /** The source keeps its tombstones only while site a has lost writes. */
+  @Test
+  void purgedDeleteOfAnAbsentKeyRefusesNoSink() {
+    removeNewestSink("");
+    sites.discardWrites("a", WriteSelection.DEFAULT);
+    sites.runTransaction("b", "DEL absent");
+    sites.runForSeconds(10);
+
+    addNewestSink("b");
+
+    List<String> values = sites.readKeys("b", "created");
+    ExpectedFailure.assertStillFails(304, TakeoverScript.ABSENT, () -> assertThat(values).containsExactly("1"));
+  }
+
+  @Test
+  void listsALostDeleteOfAnAbsentKey() {
+    removeNewestSink("");
+    sites.cutSites("b");
+    sites.runTransaction("b", "DEL deleted");
+    sites.promoteIsolatedSite("a");
+    sites.healLinksExcept("c");
+
+    addNewestSink("a");
+
+    assertThat(sites.listGroups("b", LOST)).containsExactly("deleted");
+  }
+
   /** Site a gets the evidence by the stream or, after an overflow, with the rows of its gap. */
   @ParameterizedTest
   @CsvSource({"b, false", "a, false", "a, true"})
@@ -34,7 +65,6 @@ class ReaddedSinkAbsentKeyTest {
     if (overflows) {
       sites.cutSites("a");
     }
-    sites.runTransaction("b", "DEL deleted");
     sites.runTransaction("b", "SREM members removed");
     if (overflows) {
       IntStream.range(0, 1500).forEach(index -> sites.writeKeys("b", "key" + index + "=1"));
@@ -49,9 +79,8 @@ class ReaddedSinkAbsentKeyTest {
 
     assertThat(sites.readKeys(source, "created")).containsExactly("1");
     sites.waitUntilStreaming(source);
-    assertThat(sites.runTransaction("c", "EXISTS deleted")).isEqualTo(":0");
     assertThat(sites.runTransaction("c", "SMEMBERS members")).isEqualTo("*1 kept");
-    assertThat(sites.listGroups(source, CONFLICT)).containsExactly("deleted", "members");
+    assertThat(sites.listGroups(source, CONFLICT)).containsExactly("members");
   }
 
   private void removeNewestSink(String settings) {

@@ -6,7 +6,6 @@ import io.headwater.partition.TombstonePurger;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
-import io.headwater.replication.protocol.EvidenceRow;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.storage.Table;
@@ -89,23 +88,6 @@ public final class PurgedKeys {
   static Version getHorizon(LeaderContext context, Key key) {
     return Version.max(
         AdoptionEvidence.getUnlistedHorizon(context), findLastPurge(context, key).version);
-  }
-
-  /**
-   * At the source, records a delete of the absent {@code key} like a purged one, if a removed sink
-   * may yet offer that key. It has left no tombstone from which sinks could record it themselves.
-   */
-  public static void recordAbsentKeyDelete(LeaderContext context, Key key) {
-    if (!context.state().evidence.bounds.isAwaitingRemovedSink()
-        || !AdoptionEvidence.updateRecording(context)) {
-      return;
-    }
-    context.leader().advancePosition();
-    var purge = new Purge(key.getHash(), context.leader().getState().position(), true);
-    var added = new Row(Version.ZERO, List.of(purge));
-    addPurges(context, encodeKey(key), added);
-    AdoptionEvidence.queueRow(
-        context, new EvidenceRow(EvidenceRow.Kind.PURGES, encodeKey(key), added.encodeRow()));
   }
 
   /** Adds the purges of the source's row to those of this sink. */

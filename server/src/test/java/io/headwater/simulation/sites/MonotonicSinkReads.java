@@ -2,10 +2,6 @@ package io.headwater.simulation.sites;
 
 import io.headwater.record.Version;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /**
  * Promise 3. The readable states of a key at one site follow the order in which sources wrote them,
@@ -19,8 +15,6 @@ import java.util.stream.Stream;
  */
 final class MonotonicSinkReads {
   private final CommitHistory history;
-  private final IdentityHashMap<KeyHistory, NavigableSet<Version>> missingKeyDeletes =
-      new IdentityHashMap<>();
 
   MonotonicSinkReads(CommitHistory history) {
     this.history = history;
@@ -33,7 +27,7 @@ final class MonotonicSinkReads {
     Version shown = timeline.shownVersion;
     Version version = state.write == null ? Version.ZERO : state.write.version;
     if (state.record == null) {
-      Version firstDelete = wasPresent ? findFirstDelete(key, shown) : shown;
+      Version firstDelete = wasPresent ? key.deleteVersions.higher(shown) : shown;
       version = firstDelete == null ? null : Version.max(version, firstDelete);
     }
     if (version == null || shown.isAfter(version)) {
@@ -50,23 +44,12 @@ final class MonotonicSinkReads {
     }
   }
 
-  /** Returns the version of the first delete of {@code key} after {@code shown}, or null. */
-  private Version findFirstDelete(KeyHistory key, Version shown) {
-    return Stream.of(key.deleteVersions, missingKeyDeletes.getOrDefault(key, new TreeSet<>()))
-        .flatMap(versions -> Stream.ofNullable(versions.higher(shown)))
-        .min(Version::compareTo)
-        .orElse(null);
-  }
-
   /** A delete of a missing key is a write of its epoch, whether or not it left a tombstone. */
   void recordDeleteOfMissingKey(ClientOperation operation, KeyHistory key) {
     if (history.isOwnEpoch(operation.partitionLog, operation.initialEpoch)) {
       KeyHistory.Timeline timeline = key.getTimeline(operation.partitionLog.site);
       timeline.shownVersion =
           Version.max(timeline.shownVersion, new Version(operation.initialEpoch, 0));
-      missingKeyDeletes
-          .computeIfAbsent(key, _ -> new TreeSet<>())
-          .add(new Version(operation.initialEpoch, 0));
     }
   }
 
