@@ -9,3 +9,5 @@
 - **Test.** `UnawaitedSinkOfferTest`; the four cases of `discardedExpiryTakesNoSinkBack` failed with `old`.
 - **Limit.** Bug 453 is the reverse case, in which the sink has discarded the rows.
 - **Cost.** Such a sink is also refused if the superseding write was one of the value, because a record does not show that. It needs `sink reset`, or a delete of each named key. The bounds have another field, in the replication state, the session and a backup.
+- **Open.** A restore that meets such a sink still takes it back, because the rule exempts adoption over a backup. An independent model found that; no fix was tried.
+  The expected failure is `known-issues/takeover/restored_expiry_reverts_removed_sink.py`.

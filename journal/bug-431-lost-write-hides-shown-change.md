@@ -13,3 +13,13 @@
 - **Regressions.** Bugs [433](bug-433-lost-expiry-deletes-renewed-key.md) and [434](bug-434-lost-write-and-flush.md). Since their fixes, the former source still goes back if it deleted a key whose expiry the new source has changed, or deleted it in a period with its own flush.
 - **Limits, by the code.** A restored source does not adopt such a write, because its history does not show what a failover has lost. A replaced delete whose tombstone was already purged gets no row.
   `MonotonicSinkReads` still exempts each key that a former source wrote last, so the simulation does not check this.
+
+## Open: three writes get no row
+
+Independent models that tested the fix found these. No fix was tried.
+
+| Write | Cause | Expected failure in `known-issues/takeover` |
+|---|---|---|
+| By `lost-writes apply` | `LostWriteReceiver` does not call `recordReplacement`. | `applied_write_hides_value_shown_as_sink.py` |
+| After `sink remove` of all sinks | Without a sink, every change counts as confirmed. | `write_without_sinks_hides_shown_value.py` |
+| After the upgrade of a site that 0.2.0 promoted | The recording has not started yet. | None; the script needs that release. |

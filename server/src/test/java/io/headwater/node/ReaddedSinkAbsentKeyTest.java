@@ -41,7 +41,8 @@ class ReaddedSinkAbsentKeyTest {
     addNewestSink("b");
 
     List<String> values = sites.readKeys("b", "created");
-    ExpectedFailure.assertStillFails(304, TakeoverScript.ABSENT, () -> assertThat(values).containsExactly("1"));
+    ExpectedFailure.assertStillFails(
+        304, TakeoverScript.ABSENT, () -> assertThat(values).containsExactly("1"));
   }
 
   @Test
