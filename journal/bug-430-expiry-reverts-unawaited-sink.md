@@ -11,3 +11,5 @@
 - **Cost.** Such a sink is also refused if the superseding write was one of the value, because a record does not show that. It needs `sink reset`, or a delete of each named key. The bounds have another field, in the replication state, the session and a backup.
 - **Open.** A restore that meets such a sink still takes it back, because the rule exempts adoption over a backup. An independent model found that; no fix was tried.
   The expected failure is `known-issues/takeover/restored_expiry_reverts_removed_sink.py`.
+- **Open, caused by the fix.** One `EXPIRE` of an unrelated key suffices for the needless refusal; before, that sink converged. The fix stays, because a refused sink keeps its data, and the bug returned wrong values.
+  The expected failure is `known-issues/takeover/unrelated_expire_refuses_added_sink.py`.
