@@ -1,7 +1,7 @@
 # Verdicts on recorded bugs, leads and exceptions
 
-The items are those known at `2aae191` without a reproduction script, and the exceptions that its manual claimed. The verdicts describe
-`644b0b8`; a bug's own entry supersedes its row. "Allowed" means that the five promises permit the behaviour. "Not tried" means that
+The items are those known at `2aae191` without a reproduction script, and the exceptions that its manual claimed. A bug's own
+entry has the details. "Allowed" means that the five promises permit the behaviour. "Not tried" means that
 neither the journal nor the commits record an attempt.
 
 | Item | Verdict |
