@@ -7,3 +7,4 @@
 - **Test.** `InterruptedOfferTest`; both cases failed with a sum other than 0.
 - **Cost.** One row for each such key. No format changes.
 - **Not covered, by the code.** The absence counts from the arrival of the group's last page, at least one log entry before the group is written. If the session ends in between, the transaction is split until that sink returns.
+- **Open.** An independent model showed that remainder with four sites and purged tombstones: a cut while a page was being published left 3,022 of 4,000 transactions split, unlisted. `coversSlotGroup` counts received groups, not published ones.

@@ -513,6 +513,33 @@ class RestoreBesideGapTest {
         .contains("{t}gold", "{t}items", "{t}session");
   }
 
+  @Test
+  void adoptsATransactionThatAFormerSourceHasShownAsASink() {
+    sites = new TakeoverScript(SMALL_QUEUE);
+    sites.writeKeys("a", "{t}gold=1", "{t}item=1");
+    Backup backup = sites.createBackup("a");
+    sites.runForSeconds(5);
+    sites.cutSites("c");
+    writeLargeRecords("a");
+    sites.writeKeys("a", "{t}gold=2", "{t}item");
+    sites.runForSeconds(5);
+    sites.deployment.awaitResult(sites.deployment.getOperations("b-1").promoteSite(false, 0));
+    sites.runForSeconds(5);
+    sites.cutSites("b");
+    sites.writeKeys("b", "{t}x=lost", "{t}y=lost");
+    sites.deployment.crashNode("b-1");
+    sites.deployment.awaitResult(sites.deployment.getOperations("a-1").promoteSite(false, 0));
+    sites.deployment.hosts.get("a-1").process.stopBackgroundTasks();
+    sites.deployment.network.healAll();
+    crashSourceWhen("a", () -> getState("c").history.equals(getState("a").history));
+
+    sites.restoreSource("a", backup, 3);
+    sites.deployment.startNode("b-1");
+    sites.waitUntilStreaming("a");
+
+    assertThat(sites.readKeys("b", "{t}gold", "{t}item")).containsExactly("2", ABSENT);
+  }
+
   /** With {@code keysInBackup}, the sink repeats its offer after some of them are replaced. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

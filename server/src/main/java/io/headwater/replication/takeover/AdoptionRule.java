@@ -223,7 +223,8 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
 
   /**
    * Returns whether {@code offer} is from a former source whose successor had received writes that
-   * this restored source lacks. Those that are not adopted become its lost writes.
+   * this restored source lacks. Those that are not adopted become its lost writes, so the offer must
+   * have no change of another site.
    */
   static boolean isReplacedSource(LeaderContext context, OfferBasis offer) {
     ReplicationState state = context.state();
@@ -233,8 +234,10 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
       return false;
     }
     Version fork = offer.history().findCommonPrefix(successorHistory);
+    Version commonPrefix = offer.history().findCommonPrefix(state.history);
     return offer.ownEpochs().contains(fork.epoch())
-        && fork.isAfter(offer.history().findCommonPrefix(state.history));
+        && fork.isAfter(commonPrefix)
+        && !offer.lastForeignPosition().isAfter(commonPrefix);
   }
 
   /** Returns whether {@code local} is a write of a site that {@link #isReplacedSource}. */

@@ -148,6 +148,7 @@ public final class OfferReader {
   /**
    * Returns whether this is a former source whose successor had received writes that the restored
    * source lacks. After a purge of a lost delete, an absence would not show which kind it is.
+   * A site that has shown changes of others offers as after a promotion, so that it keeps them.
    */
   private boolean mayOfferReplicatedWrites(SourceMessage.Open open, PartitionState applied) {
     long epoch = applied.position().epoch();
@@ -156,6 +157,7 @@ public final class OfferReader {
         && open.latestSinkHistory().getLastEpoch() > epoch
         && state.takeover.isOwnEpoch(fork.epoch())
         && fork.isAfter(commonPrefix)
+        && !state.holdsForeignChanges(sourceHistory, applied.position())
         && !applied.purgedThrough().isAfter(fork);
   }
 
