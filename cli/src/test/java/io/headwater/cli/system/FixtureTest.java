@@ -79,7 +79,13 @@ class FixtureTest {
     fixture.extractDirectory("backup", backupDirectory);
 
     deployment
-        .runAdmin(SOURCE, "restore", backupDirectory.toString(), "--as=source", "--ignore-site=" + SINK, "--yes")
+        .runAdmin(
+            SOURCE,
+            "restore",
+            backupDirectory.toString(),
+            "--as=source",
+            "--ignore-site=" + SINK,
+            "--yes")
         .assertSuccess();
 
     awaitData(SOURCE, fixture.readExpectedData());

@@ -223,8 +223,8 @@ record AdoptionRule(String sinkName, OfferBasis basis) {
 
   /**
    * Returns whether {@code offer} is from a former source whose successor had received writes that
-   * this restored source lacks. Those that are not adopted become its lost writes, so the offer must
-   * have no change of another site.
+   * this restored source lacks. Those that are not adopted become its lost writes, so the offer
+   * must have no change of another site.
    */
   static boolean isReplacedSource(LeaderContext context, OfferBasis offer) {
     ReplicationState state = context.state();

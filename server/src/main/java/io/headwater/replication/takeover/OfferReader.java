@@ -147,8 +147,8 @@ public final class OfferReader {
 
   /**
    * Returns whether this is a former source whose successor had received writes that the restored
-   * source lacks. After a purge of a lost delete, an absence would not show which kind it is.
-   * A site that has shown changes of others offers as after a promotion, so that it keeps them.
+   * source lacks. After a purge of a lost delete, an absence would not show which kind it is. A
+   * site that has shown changes of others offers as after a promotion, so that it keeps them.
    */
   private boolean mayOfferReplicatedWrites(SourceMessage.Open open, PartitionState applied) {
     long epoch = applied.position().epoch();
