@@ -37,3 +37,18 @@ The same comparison with `32d7739` ran on a host with 12 to 76 s of steal time i
 | Catch-up, s | 13.2, 14.0, 12.3 | 12.1, 13.0, 13.4 |
 | Gross repair bytes per missed write and sink | 30.5, 33.3, 29.2 | 30.3, 29.3, 30.0 |
 | Source CPU per write in the catch-up, µs | 568, 611, 541 | 571, 571, 535 |
+
+The same comparison with `8b5ba36`, on a quieter host:
+
+| | `2aae191` | `8b5ba36` |
+|---|---|---|
+| Verdict | valid, valid, valid | valid, valid, **invalid** |
+| Read p99 of the worst window, ms (limit 10) | 9.1, 8.8, 8.1 | 8.2, 8.6, 16.4 |
+| Highest steal time of a window, s | 0.3, 0.4, 0.1 | 0.3, 0.9, 38.6 |
+| Steady lag p99, s | 0.232, 0.229, 0.226 | 0.228, 0.229, 0.245 |
+| Catch-up, s | 12.5, 13.3, 11.9 | 12.2, 12.4, 12.4 |
+| Gross repair bytes per missed write and sink | 29.8, 32.2, 31.0 | 30.7, 31.6, 30.9 |
+| Source CPU per write in the steady phase, µs | 234, 217, 219 | 236, 236, 254 |
+| Source CPU per write in the catch-up, µs | 536, 490, 498 | 546, 582, 544 |
+
+The source's CPU time is about 8% higher in the median, and the ranges do not overlap.

@@ -60,11 +60,21 @@ class ReaddedSinkAbsentKeyTest {
 
   /** Site a gets the evidence by the stream or, after an overflow, with the rows of its gap. */
   @ParameterizedTest
-  @CsvSource({"b, false", "a, false", "a, true"})
-  void writeOfAnAbsentKeyAppliesOnlyToThatKey(String source, boolean overflows) {
+  @CsvSource({
+    "b, false, false",
+    "a, false, false",
+    "a, true, false",
+    "b, false, true",
+    "a, false, true",
+    "a, true, true"
+  })
+  void writeOfAnAbsentKeyAppliesOnlyToThatKey(String source, boolean overflows, boolean deletes) {
     removeNewestSink("queue_max_bytes = \"16KiB\"");
     if (overflows) {
       sites.cutSites("a");
+    }
+    if (deletes) {
+      sites.runTransaction("b", "DEL deleted");
     }
     sites.runTransaction("b", "SREM members removed");
     if (overflows) {
@@ -78,10 +88,20 @@ class ReaddedSinkAbsentKeyTest {
 
     addNewestSink(source);
 
-    assertThat(sites.readKeys(source, "created")).containsExactly("1");
+    List<String> created = sites.readKeys(source, "created");
+    if (deletes && source.equals("a")) {
+      assertThat(sites.readKeys(source, "deleted")).containsExactly(TakeoverScript.ABSENT);
+      assertThat(sites.listGroups(source, CONFLICT)).anyMatch(group -> group.contains("created"));
+      ExpectedFailure.assertStillFails(
+          304, TakeoverScript.ABSENT, () -> assertThat(created).containsExactly("1"));
+      return;
+    }
+    assertThat(created).containsExactly("1");
     sites.waitUntilStreaming(source);
+    assertThat(sites.runTransaction("c", "EXISTS deleted")).isEqualTo(deletes ? ":0" : ":1");
     assertThat(sites.runTransaction("c", "SMEMBERS members")).isEqualTo("*1 kept");
-    assertThat(sites.listGroups(source, CONFLICT)).containsExactly("members");
+    assertThat(sites.listGroups(source, CONFLICT))
+        .isEqualTo(deletes ? List.of("deleted", "members") : List.of("members"));
   }
 
   private void removeNewestSink(String settings) {
