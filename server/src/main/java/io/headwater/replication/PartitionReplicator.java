@@ -109,14 +109,16 @@ final class PartitionReplicator implements LeaderListener {
     if (!state.isReadable() || context.getReplica().isWithheld()) {
       return Failure.LOADING;
     }
-    if (context.getDirective().epoch() > state.epoch || state.epoch == Epochs.NONE) {
-      return Failure.UNAVAILABLE;
-    }
-    return switch (role) {
-      case null -> Failure.UNAVAILABLE;
-      case SourceRole source -> source.isAcceptingWrites() ? null : source.getWriteFailure();
-      case SinkRole _ -> Failure.READ_ONLY;
-    };
+    Failure roleFailure =
+        switch (role) {
+          case null -> Failure.UNAVAILABLE;
+          case SourceRole source -> source.isAcceptingWrites() ? null : source.getWriteFailure();
+          case SinkRole _ -> Failure.READ_ONLY;
+        };
+    // Another thread ends a drain and raises the epoch in one directive, so the epoch is read last.
+    return context.getDirective().epoch() > state.epoch || state.epoch == Epochs.NONE
+        ? Failure.UNAVAILABLE
+        : roleFailure;
   }
 
   @Override

@@ -1,7 +1,15 @@
 package io.headwater.replication;
 
+import io.headwater.keyspace.Failure;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.ReplicationContext;
 import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.SiteDirective;
 import java.lang.reflect.Field;
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** Reads the volatile state of a leader, for tests in other packages. */
 public final class SourceSessions {
@@ -26,6 +34,27 @@ public final class SourceSessions {
   /** Returns the evaluated state of {@code partition}, which must lead. */
   public static ReplicationState getLeaderState(ReplicatedPartition partition) {
     return ((PartitionReplicator) readField(partition, "replicator")).getContext().state();
+  }
+
+  /** Returns the write failure of a leading source, as if {@code directives} were its site's. */
+  public static Failure getWriteFailure(
+      ReplicatedPartition partition, Supplier<SiteDirective> directives)
+      throws ReflectiveOperationException {
+    var replicator = (PartitionReplicator) readField(partition, "replicator");
+    LeaderContext context = replicator.getContext();
+    Object[] components =
+        Arrays.stream(ReplicationContext.class.getRecordComponents())
+            .map(RecordComponent::getName)
+            .map(name -> name.equals("directive") ? directives : readField(context.site(), name))
+            .toArray();
+    var site =
+        (ReplicationContext) ReplicationContext.class.getConstructors()[0].newInstance(components);
+    for (Object owner : List.of(replicator, readField(replicator, "role"))) {
+      Field field = owner.getClass().getDeclaredField("context");
+      field.setAccessible(true);
+      field.set(owner, new LeaderContext(context.leader(), context.state(), site));
+    }
+    return replicator.getWriteFailure();
   }
 
   private static Object readField(Object target, String fieldName) {

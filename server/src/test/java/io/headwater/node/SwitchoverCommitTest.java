@@ -1,0 +1,33 @@
+package io.headwater.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.keyspace.Failure;
+import io.headwater.replication.SourceSessions;
+import io.headwater.replication.state.SiteDirective;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The control thread ends a drain and raises the epoch while a partition admits writes. */
+class SwitchoverCommitTest {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void drainedSourceRefusesWritesWheneverTheDirectiveChanges(int earlierReadCount)
+      throws ReflectiveOperationException {
+    var sites = new TakeoverScript("");
+    sites.writeKeys("a", "key=1");
+    var partition = sites.deployment.getCore("a-1").findPartition(0);
+    long epoch = SourceSessions.getLeaderState(partition).epoch;
+    var draining = new SiteDirective(100, epoch, "a", null, true, List.of(), List.of());
+    var committed = new SiteDirective(101, epoch + 1, "b", null, false, List.of(), List.of());
+    var readCount = new AtomicInteger();
+
+    Failure failure =
+        SourceSessions.getWriteFailure(
+            partition, () -> readCount.getAndIncrement() < earlierReadCount ? draining : committed);
+
+    assertThat(failure).isNotNull();
+  }
+}
