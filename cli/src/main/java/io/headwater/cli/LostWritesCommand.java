@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "lost-writes",
-    description = "Resolves what a takeover left at a site: lost writes and adoption conflicts.",
+    description = "Resolves what a takeover left at a site: lost writes and conflicts.",
     subcommands = {
       LostWritesCommand.ListWrites.class,
       LostWritesCommand.ApplyWrites.class,
@@ -104,7 +104,7 @@ final class LostWritesCommand {
               : ROW_FORMAT.formatted("KIND", "EPOCH", "GROUP", "TYPE", "STATE", "KEY");
       headerPrinted = true;
       String type = write.path("type").asText();
-      String keptState = conflict ? "adopted" : "-";
+      String keptState = conflict ? "replaced" : "-";
       return header
           + ROW_FORMAT.formatted(
               conflict ? "conflict" : "lost",

@@ -3,8 +3,6 @@ package io.headwater.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.cluster.model.DrainResult;
 import io.headwater.cluster.model.Json;
-import java.util.List;
-import java.util.Locale;
 
 /** Renders the JSON of a promotion report for a terminal. */
 final class PromotionFormatter {
@@ -23,16 +21,7 @@ final class PromotionFormatter {
             ? "No write of " + source + " was lost.\n"
             : formatLossWindow(report));
     text.append(formatRemovedSites(report));
-    text.append(
-        String.format(
-            Locale.ROOT,
-            "Keys adopted from other sinks: %,d%n",
-            report.path("adopted_key_count").asLong()));
-    List<String> awaitedSites =
-        report.path("awaited_sites").valueStream().map(JsonNode::asText).toList();
-    if (!awaitedSites.isEmpty()) {
-      text.append("Not yet heard from: " + String.join(", ", awaitedSites) + "\n");
-    }
+
     if (report.path("revocable").asBoolean()) {
       text.append(
           "No other site has accepted this promotion yet; a source that a sink follows can still undo it.\n");

@@ -10,7 +10,6 @@ import io.headwater.cli.backup.ProgressReporter;
 import io.headwater.cli.backup.ReplicaCopier;
 import io.headwater.cli.backup.Transfer;
 import io.headwater.client.AdminClient;
-import io.headwater.replication.state.LoadingCause;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -133,14 +132,7 @@ final class RestoreCommand extends AdminCommand {
       if (status.path("accepting_writes").asBoolean()) {
         return status;
       }
-      if (status
-          .path("outages")
-          .findValuesAsText("cause")
-          .contains(LoadingCause.ADOPTION_REFUSED.getDescription())) {
-        throw new IOException(
-            "the data is restored, but the site answers LOADING until every sink is adopted from or paused. Back up a sink before you reset it: it may hold the only copy of newer data\n"
-                + formatSinks(status));
-      }
+
       progress.reportProgress(() -> "taking newer records from the sinks\n" + formatSinks(status));
       Thread.sleep(POLL_PERIOD);
     }

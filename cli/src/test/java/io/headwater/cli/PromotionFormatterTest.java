@@ -62,9 +62,6 @@ class PromotionFormatterTest {
             Instant.ofEpochSecond(2),
             window,
             List.of(removedSites),
-            0,
-            List.of(),
-            List.of("site-a", "site-c"),
             List.of());
     return PromotionFormatter.formatPromotion(Json.MAPPER.valueToTree(report));
   }

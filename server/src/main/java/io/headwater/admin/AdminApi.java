@@ -195,7 +195,7 @@ final class AdminApi {
         List.of("sink", "yes"),
         options -> {
           options.requireConfirmation(
-              "a removed sink gets no further writes, and the records that only it holds are never adopted");
+              "a removed sink gets no further writes, and the records that only it holds are not copied to any other site");
           return membership.removeSink(options.requireString("sink"));
         });
   }

@@ -148,7 +148,7 @@ final class MetricsExporter {
         (double) status.unresolvedWrites().lostWriteCount());
     samples.addGauge(
         "conflicts",
-        "Keys of unresolved adoption conflicts; a source includes its sinks",
+        "Keys of unresolved conflicts; a source includes its sinks",
         labels,
         (double) status.unresolvedWrites().conflictCount());
     samples.addGauge(

@@ -38,7 +38,7 @@ record BitField(
     call.reply.writeArrayHeader(fields.size());
     fields.forEach(field -> field.applyTo(bitmap, call.reply));
     if (writtenEnd > 0) {
-      call.updateRecord(call.getKey(), bitmap.record);
+      call.keyspace.putRecord(call.getKey(), bitmap.record);
     }
   }
 

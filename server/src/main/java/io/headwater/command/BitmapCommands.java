@@ -38,7 +38,7 @@ final class BitmapCommands {
     Bitmap bitmap = Bitmap.readBitmap(call, call.getKey()).createCopy(index + 1);
     call.reply.writeInteger(bitmap.getBits(index, 1));
     bitmap.setBits(index, 1, call.parseLong(3));
-    call.updateRecord(call.getKey(), bitmap.record);
+    call.keyspace.putRecord(call.getKey(), bitmap.record);
   }
 
   private static void countBits(Call call) {

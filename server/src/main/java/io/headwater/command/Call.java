@@ -1,34 +1,18 @@
 package io.headwater.command;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import io.headwater.keyspace.ExpiryChange;
 import io.headwater.keyspace.Keyspace;
-import io.headwater.keyspace.ReplayableWrite;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link DataHandler} works with: its arguments, keys, keyspace and reply. */
 final class Call extends Arguments {
-  /**
-   * On another value, these would remove or replace elements that the client has neither named nor
-   * read.
-   */
-  private static final Set<String> POSITIONAL_COMMANDS =
-      Set.of("lrem", "lset", "ltrim", "zremrangebylex", "zremrangebyrank", "zremrangebyscore");
 
   final String commandName;
   final List<Key> keys;
   final Keyspace keyspace;
   final ReplyWriter reply;
-
-  /** The record of the first key, once the command has read it with its type. */
-  private byte @Nullable [] readRecord;
 
   Call(
       String commandName,
@@ -55,9 +39,7 @@ final class Call extends Arguments {
       throw new CommandException(
           "WRONGTYPE Operation against a key holding the wrong kind of value");
     }
-    if (key.equals(getKey())) {
-      readRecord = record;
-    }
+
     return record;
   }
 
@@ -71,19 +53,7 @@ final class Call extends Arguments {
     if (collection.getCount() == 0) {
       keyspace.deleteRecord(key);
     } else {
-      updateRecord(key, collection.createRecord(key));
-    }
-  }
-
-  /**
-   * Stores {@code record}, which is derived from stored values. If it equals that of {@code key},
-   * the key gets a new version, for {@code WATCH}, but its value does not count as written.
-   */
-  void updateRecord(Key key, byte[] record) {
-    if (key.equals(getKey()) && Arrays.equals(record, readRecord)) {
-      keyspace.putReplayableWrite(key, record, describeWrite(true));
-    } else {
-      keyspace.putRecord(key, record);
+      keyspace.putRecord(key, collection.createRecord(key));
     }
   }
 
@@ -97,21 +67,14 @@ final class Call extends Arguments {
 
   /** Gives {@code record}, the first key's, a new expiry time. One in the past deletes the key. */
   void setExpiry(byte[] record, long expiryMillis) {
-    changeExpiry(record, ExpiryChange.createUnconditional(expiryMillis));
-  }
-
-  /** Like {@link #setExpiry}, for a time that can depend on the previous one. */
-  void changeExpiry(byte[] record, ExpiryChange change) {
-    long expiryMillis = change.computeExpiry(Records.getExpiryMillis(record));
     if (expiryMillis <= keyspace.getTimeMillis()) {
       keyspace.deleteRecord(getKey());
+    } else if (expiryMillis == Records.NO_EXPIRY
+        && Records.getExpiryMillis(record) == expiryMillis) {
+      confirmWrite();
     } else {
-      boolean changed = expiryMillis != Records.getExpiryMillis(record);
       // As in Valkey, an equal expiry time aborts the transactions that watch the key.
-      keyspace.putReplayableWrite(
-          getKey(),
-          changed ? replaceExpiry(record, expiryMillis) : record,
-          ReplayableWrite.createExpiryWrite(change, changed || expiryMillis != Records.NO_EXPIRY));
+      keyspace.putRecord(getKey(), replaceExpiry(record, expiryMillis));
     }
   }
 
@@ -123,33 +86,7 @@ final class Call extends Arguments {
 
   /** Notes that this command has found its effect on the first key already present. */
   void confirmWrite() {
-    keyspace.putReplayableWrite(getKey(), keyspace.getRecord(getKey()), describeWrite(false));
-  }
-
-  /** Like {@link #confirmWrite()}, for the command {@code name key arguments}. */
-  void confirmWrite(Key key, byte[] name, List<byte[]> arguments) {
-    keyspace.putReplayableWrite(
-        key, keyspace.getRecord(key), describeCommand(name, arguments, false));
-  }
-
-  private ReplayableWrite describeWrite(boolean changesRecord) {
-    return keys.size() > 1 || POSITIONAL_COMMANDS.contains(commandName) || incrementsBitField()
-        ? ReplayableWrite.createUnrepeatableWrite(changesRecord)
-        : describeCommand(getBytes(0), getRemaining(2), changesRecord);
-  }
-
-  /** Equal commands are repeated once, which is wrong for a saturated increment. */
-  private boolean incrementsBitField() {
-    return commandName.equals("bitfield")
-        && getRemaining(2).stream()
-            .anyMatch(argument -> new String(argument, US_ASCII).equalsIgnoreCase("incrby"));
-  }
-
-  private ReplayableWrite describeCommand(
-      byte[] name, List<byte[]> arguments, boolean changesRecord) {
-    List<byte[]> command = new ArrayList<>(List.of(name));
-    command.addAll(arguments);
-    return ReplayableWrite.createCommandWrite(command, keyspace.getTimeMillis(), changesRecord);
+    keyspace.confirmRecord(getKey());
   }
 
   /** Fails unless the arguments from {@code firstIndex} on form pairs. */

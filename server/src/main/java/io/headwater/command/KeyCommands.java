@@ -1,7 +1,6 @@
 package io.headwater.command;
 
 import io.headwater.command.Command.KeyPositions;
-import io.headwater.keyspace.ExpiryChange;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import java.util.HashSet;
@@ -83,7 +82,7 @@ final class KeyCommands {
             && (!options.contains("gt") || expiryMillis > previousMillis)
             && (!options.contains("lt") || expiryMillis < previousMillis);
     if (accepted) {
-      call.changeExpiry(record, ExpiryChange.createConditional(expiryMillis, options));
+      call.setExpiry(record, expiryMillis);
     }
     call.reply.writeFlag(accepted);
   }

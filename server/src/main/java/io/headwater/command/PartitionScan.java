@@ -95,7 +95,7 @@ public record PartitionScan(
                 return write.position;
               });
         };
-    // The record precedes the scan, so adoption adds no key that the scan has passed.
+    // The record precedes the scan, so no lost write of a key that it has passed is applied.
     CompletableFuture<?> started =
         deletesKeys && cursor == 0
             ? writer.apply(List.of(), Keyspace::recordFlush)

@@ -4,7 +4,6 @@ import static io.headwater.command.ValueType.SET;
 
 import io.headwater.command.Command.KeyPositions;
 import io.headwater.record.Key;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -71,7 +70,7 @@ final class SetCommands {
     if (updated.getCount() > set.getCount()) {
       call.putCollection(key, updated);
     } else {
-      call.confirmWrite(key, "sadd".getBytes(StandardCharsets.US_ASCII), members);
+      call.keyspace.confirmRecord(key);
     }
     return updated.getCount() - set.getCount();
   }

@@ -2,13 +2,12 @@ package io.headwater.command;
 
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Keyspace;
-import io.headwater.keyspace.ReplayableWrite;
 import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -21,7 +20,7 @@ public final class StagedKeyspace implements Keyspace {
   private final Keyspace parent;
   private @Nullable Map<Key, byte[]> changes;
   private @Nullable Set<Key> writtenAndDeletedKeys;
-  private @Nullable Map<Key, ReplayableWrite> replayableWrites;
+  private @Nullable Set<Key> confirmedKeys;
   private long changedBytes;
 
   public StagedKeyspace(Keyspace parent) {
@@ -40,12 +39,7 @@ public final class StagedKeyspace implements Keyspace {
   public void commitChanges() {
     if (changes != null) {
       for (Map.Entry<Key, byte[]> change : changes.entrySet()) {
-        ReplayableWrite write =
-            replayableWrites == null ? null : replayableWrites.get(change.getKey());
-        if (write != null) {
-          parent.putReplayableWrite(
-              change.getKey(), change.getValue().length > 0 ? change.getValue() : null, write);
-        } else if (change.getValue().length > 0) {
+        if (change.getValue().length > 0) {
           parent.putRecord(change.getKey(), change.getValue());
         } else if (writtenAndDeletedKeys != null
             && writtenAndDeletedKeys.contains(change.getKey())) {
@@ -55,13 +49,16 @@ public final class StagedKeyspace implements Keyspace {
         }
       }
     }
+    if (confirmedKeys != null) {
+      confirmedKeys.forEach(parent::confirmRecord);
+    }
     discardChanges();
   }
 
   void discardChanges() {
     changes = null;
     writtenAndDeletedKeys = null;
-    replayableWrites = null;
+    confirmedKeys = null;
     changedBytes = 0;
   }
 
@@ -87,8 +84,7 @@ public final class StagedKeyspace implements Keyspace {
     if (changes == null) {
       changes = LinkedHashMap.newLinkedHashMap(1);
     }
-    ReplayableWrite replaced = replayableWrites == null ? null : replayableWrites.remove(key);
-    changedBytes -= replaced == null ? 0 : replaced.countBytes();
+
     byte[] previous = changes.put(key, record);
     changedBytes += record.length + (previous == null ? key.getBytes().length : -previous.length);
     if (changes.size() > KeyValueService.MAX_OPERATION_KEYS) {
@@ -120,18 +116,11 @@ public final class StagedKeyspace implements Keyspace {
   }
 
   @Override
-  public void putReplayableWrite(Key key, byte @Nullable [] record, ReplayableWrite write) {
-    if (replayableWrites == null) {
-      replayableWrites = new HashMap<>();
+  public void confirmRecord(Key key) {
+    if (confirmedKeys == null) {
+      confirmedKeys = new LinkedHashSet<>();
     }
-    ReplayableWrite earlier = replayableWrites.get(key);
-    boolean valueWritten = earlier == null && changes != null && changes.containsKey(key);
-    putRecord(key, record == null ? DELETED : record);
-    if (!valueWritten) {
-      ReplayableWrite merged = earlier == null ? write : earlier.appendWrite(write);
-      replayableWrites.put(key, merged);
-      changedBytes += merged.countBytes();
-    }
+    confirmedKeys.add(key);
   }
 
   /** Returns the parent's token, which ignores staged changes. */

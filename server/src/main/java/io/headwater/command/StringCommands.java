@@ -179,7 +179,7 @@ final class StringCommands {
     int payloadOffset = Records.getPayloadOffset(base);
     byte[] updated = Arrays.copyOf(base, payloadOffset + length);
     System.arraycopy(bytes, 0, updated, payloadOffset + offset, bytes.length);
-    call.updateRecord(call.getKey(), updated);
+    call.keyspace.putRecord(call.getKey(), updated);
     call.reply.writeInteger(length);
   }
 
@@ -210,7 +210,7 @@ final class StringCommands {
   }
 
   private static void updateString(Call call, byte @Nullable [] record, byte[] value) {
-    call.updateRecord(
+    call.keyspace.putRecord(
         call.getKey(), STRING.createRecord(getExpiryMillis(record), value, 0, value.length));
   }
 

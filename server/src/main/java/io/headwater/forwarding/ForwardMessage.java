@@ -99,13 +99,7 @@ sealed interface ForwardMessage {
               .toByteArray();
       return List.of(
           new Statement(
-              Statement.Kind.NAME,
-              null,
-              position,
-              position,
-              keyVersion,
-              OptionalInt.empty(),
-              payload));
+              Statement.Kind.NAME, null, position, keyVersion, OptionalInt.empty(), payload));
     }
 
     private static Executed readFrom(ByteReader control, List<Statement> statements) {
@@ -155,8 +149,7 @@ sealed interface ForwardMessage {
 
   /** Returns a statement that only carries {@code payload}. */
   static Statement createStatement(Statement.Kind kind, byte[] payload) {
-    return new Statement(
-        kind, null, Version.ZERO, Version.ZERO, null, OptionalInt.empty(), payload);
+    return new Statement(kind, null, Version.ZERO, null, OptionalInt.empty(), payload);
   }
 
   /** Throws {@link MalformedDataException} unless {@code packet} holds a message. */

@@ -35,7 +35,7 @@ public interface Keyspace {
   /** Takes ownership of {@code record}. Only an operation submitted as a write may call this. */
   void putRecord(Key key, byte[] record);
 
-  /** Call this for a missing key too: a delete may have to override a write that arrives later. */
+  /** Call this for a missing key too: a delete may have to override a lost write. */
   void deleteRecord(Key key);
 
   /**
@@ -47,18 +47,12 @@ public interface Keyspace {
   }
 
   /**
-   * Notes a write that leaves the value of {@code key} unchanged. Another site may hold a value on
-   * which it has an effect.
-   *
-   * @param record the key's record after {@code write}, or null if it is absent
+   * Notes a write that has found its effect on {@code key} present. The key keeps its version, but
+   * a lost write of it must not be applied over it.
    */
-  default void putReplayableWrite(Key key, byte @Nullable [] record, ReplayableWrite write) {
-    if (record != null && write.changesRecord()) {
-      putRecord(key, record);
-    }
-  }
+  default void confirmRecord(Key key) {}
 
-  /** Notes that a flush of the partition begins. It also covers keys that only other sites have. */
+  /** Notes that a flush of the partition begins. It also overrides lost writes of absent keys. */
   default void recordFlush() {}
 
   /**

@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one site tells another about one key. The message that carries it gives its position.
  *
- * <p>In the real-time stream, {@code version} is consecutive, {@code origin} equals it, {@code
- * checksum} is empty, and {@code key} is null if the receiver can find it by {@code baseVersion}.
- * During fullsync, streamed versions skip numbers and deltas have a {@code baseVersion} and a
- * {@code checksum}. Repairs come in key order, with unordered versions.
+ * <p>In the real-time stream, {@code version} is consecutive, {@code checksum} is empty, and {@code
+ * key} is null if the receiver can find it by {@code baseVersion}. During fullsync, streamed
+ * versions skip numbers and deltas have a {@code baseVersion} and a {@code checksum}. Repairs come
+ * in key order, with unordered versions.
  *
  * @param key null if the receiver can infer it
  * @param baseVersion the key's previous version; null if the receiver can infer it or does not need
@@ -24,7 +24,6 @@ public record Statement(
     Kind kind,
     @Nullable Key key,
     Version version,
-    Version origin,
     @Nullable Version baseVersion,
     OptionalInt checksum,
     byte[] payload,
@@ -35,11 +34,10 @@ public record Statement(
       Kind kind,
       @Nullable Key key,
       Version version,
-      Version origin,
       @Nullable Version baseVersion,
       OptionalInt checksum,
       byte[] payload) {
-    this(kind, key, version, origin, baseVersion, checksum, payload, false);
+    this(kind, key, version, baseVersion, checksum, payload, false);
   }
 
   /** What a statement says about its key. */
@@ -54,8 +52,7 @@ public record Statement(
   public Statement withTransactional(boolean newTransactional) {
     return newTransactional == transactional
         ? this
-        : new Statement(
-            kind, key, version, origin, baseVersion, checksum, payload, newTransactional);
+        : new Statement(kind, key, version, baseVersion, checksum, payload, newTransactional);
   }
 
   /** Returns the approximate uncompressed size, for flow control. */

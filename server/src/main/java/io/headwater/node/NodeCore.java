@@ -27,7 +27,6 @@ import io.headwater.raft.Membership;
 import io.headwater.raft.RaftHost;
 import io.headwater.record.Key;
 import io.headwater.replication.ReplicatedPartition;
-import io.headwater.replication.state.OfferPageCounts;
 import io.headwater.replication.state.ReadAdmission;
 import io.headwater.replication.state.RepairCache;
 import io.headwater.replication.state.ReplicationConfig;
@@ -178,7 +177,6 @@ public final class NodeCore implements KeyValueService {
                 new SessionBudgets(poolBytes, shareBytes),
                 new RepairCache(config.node().memoryBytes() / 64),
                 new ReplyCredit(),
-                new OfferPageCounts(),
                 resources.siteMarker().getServedIncarnations(),
                 stallMonitor.getPauseDetector()));
     mesh.listen(config.node().listenAddresses().peer().toString());

@@ -28,14 +28,15 @@ public record Change(
     Kind kind,
     Key key,
     Version version,
-    Version origin,
     @Nullable Version baseVersion,
     int checksum,
     int recordBytes,
     byte[] payload,
     boolean transactional,
     byte @Nullable [] inflatedDelta) {
+  /** Releases through 0.3.0 set it if a second version follows, which is skipped. */
   private static final int ORIGIN_FLAG = 1;
+
   private static final int SINGLE_KEY_FLAG = 2;
   private static final int INFLATED_DELTA_FLAG = 4;
   private static final byte[] NO_PAYLOAD = {};
@@ -68,16 +69,7 @@ public record Change(
     KeyState next = mutation.next();
     if (next == null) {
       return new Change(
-          Kind.PURGE,
-          mutation.key(),
-          Version.ZERO,
-          Version.ZERO,
-          baseVersion,
-          0,
-          0,
-          NO_PAYLOAD,
-          false,
-          null);
+          Kind.PURGE, mutation.key(), Version.ZERO, baseVersion, 0, 0, NO_PAYLOAD, false, null);
     }
     byte[] record = next.record();
     byte[] delta = mutation.delta();
@@ -88,7 +80,6 @@ public record Change(
         kind,
         mutation.key(),
         metadata.version(),
-        metadata.origin(),
         baseVersion,
         metadata.hash().getChecksum(),
         metadata.recordBytes(),
@@ -117,13 +108,14 @@ public record Change(
     Key key = new Key(reader.readSizedBytes());
     Version version = Version.readRelative(reader, epoch);
     int flags = reader.readByte();
-    Version origin = (flags & ORIGIN_FLAG) != 0 ? Version.readFrom(reader) : version;
+    if ((flags & ORIGIN_FLAG) != 0) {
+      var _ = Version.readFrom(reader);
+    }
     Version baseVersion = reader.readBoolean() ? Version.readRelative(reader, epoch) : null;
     return new Change(
         kind,
         key,
         version,
-        origin,
         baseVersion,
         reader.readInt(),
         reader.readVarintAsInt(),
@@ -135,14 +127,10 @@ public record Change(
   private void writeTo(ByteWriter writer, long epoch) {
     writer.writeEnum(kind).writeSizedBytes(key.getBytes());
     version.writeRelative(writer, epoch);
-    boolean hasOrigin = !origin.equals(version);
+
     writer.writeByte(
-        (hasOrigin ? ORIGIN_FLAG : 0)
-            | (transactional ? 0 : SINGLE_KEY_FLAG)
-            | (inflatedDelta != null ? INFLATED_DELTA_FLAG : 0));
-    if (hasOrigin) {
-      origin.writeTo(writer);
-    }
+        (transactional ? 0 : SINGLE_KEY_FLAG) | (inflatedDelta != null ? INFLATED_DELTA_FLAG : 0));
+
     writer.writeNullable(baseVersion, (base, output) -> base.writeRelative(output, epoch));
     writer.writeInt(checksum).writeVarint(recordBytes).writeSizedBytes(payload);
     if (inflatedDelta != null) {

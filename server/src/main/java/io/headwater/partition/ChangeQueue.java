@@ -17,15 +17,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The real-time queue of a source partition: one row per log entry that took a position, on every
  * replica.
  *
  * <p>A row's key is the position before it, as two big-endian longs. Its value is its byte offset
- * as a varint, followed by the result of {@link #encodeChanges}. Use it on the partition's
- * scheduler.
+ * as a varint, followed by the result of {@link Change#encodeChanges}. A row of release 0.3.0 may
+ * continue with the sequence number of its end, and then with attachments, which are skipped. Use
+ * it on the partition's scheduler.
  */
 public final class ChangeQueue {
   private static final int ROW_OVERHEAD_BYTES = 32;
@@ -39,19 +39,11 @@ public final class ChangeQueue {
   private static final long MIN_LARGE_ROW_HEAP_BYTES = 512 << 10;
   private static final int MIN_CHANGE_BYTES = 12;
 
-  /**
-   * The changes of one log entry, which a sink applies atomically.
-   *
-   * @param attachments see {@link Leader#queueAttachment}
-   */
-  public record Row(
-      QueueCursor start,
-      long endSequence,
-      List<Change> changes,
-      List<byte[]> attachments,
-      int byteCount) {
+  /** The changes of one log entry, which a sink applies atomically. */
+  public record Row(QueueCursor start, long endSequence, List<Change> changes, int byteCount) {
+
     public long estimateHeapBytes() {
-      return byteCount + HEAP_BYTES_PER_CHANGE * (changes.size() + attachments.size());
+      return byteCount + HEAP_BYTES_PER_CHANGE * changes.size();
     }
 
     public Version getEndPosition() {
@@ -79,22 +71,6 @@ public final class ChangeQueue {
 
   ChangeQueue(PartitionView store) {
     this.store = store;
-  }
-
-  /**
-   * Encodes {@code changes} and then, unless {@code attachments} is null, the sequence number of
-   * {@code endPosition} and that list.
-   */
-  static byte[] encodeChanges(
-      List<Change> changes, @Nullable List<byte[]> attachments, Version endPosition) {
-    byte[] encoded = Change.encodeChanges(changes, endPosition.epoch());
-    return attachments == null
-        ? encoded
-        : new ByteWriter()
-            .writeBytes(encoded)
-            .writeVarint(endPosition.sequence())
-            .writeList(attachments, (attachment, writer) -> writer.writeSizedBytes(attachment))
-            .toByteArray();
   }
 
   static int computeRowBytes(byte[] changes) {
@@ -229,14 +205,11 @@ public final class ChangeQueue {
       QueueCursor start = new QueueCursor(position, reader.readVarint());
       int byteCount = ROW_OVERHEAD_BYTES + reader.getRemaining();
       List<Change> changes = Change.decodeChanges(reader, position.epoch());
-      return reader.getRemaining() == 0 && !changes.isEmpty()
-          ? new Row(start, changes.getLast().version().sequence(), changes, List.of(), byteCount)
-          : new Row(
-              start,
-              reader.readVarint(),
-              changes,
-              reader.readList(ByteReader::readSizedBytes),
-              byteCount);
+      long endSequence =
+          reader.getRemaining() == 0 && !changes.isEmpty()
+              ? changes.getLast().version().sequence()
+              : reader.readVarint();
+      return new Row(start, endSequence, changes, byteCount);
     } catch (MalformedDataException exception) {
       throw new DamagedDataException("queue row is malformed: " + exception.getMessage());
     }

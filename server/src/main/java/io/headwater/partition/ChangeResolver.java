@@ -82,7 +82,6 @@ final class ChangeResolver {
         KeyState.createState(
             key,
             change.version(),
-            change.origin(),
             KeyMetadata.computeLastTransaction(previous, change.version(), change.transactional()),
             record);
     if (next.metadata().hash().getChecksum() != change.checksum()) {

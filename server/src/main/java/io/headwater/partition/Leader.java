@@ -16,7 +16,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -54,7 +53,7 @@ public final class Leader implements KeyStates {
   private byte @Nullable [] replicationState;
   private UnappliedChanges.PendingEntry pendingEntry = new UnappliedChanges.PendingEntry();
   private boolean queued;
-  private @Nullable List<byte[]> attachments;
+
   private long entryBytes;
   private long restoredCopyId;
 
@@ -118,21 +117,16 @@ public final class Leader implements KeyStates {
    * At the source, writes {@code record} or, if it is null, a tombstone at the next position, and
    * queues the change for the sinks.
    *
-   * @param origin null unless the change is adopted from another site
    * @param transactional whether every site must show the change together with others of its slot
    */
-  public void writeRecord(
-      Key key, byte @Nullable [] record, @Nullable Version origin, boolean transactional) {
-    writeRecord(key, record, encodeDelta(key, record), origin, transactional);
+  public void writeRecord(Key key, byte @Nullable [] record, boolean transactional) {
+    writeRecord(key, record, encodeDelta(key, record), transactional);
   }
 
   /** {@code delta} is the result of {@link #encodeDelta} for the key's evaluated state. */
   void writeRecord(
-      Key key,
-      byte @Nullable [] record,
-      byte @Nullable [] delta,
-      @Nullable Version origin,
-      boolean transactional) {
+      Key key, byte @Nullable [] record, byte @Nullable [] delta, boolean transactional) {
+
     Version version = state.position().getNext();
 
     KeyMetadata replaced = getKeyMetadata(key);
@@ -145,29 +139,11 @@ public final class Leader implements KeyStates {
         KeyMetadata.computeLastTransaction(replaced, version, transactional || followsTransaction);
     addMutation(
         key,
-        KeyState.createState(
-            key, version, origin == null ? version : origin, lastTransaction, record),
+        KeyState.createState(key, version, lastTransaction, record),
         delta,
         record == null || delta == null ? null : encodeInflatedDelta(key, record, delta));
     state = state.withPosition(version);
     queued = true;
-  }
-
-  /**
-   * At the source, takes the next position for a write that gives no key a version, so that sinks
-   * confirm it like any other.
-   */
-  public void advancePosition() {
-    state = state.withPosition(state.position().getNext());
-    attachments = Objects.requireNonNullElseGet(attachments, ArrayList::new);
-    queued = true;
-  }
-
-  /** Streams {@code attachment} together with this entry, which must have taken a position. */
-  public void queueAttachment(byte[] attachment) {
-    attachments = Objects.requireNonNullElseGet(attachments, ArrayList::new);
-    attachments.add(attachment);
-    entryBytes += attachment.length;
   }
 
   private byte @Nullable [] encodeInflatedDelta(Key key, byte[] record, byte[] delta) {
@@ -272,7 +248,7 @@ public final class Leader implements KeyStates {
         replacedMetadata.add(Optional.ofNullable(mutation.previous()));
       }
     }
-    byte[] encodedChanges = ChangeQueue.encodeChanges(changes, attachments, state.position());
+    byte[] encodedChanges = Change.encodeChanges(changes, state.position().epoch());
     if (queued) {
       state =
           state.withQueueEnd(
@@ -301,7 +277,7 @@ public final class Leader implements KeyStates {
     rows = new ArrayList<>();
     replicationState = null;
     queued = false;
-    attachments = null;
+
     entryBytes = 0;
     restoredCopyId = 0;
     loadedStates.clear();

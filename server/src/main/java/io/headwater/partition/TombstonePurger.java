@@ -8,7 +8,6 @@ import io.headwater.storage.PartitionStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -72,16 +71,15 @@ public final class TombstonePurger {
 
   private final Leader leader;
   private final LongSupplier maxBytes;
-  private final BiConsumer<Key, KeyMetadata> beforePurge;
+
   private final LeaderPermit permit;
   private boolean committing;
   private long nextPurgeNanos;
 
-  public TombstonePurger(
-      Leader leader, LongSupplier maxBytes, BiConsumer<Key, KeyMetadata> beforePurge) {
+  public TombstonePurger(Leader leader, LongSupplier maxBytes) {
     this.leader = leader;
     this.maxBytes = maxBytes;
-    this.beforePurge = beforePurge;
+
     this.nextPurgeNanos = getNanoTime();
     this.permit = leader.getReplica().getContext().permits().purgeBacklog;
   }
@@ -126,7 +124,7 @@ public final class TombstonePurger {
     for (Key key : keys) {
       KeyMetadata current = leader.getKeyMetadata(key);
       if (current != null && current.isTombstone() && batch.isPurgeable(current.version())) {
-        beforePurge.accept(key, current);
+
         leader.changeKey(key, null, null);
         leader.setState(leader.getState().withPurgedThrough(current.version()));
       }

@@ -11,14 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The newest unapplied put or delete of each row that {@link Leader#findRow} can read. */
 final class UnappliedRows {
   private static final Set<Table> INDEXED_TABLES =
-      EnumSet.of(
-          Table.MISSED_REMOVALS,
-          Table.OFFERED_CHANGES,
-          Table.ADOPTED_KEYS,
-          Table.PURGED_KEYS,
-          Table.SENT_GROUPS,
-          Table.REPLAYABLE_WRITES,
-          Table.UNRESOLVED_WRITES);
+      EnumSet.of(Table.MISSED_REMOVALS, Table.SENT_GROUPS, Table.UNRESOLVED_WRITES);
 
   private record RowKey(Table table, ByteBuffer key) {}
 

@@ -3,7 +3,6 @@ package io.headwater.partition;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Keyspace;
-import io.headwater.keyspace.ReplayableWrite;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -12,6 +11,7 @@ import io.headwater.record.Version;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,8 +32,8 @@ final class WriteKeyspace implements Keyspace {
   private final boolean timeSliced;
   private final Map<Key, byte @Nullable []> stagedRecords = new LinkedHashMap<>();
 
-  /** The keys of {@link #stagedRecords} whose value no command has written. */
-  private final Map<Key, ReplayableWrite> replayableWrites = new HashMap<>();
+  /** See {@link #confirmRecord}. */
+  private final Set<Key> confirmedKeys = new LinkedHashSet<>();
 
   /** These get a tombstone even without a stored record, so that {@code WATCH} sees the change. */
   private final Set<Key> writtenAndDeletedKeys = new HashSet<>();
@@ -138,17 +138,9 @@ final class WriteKeyspace implements Keyspace {
   }
 
   @Override
-  public void putReplayableWrite(Key key, byte @Nullable [] record, ReplayableWrite write) {
-    ReplayableWrite earlier = replayableWrites.get(key);
-    boolean valueWritten = earlier == null && stagedRecords.containsKey(key);
-    if (record != null && write.changesRecord()) {
-      putRecord(key, record);
-    } else {
-      stageRecord(key, record);
-    }
-    if (!valueWritten) {
-      replayableWrites.put(key, earlier == null ? write : earlier.appendWrite(write));
-    }
+  public void confirmRecord(Key key) {
+    recordAccess(key);
+    confirmedKeys.add(key);
   }
 
   @Override
@@ -194,23 +186,15 @@ final class WriteKeyspace implements Keyspace {
     return stagedRecords.size();
   }
 
-  /** Returns the size of the staged keys, records and replayable commands. */
+  /** Returns the size of the staged keys and records. */
   long countBytes() {
     long byteCount = 0;
     for (Map.Entry<Key, byte @Nullable []> staged : stagedRecords.entrySet()) {
       byte[] record = staged.getValue();
       byteCount += staged.getKey().getBytes().length + (record == null ? 0 : record.length);
     }
-    for (ReplayableWrite write : replayableWrites.values()) {
-      byteCount += write.countBytes();
-    }
-    return byteCount;
-  }
 
-  /** Returns the result of {@link #countBytes} and what {@code listener} adds to the log entry. */
-  long estimateEntryBytes(LeaderListener listener) {
-    return countBytes()
-        + (replayableWrites.isEmpty() ? 0 : listener.estimateEvidenceBytes(replayableWrites));
+    return byteCount;
   }
 
   /** Returns why the staged changes cannot be stored, or null if they can. */
@@ -249,34 +233,27 @@ final class WriteKeyspace implements Keyspace {
     if (beginsFlush) {
       listener.onFlush();
     }
-    boolean everyWriteRecorded = listener.isEveryDeleteRecorded();
+
     // A change can depend on a key that the operation has only read, or has left unchanged.
     boolean transactional = atomic && accessesSeveralKeys;
     stagedRecords.forEach(
         (key, record) -> {
-          ReplayableWrite write = replayableWrites.get(key);
-          KeyMetadata previous = write == null ? null : leader.getKeyMetadata(key);
-          // A new origin would make a stale value win over the newer one of a sink.
-          if (changesRecord(key) || (everyWriteRecorded && write == null)) {
-            listener.beforeWrite(key);
+          if (changesRecord(key)) {
             leader.writeRecord(
                 key,
                 record,
                 deltas != null ? deltas.get(key) : leader.encodeDelta(key, record),
-                null,
                 transactional);
           } else {
-            listener.onMissedRemoval(key);
-          }
-          if (write != null) {
-            listener.onReplayableWrite(key, previous, write);
+            listener.onUnchangedWrite(key);
           }
         });
+    confirmedKeys.forEach(listener::onUnchangedWrite);
   }
 
   private void stageRecord(Key key, byte @Nullable [] record) {
     recordAccess(key);
-    replayableWrites.remove(key);
+
     stagedRecords.put(key, record);
   }
 
@@ -285,14 +262,11 @@ final class WriteKeyspace implements Keyspace {
     lastAccessedKey = key;
   }
 
-  /** Returns whether the staged {@code key} needs a new version even if no other site writes. */
+  /** Returns whether the staged {@code key} needs a new version. */
   private boolean changesRecord(Key key) {
-    ReplayableWrite write = replayableWrites.get(key);
-    return write != null
-        ? write.changesRecord()
-        : stagedRecords.get(key) != null
-            || hasStoredRecord(key)
-            || writtenAndDeletedKeys.contains(key);
+    return stagedRecords.get(key) != null
+        || hasStoredRecord(key)
+        || writtenAndDeletedKeys.contains(key);
   }
 
   /** The delete is committed before the answer, so a slower clock cannot revive the key. */

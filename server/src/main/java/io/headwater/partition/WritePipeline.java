@@ -231,7 +231,7 @@ final class WritePipeline {
         }
         failure = keyspace.checkLimits();
         if (failure == null) {
-          byteCount = keyspace.estimateEntryBytes(listener);
+          byteCount = keyspace.countBytes();
           failure = byteCount > MAX_OPERATION_ENTRY_BYTES ? Failure.TOO_LARGE : null;
         }
       } catch (TimeSliceException _) {

@@ -12,16 +12,13 @@ import org.jspecify.annotations.Nullable;
  * 1 byte   bit 0: an origin follows; bit 1: an expiry time follows;
  *          bit 2: lastTransaction differs from the version; bit 3: it follows, and is zero otherwise
  * version
- * version  origin, if it differs from the version
+ * version  origin, which only releases through 0.3.0 wrote; it is skipped
  * version  lastTransaction, if bit 3 is set
  * 8 bytes  expiry time, if any
  * 16 bytes record hash, except for a tombstone
  * </pre>
  *
  * @param version the position of the key's last change
- * @param origin the position at which that change was first made; it differs from {@code version}
- *     for a change that was adopted after a promotion, and is {@link Version#ZERO} for a tombstone
- *     that only states that the key was absent at {@code version}
  * @param lastTransaction at or above the key's last change that was part of a write of several
  *     keys, and at most {@code version}; {@link Version#ZERO} if there was none. It is not hashed,
  *     so sites may hold different bounds.
@@ -30,12 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiryMillis {@link Records#NO_EXPIRY} for a tombstone or a record that does not expire
  */
 public record KeyMetadata(
-    Version version,
-    Version origin,
-    Version lastTransaction,
-    RecordHash hash,
-    int recordBytes,
-    long expiryMillis) {
+    Version version, Version lastTransaction, RecordHash hash, int recordBytes, long expiryMillis) {
   private static final int ORIGIN_FLAG = 1;
   private static final int EXPIRY_FLAG = 2;
   private static final int SINGLE_KEY_FLAG = 4;
@@ -57,7 +49,9 @@ public record KeyMetadata(
     int recordBytes = reader.readVarintAsInt();
     int flags = reader.readByte();
     Version version = Version.readFrom(reader);
-    Version origin = (flags & ORIGIN_FLAG) != 0 ? Version.readFrom(reader) : version;
+    if ((flags & ORIGIN_FLAG) != 0) {
+      var _ = Version.readFrom(reader);
+    }
     Version lastTransaction = version;
     if ((flags & SINGLE_KEY_FLAG) != 0) {
       lastTransaction =
@@ -67,23 +61,20 @@ public record KeyMetadata(
     }
     long expiryMillis = (flags & EXPIRY_FLAG) != 0 ? reader.readLong() : Records.NO_EXPIRY;
     RecordHash hash = recordBytes == 0 ? RecordHash.ZERO : RecordHash.readFrom(reader);
-    return new KeyMetadata(version, origin, lastTransaction, hash, recordBytes, expiryMillis);
+    return new KeyMetadata(version, lastTransaction, hash, recordBytes, expiryMillis);
   }
 
   public void writeTo(ByteWriter writer) {
-    boolean hasOrigin = !origin.equals(version);
+
     boolean expires = expiryMillis != Records.NO_EXPIRY;
     boolean hasEarlierTransaction = !isTransactional() && !lastTransaction.equals(Version.ZERO);
     writer.writeVarint(recordBytes);
     writer.writeByte(
-        (hasOrigin ? ORIGIN_FLAG : 0)
-            | (expires ? EXPIRY_FLAG : 0)
+        (expires ? EXPIRY_FLAG : 0)
             | (isTransactional() ? 0 : SINGLE_KEY_FLAG)
             | (hasEarlierTransaction ? EARLIER_TRANSACTION_FLAG : 0));
     version.writeTo(writer);
-    if (hasOrigin) {
-      origin.writeTo(writer);
-    }
+
     if (hasEarlierTransaction) {
       lastTransaction.writeRelative(writer, version.epoch());
     }

@@ -9,21 +9,18 @@ import org.jspecify.annotations.Nullable;
  */
 public record KeyState(KeyMetadata metadata, byte @Nullable [] record) {
   /** Returns the state after a change that may have been part of a transaction. */
-  public static KeyState createState(
-      Key key, Version version, Version origin, byte @Nullable [] record) {
-    return createState(key, version, origin, version, record);
+  public static KeyState createState(Key key, Version version, byte @Nullable [] record) {
+    return createState(key, version, version, record);
   }
 
   /** Returns the state of {@code key} after {@code record} is written; null writes a tombstone. */
   public static KeyState createState(
-      Key key, Version version, Version origin, Version lastTransaction, byte @Nullable [] record) {
+      Key key, Version version, Version lastTransaction, byte @Nullable [] record) {
     KeyMetadata metadata =
         record == null
-            ? new KeyMetadata(
-                version, origin, lastTransaction, RecordHash.ZERO, 0, Records.NO_EXPIRY)
+            ? new KeyMetadata(version, lastTransaction, RecordHash.ZERO, 0, Records.NO_EXPIRY)
             : new KeyMetadata(
                 version,
-                origin,
                 lastTransaction,
                 RecordHash.computeHash(key, version, record),
                 record.length,

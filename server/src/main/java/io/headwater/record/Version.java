@@ -7,8 +7,7 @@ import io.headwater.binary.ByteWriter;
  * The position of a change in its source partition's log, and the version of the record it wrote.
  *
  * @param epoch see {@link Epochs}
- * @param sequence increases by one with every changed key of the partition, and with every
- *     replicated write that leaves its key unchanged
+ * @param sequence increases by one with every changed key of the partition; it may skip numbers
  */
 public record Version(long epoch, long sequence) implements Comparable<Version> {
   public static final Version ZERO = new Version(Epochs.NONE, 0);

@@ -1,13 +1,13 @@
 package io.headwater.replication;
 
 import io.headwater.binary.MalformedDataException;
-import io.headwater.keyspace.KeyValueService;
 import io.headwater.link.Packet;
 import io.headwater.link.Statement;
 import io.headwater.partition.EntryReservation;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.replication.fullsync.FullsyncReceiver;
+import io.headwater.replication.lostwrites.LostWriteExporter;
 import io.headwater.replication.lostwrites.LostWriteRestore;
 import io.headwater.replication.protocol.KeyReferences;
 import io.headwater.replication.protocol.SessionChannel;
@@ -22,9 +22,6 @@ import io.headwater.replication.stream.DivergentTombstones;
 import io.headwater.replication.stream.StagingArea;
 import io.headwater.replication.stream.StatementApplier;
 import io.headwater.replication.stream.StreamReceiver;
-import io.headwater.replication.takeover.AdoptionEvidence;
-import io.headwater.replication.takeover.OverwrittenWrites;
-import io.headwater.replication.takeover.ReplayableWrites;
 import io.headwater.runtime.HeapBudget;
 import io.headwater.storage.KeyReads;
 import java.util.ArrayDeque;
@@ -52,10 +49,8 @@ final class InboundSession {
 
   private record Received(Packet packet, SourceMessage message) {
     boolean hasChanges() {
-      return message instanceof SourceMessage.Evidence
-          || (message instanceof SourceMessage.Stream stream && !stream.attachments().isEmpty())
-          || ((message instanceof SourceMessage.Stream || message instanceof SourceMessage.Repair)
-              && !packet.statements().isEmpty());
+      return (message instanceof SourceMessage.Stream || message instanceof SourceMessage.Repair)
+          && !packet.statements().isEmpty();
     }
 
     /** Returns whether it compares stored data with the source's at the stream position. */
@@ -122,7 +117,8 @@ final class InboundSession {
             context,
             staging,
             new KeyReferences(scope.getHeapShareBytes()),
-            new OverwrittenWrites(context));
+            (key, next, baseVersion) ->
+                LostWriteExporter.exportIfLost(context, key, next, baseVersion));
     this.liveness = new StreamLiveness(context, channel.getLink());
     this.streamReceiver = new StreamReceiver(context, role, batches, applier);
     this.fullsyncReceiver =
@@ -222,14 +218,11 @@ final class InboundSession {
 
   private boolean tryReserveMemory() {
     Received next = inbox.element();
-    int rowCount =
-        next.message instanceof SourceMessage.Stream stream ? stream.attachments().size() : 0;
+
     return !next.hasChanges()
         || entryMemory.tryReserve(
-            next.packet.statements().size() + rowCount,
-            Math.min(rowCount * ReplayableWrites.MAX_ROW_BYTES, KeyValueService.MAX_OPERATION_BYTES)
-                + Math.max(announcedBytes, next.packet.estimateBytes())
-                + estimateExportedBytes(next));
+            next.packet.statements().size(),
+            Math.max(announcedBytes, next.packet.estimateBytes()) + estimateExportedBytes(next));
   }
 
   /** At a former source, a small statement can export a large lost write. */
@@ -343,10 +336,8 @@ final class InboundSession {
     SourceMessage message = received.message;
     List<Statement> statements = received.packet.statements();
     boolean precedesStream =
-        message instanceof SourceMessage.Open
-            || message instanceof SourceMessage.PullEvidence
-            || message instanceof SourceMessage.Pull
-            || message instanceof SourceMessage.Start;
+        message instanceof SourceMessage.Open || message instanceof SourceMessage.Start;
+
     if (precedesStream == handshake.isStarted()
         && !message.equals(SourceMessage.Stream.HEARTBEAT)) {
       throw new MalformedDataException(
@@ -354,21 +345,15 @@ final class InboundSession {
     }
     switch (message) {
       case SourceMessage.Open open -> handshake.evaluateOpen(open);
-      case SourceMessage.Pull pull -> handshake.answerPull(pull);
-      case SourceMessage.PullEvidence pull -> handshake.answerEvidencePull(pull);
+
       case SourceMessage.Start start -> {
         handshake.evaluateStart(start);
         divergentTombstones.stagePlaceholders();
       }
-      case SourceMessage.Stream stream -> {
-        failed = !streamReceiver.evaluateStream(stream, statements);
-        AdoptionEvidence.applyAttachments(context, stream.attachments());
-      }
+      case SourceMessage.Stream stream ->
+          failed = !streamReceiver.evaluateStream(stream, statements);
       case SourceMessage.Reserve reserve -> announcedBytes = reserve.recordBytes();
-      case SourceMessage.Evidence page -> {
-        batches.requireEntry();
-        AdoptionEvidence.applyPage(context, page);
-      }
+
       case SourceMessage.Skip skip -> streamReceiver.evaluateSkip(skip.position());
       case SourceMessage.Check check -> {
         if (!fullsyncReceiver.evaluateCheck(check)) {

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * What one site holds for a key.
  *
  * @param version the position of the key's last change; null if {@code state} is {@code ABSENT}
- * @param origin where that change was first made, if a promoted site adopted it
  * @param completePosition the site has every change of the key through this position
  * @param serving whether the site answers reads of the key
  */
@@ -24,7 +23,6 @@ public record KeyVersion(
     int partition,
     State state,
     @Nullable String version,
-    @Nullable String origin,
     @Nullable String checksum,
     int recordBytes,
     @Nullable Instant expiresAt,
@@ -48,7 +46,6 @@ public record KeyVersion(
         replica.getPartition(),
         metadata == null ? State.ABSENT : live == null ? State.DELETED : State.PRESENT,
         metadata == null ? null : metadata.version().toString(),
-        live == null || live.origin().equals(live.version()) ? null : live.origin().toString(),
         live == null ? null : "%08x".formatted(live.hash().getChecksum()),
         live == null ? 0 : live.recordBytes(),
         live == null || live.expiryMillis() == Records.NO_EXPIRY

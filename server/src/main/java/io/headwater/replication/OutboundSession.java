@@ -6,30 +6,21 @@ import io.headwater.record.Epochs;
 import io.headwater.record.Version;
 import io.headwater.replication.fullsync.Fullsync;
 import io.headwater.replication.protocol.EpochClaim;
-import io.headwater.replication.protocol.History;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
 import io.headwater.replication.session.SendWindow;
 import io.headwater.replication.session.StreamLiveness;
-import io.headwater.replication.state.BarrierCause;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
-import io.headwater.replication.state.SiteDirective;
 import io.headwater.replication.stream.CatchUpPolicy;
 import io.headwater.replication.stream.StreamSender;
-import io.headwater.replication.takeover.Adoption;
-import io.headwater.replication.takeover.EvidenceAdoption;
-import io.headwater.replication.takeover.EvidenceSender;
 import io.headwater.replication.takeover.LossWindows;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The source's end of one session: the handshake, then adoption if needed, then the stream and
- * fullsync.
- */
+/** The source's end of one session: the handshake, then the stream and fullsync. */
 final class OutboundSession {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
   private static final Duration MIN_STABLE_AGE = Duration.ofSeconds(1);
@@ -42,15 +33,10 @@ final class OutboundSession {
   private final long connectionNumber;
   private final long openNanos;
   private final StreamLiveness liveness;
-  private final boolean restored;
-  private final History latestSinkHistory;
+
   private SinkMessage.@Nullable Hello hello;
   private boolean helloAnswered;
-  private boolean adoptionDeferred;
-  private boolean streamDeferred;
-  private @Nullable EvidenceAdoption evidenceAdoption;
-  private @Nullable Adoption adoption;
-  private @Nullable EvidenceSender evidence;
+
   private @Nullable StreamSender stream;
   private @Nullable Fullsync fullsync;
   private long startOffset;
@@ -76,17 +62,8 @@ final class OutboundSession {
     this.connectionNumber = window.getLink().getConnectionNumber();
     this.openNanos = context.getNanoTime();
     this.liveness = new StreamLiveness(context, window.getLink());
-    this.restored = sink.mayHoldOnlyCopy();
-    this.latestSinkHistory = context.state().takeover.latestSinkHistory;
-    window.sendMessage(
-        new SourceMessage.Open(
-            claim,
-            context.state().history,
-            context.state().takeover.flushEpoch,
-            resetId,
-            restored,
-            context.state().isAdoptingOverBackup(),
-            latestSinkHistory));
+
+    window.sendMessage(new SourceMessage.Open(claim, context.state().history, resetId));
   }
 
   long getSessionId() {
@@ -118,10 +95,6 @@ final class OutboundSession {
 
   boolean isUnansweredFor(Duration timeout) {
     return hello == null && context.hasElapsed(timeout, openNanos);
-  }
-
-  boolean isAdopting() {
-    return adoption != null && stream == null;
   }
 
   boolean isAnswering() {
@@ -158,7 +131,7 @@ final class OutboundSession {
   void runTick() {
     if (stream != null && fullsync != null) {
       stream.sendStream(false);
-      advanceFullsync();
+      fullsync.advanceFullsync();
       if (probedDrainRevision != context.state().source.drainRevision) {
         probedDrainRevision = context.state().source.drainRevision;
         drainProbeOffset = window.sendMessage(SourceMessage.Stream.HEARTBEAT);
@@ -168,11 +141,7 @@ final class OutboundSession {
       sendHandshakeHeartbeat();
     } else if (!helloAnswered) {
       answerHello(hello);
-    } else if (adoptionDeferred && !sink.hasPrecedingSink()) {
-      beginAdoption(hello);
-    } else if (streamDeferred && !mustDeferStream(hello)) {
-      streamDeferred = false;
-      beginStream(hello);
+
     } else if (window.isIdleFor(HEARTBEAT_INTERVAL)) {
       window.sendMessage(SourceMessage.Stream.HEARTBEAT);
     }
@@ -212,10 +181,6 @@ final class OutboundSession {
           sink.closeSession();
       case SinkMessage.Refuse refuse -> receiveRefusal(refuse);
       case SinkMessage.Hello received -> receiveHello(received);
-      case SinkMessage.Offer offer ->
-          requirePhase(adoption, message).receiveOffer(offer, packet.statements());
-      case SinkMessage.EvidenceOffer offer ->
-          requirePhase(evidenceAdoption, message).receiveOffer(offer);
       case SinkMessage.Ack ack -> receiveAck(ack);
       case SinkMessage.CheckReply reply -> requirePhase(fullsync, message).receiveCheckReply(reply);
       case SinkMessage.SketchReply reply ->
@@ -277,11 +242,7 @@ final class OutboundSession {
           .accept(EpochClaim.createFollowed(state.epoch, state.sourceSite));
       return;
     }
-    if (state.isAdoptingOverBackup()
-        && !received.changedSites().stream().allMatch(this::isKnownSite)) {
-      // Gossip will add that site, which may hold newer data than this sink does.
-      return;
-    }
+
     helloAnswered = true;
     boolean unknownPosition =
         !sink.checkPosition(received.runId(), received.position(), received.epochKnownToSource());
@@ -297,74 +258,7 @@ final class OutboundSession {
               + received.position()
               + " that this source has lost; promote it");
     } else {
-      beginAdoption(received);
-    }
-  }
-
-  private void beginAdoption(SinkMessage.Hello received) {
-    sink.beginAdoption();
-    adoptionDeferred = sink.hasPrecedingSink();
-    if (adoptionDeferred) {
-      return;
-    }
-    if ((!restored && sink.mayHoldOnlyCopy())
-        || (sink.isReplacedSource()
-            && !latestSinkHistory.equals(context.state().takeover.latestSinkHistory))) {
-      // Only the Hellos have shown that, so the next Open tells the sink.
-      sink.closeSession();
-      return;
-    }
-    if (received.hasEvidenceOffer()) {
-      evidenceAdoption =
-          new EvidenceAdoption(
-              context, sink, window, received, sink.getCheckpoint(), () -> adoptRecords(received));
-      evidenceAdoption.requestRows();
-    } else {
-      adoptRecords(received);
-    }
-  }
-
-  private void adoptRecords(SinkMessage.Hello received) {
-    if (received.hasOffer()) {
-      adoption =
-          new Adoption(
-              context,
-              sink,
-              window,
-              received,
-              sink.getCheckpoint(),
-              basis -> {
-                if (!sink.adoptHistory(basis)) {
-                  finishAdoption(received);
-                }
-              });
-    } else {
-      finishAdoption(received);
-    }
-  }
-
-  /** Returns whether {@code site} is this one, one of its sinks, or removed. */
-  private boolean isKnownSite(String site) {
-    SiteDirective directive = context.getDirective();
-    return site.equals(context.getConfig().siteName())
-        || context.state().source.sinks.containsKey(site)
-        || (directive.changedSites().contains(site) && directive.findRemoteSite(site) == null);
-  }
-
-  /**
-   * Returns whether a stream could take the sink back to a value that another sink's offer will
-   * replace: one from a backup, or one that is older than what the sink showed before it lost its
-   * data.
-   */
-  private boolean mustDeferStream(SinkMessage.Hello received) {
-    return context.state().isAdoptingOverBackup()
-        || (!received.continuous() && context.state().source.barrier != BarrierCause.NONE);
-  }
-
-  private void finishAdoption(SinkMessage.Hello received) {
-    sink.finishAdoption();
-    streamDeferred = mustDeferStream(received);
-    if (!streamDeferred) {
+      sink.acceptSink();
       beginStream(received);
     }
   }
@@ -392,19 +286,11 @@ final class OutboundSession {
               startOffset =
                   window.sendMessage(
                       new SourceMessage.Start(received.nonce(), runId, start, firstStream));
-              evidence =
-                  new EvidenceSender(context, sink.getName(), window, received.evidenceCursor());
-              stream =
-                  new StreamSender(context, window, sink.getRecord(), start, received, evidence);
+
+              stream = new StreamSender(context, window, sink.getRecord(), start, received);
               fullsync = new Fullsync(context, window, stream, sink.getRequests());
               runTick();
             });
-  }
-
-  private void advanceFullsync() {
-    if (fullsync != null && evidence != null && evidence.hasSentSkippedRows()) {
-      fullsync.advanceFullsync();
-    }
   }
 
   private boolean isInQueue(SinkMessage.Hello received) {
@@ -425,7 +311,7 @@ final class OutboundSession {
       }
       sink.recordAck(ack, window.getConfirmedSendMillis());
       stream.resumeStream();
-      advanceFullsync();
+      fullsync.advanceFullsync();
     }
   }
 }

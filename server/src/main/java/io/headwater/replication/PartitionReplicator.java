@@ -2,7 +2,6 @@ package io.headwater.replication;
 
 import io.headwater.binary.MalformedDataException;
 import io.headwater.keyspace.Failure;
-import io.headwater.keyspace.ReplayableWrite;
 import io.headwater.link.Packet;
 import io.headwater.partition.Leader;
 import io.headwater.partition.LeaderListener;
@@ -11,10 +10,10 @@ import io.headwater.partition.Role;
 import io.headwater.partition.StagedChangePublisher;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
-import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.replication.backup.PartitionRestore;
 import io.headwater.replication.backup.RestoreStep;
+import io.headwater.replication.lostwrites.LostWriteExporter;
 import io.headwater.replication.lostwrites.MissedRemovals;
 import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.Message;
@@ -31,18 +30,12 @@ import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.state.SiteDirective;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.Watermark;
-import io.headwater.replication.takeover.AdoptionEvidence;
 import io.headwater.replication.takeover.ClaimGate;
 import io.headwater.replication.takeover.EpochTransitions;
-import io.headwater.replication.takeover.ExclusiveAdoption;
 import io.headwater.replication.takeover.LossWindows;
-import io.headwater.replication.takeover.OverwrittenWrites;
-import io.headwater.replication.takeover.ReplacedChanges;
-import io.headwater.replication.takeover.ReplayableWrites;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,7 +57,7 @@ final class PartitionReplicator implements LeaderListener {
   private final ReplicationState state;
   private final PartitionRestore restore;
   private final StagedChangePublisher publisher;
-  private final ExclusiveAdoption exclusiveAdoption;
+
   private final LostWriteRequests lostWrites;
   private final ClaimGate gate;
   private final long replicaStartMillis;
@@ -94,13 +87,16 @@ final class PartitionReplicator implements LeaderListener {
     }
     restore = new PartitionRestore(context);
     publisher =
-        new StagedChangePublisher(leader, new OverwrittenWrites(context), context::commitState);
+        new StagedChangePublisher(
+            leader,
+            (key, next, baseVersion) ->
+                LostWriteExporter.exportIfLost(context, key, next, baseVersion),
+            context::commitState);
 
-    exclusiveAdoption = new ExclusiveAdoption(context);
     lostWrites = new LostWriteRequests(context, this::findInboundSession);
     gate = new ClaimGate(context);
     view = new LeaderView(context, () -> role);
-    role = restore.isLoading() || exclusiveAdoption.isPending() ? null : createRole();
+    role = restore.isLoading() ? null : createRole();
     leader.scheduleRepeatedly(TICK_INTERVAL, this::runTick);
   }
 
@@ -122,30 +118,10 @@ final class PartitionReplicator implements LeaderListener {
   }
 
   @Override
-  public boolean isEveryDeleteRecorded() {
-    return role instanceof SourceRole source && source.hasSinkWithUnknownRecords();
-  }
-
-  @Override
-  public void beforeWrite(Key key) {
-    ReplacedChanges.recordReplacement(context, key);
-  }
-
-  @Override
-  public void onMissedRemoval(Key key) {
+  public void onUnchangedWrite(Key key) {
     if (role instanceof SourceRole) {
       MissedRemovals.recordRemoval(context, key);
     }
-  }
-
-  @Override
-  public void onReplayableWrite(Key key, @Nullable KeyMetadata previous, ReplayableWrite write) {
-    ReplayableWrites.recordWrite(context, key, previous, write);
-  }
-
-  @Override
-  public long estimateEvidenceBytes(Map<Key, ReplayableWrite> writes) {
-    return ReplayableWrites.estimateEntryBytes(context, writes);
   }
 
   @Override
@@ -327,11 +303,7 @@ final class PartitionReplicator implements LeaderListener {
               null);
     }
     LoadingCause loadingCause = LoadingCause.findCause(context, durable);
-    if (loadingCause == LoadingCause.ADOPTING
-        && role instanceof SourceRole source
-        && source.isAwaitingRefusedSink()) {
-      loadingCause = LoadingCause.ADOPTION_REFUSED;
-    }
+
     boolean writeInProgress =
         applied.role() == Role.SOURCE
             && !context.leader().getState().position().equals(applied.position())
@@ -380,9 +352,7 @@ final class PartitionReplicator implements LeaderListener {
   }
 
   void receivePacket(String remoteSite, Packet packet) {
-    if (context.getDirective().findRemoteSite(remoteSite) == null
-        || restore.isLoading()
-        || exclusiveAdoption.isPending()) {
+    if (context.getDirective().findRemoteSite(remoteSite) == null || restore.isLoading()) {
       return;
     }
     context
@@ -428,10 +398,7 @@ final class PartitionReplicator implements LeaderListener {
     publisher.publishChanges();
     SiteDirective directive = context.getDirective();
     lostWrites.runTick();
-    if (exclusiveAdoption.isPending()) {
-      stopRole();
-      exclusiveAdoption.startAdoption(() -> role = createRole());
-    } else if (directive.epoch() > state.epoch && !restore.isLoading() && !isSourceWithoutData()) {
+    if (directive.epoch() > state.epoch && !restore.isLoading() && !isSourceWithoutData()) {
       changeEpoch(directive.epoch(), directive.sourceSite(), () -> {});
     } else if (role != null) {
       storeClockOffset();
@@ -614,7 +581,7 @@ final class PartitionReplicator implements LeaderListener {
     long clockStepMillis = getClockStepMillis();
     stopRole();
     EpochTransitions.changeEpoch(context, epoch, sourceSite, clockStepMillis);
-    AdoptionEvidence.updateRecording(context);
+
     LOGGER.info(
         "partition={} enters epoch={} of source {} at position={}",
         context.getReplica().getPartition(),

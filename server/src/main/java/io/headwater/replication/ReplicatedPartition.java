@@ -15,12 +15,9 @@ import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
-import io.headwater.replication.takeover.AdoptedKey;
-import io.headwater.replication.takeover.AdoptedKeys;
 import io.headwater.runtime.HeapBudget;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.PartitionStore;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -157,13 +154,6 @@ public final class ReplicatedPartition implements ReplicationControl {
       WriteSelection selection) {
     return submitRequest(
         (leading, result) -> leading.getLostWrites().discardWrites(selection, result));
-  }
-
-  @Override
-  public CompletableFuture<List<AdoptedKey>> listAdoptedKeys(int limit) {
-    return submitRequest(
-        (leading, result) ->
-            result.complete(AdoptedKeys.listAdoptedKeys(leading.getContext(), limit)));
   }
 
   @Override

@@ -8,7 +8,6 @@ import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
-import io.headwater.replication.takeover.AdoptedKey;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -64,9 +63,6 @@ public interface ReplicationControl {
 
   /** Forgets the selected lost writes and conflicts, and returns their numbers. */
   CompletableFuture<UnresolvedWrite.Counts> discardUnresolvedWrites(WriteSelection selection);
-
-  /** Returns up to {@code limit} keys that this site adopted since its last promotion. */
-  CompletableFuture<List<AdoptedKey>> listAdoptedKeys(int limit);
 
   /** Compares the hash trees after this call, repairs all differences, and completes then. */
   CompletableFuture<FullsyncResult> runFullsync(String sink);

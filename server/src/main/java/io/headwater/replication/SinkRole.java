@@ -17,7 +17,6 @@ import io.headwater.replication.state.SiteDirective;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.Watermark;
 import io.headwater.replication.stream.StreamReceiver;
-import io.headwater.replication.takeover.PurgedKeys;
 import io.headwater.runtime.Clock;
 import java.time.Duration;
 import java.util.List;
@@ -47,7 +46,8 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
 
   SinkRole(LeaderContext context) {
     this.context = context;
-    this.purger = PurgedKeys.createPurger(context);
+    this.purger =
+        new TombstonePurger(context.leader(), () -> context.getConfig().tombstoneMaxBytes());
     this.completeThrough =
         Watermark.convertWallTime(context.state().sink.completeThroughMillis, context.getClock());
     this.lastAnnounceNanos = context.getNanoTime() - ANNOUNCE_INTERVAL.toNanos();
@@ -137,12 +137,7 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
     StreamLiveness liveness = session.getLiveness();
     return List.of(
         new TakeoverStatus.Peer(
-            context.state().sourceSite,
-            liveness.isLive(),
-            liveness.isEstablished(),
-            false,
-            false,
-            false));
+            context.state().sourceSite, liveness.isLive(), liveness.isEstablished(), false, false));
   }
 
   long getClockStepMillis() {

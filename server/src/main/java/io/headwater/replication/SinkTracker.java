@@ -4,7 +4,6 @@ import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Packet;
 import io.headwater.link.SiteLink;
 import io.headwater.partition.PartitionState;
-import io.headwater.record.Epochs;
 import io.headwater.record.Version;
 import io.headwater.replication.fullsync.FullsyncRequests;
 import io.headwater.replication.fullsync.FullsyncResult;
@@ -14,20 +13,16 @@ import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.Probe;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.session.SessionOwner;
-import io.headwater.replication.state.BarrierCause;
 import io.headwater.replication.state.LeaderContext;
-import io.headwater.replication.state.OfferBasis;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.state.SinkRecord;
 import io.headwater.replication.state.SiteDirective;
-import io.headwater.replication.state.TakeoverState;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.Watermark;
 import io.headwater.replication.stream.StreamSender;
-import io.headwater.replication.takeover.AdoptionCheckpoint;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -73,13 +68,9 @@ final class SinkTracker implements SessionOwner {
   private final FullsyncRequests requests;
   private final SessionContinuity continuity;
   private final LostWriteReceiver lostWriteReceiver;
-  private final AdoptionBarrier barrier;
+
   private final Deque<TimeMark> marks = new ArrayDeque<>();
-  private AdoptionCheckpoint checkpoint = new AdoptionCheckpoint();
-  private @Nullable Version offeredPosition;
-  private long offeredEpoch = Epochs.NONE;
-  private long helloEpoch;
-  private boolean formerSource;
+
   private Watermark completeThrough;
   private @Nullable OutboundSession session;
   private Duration openTimeout = FIRST_OPEN_TIMEOUT;
@@ -101,9 +92,6 @@ final class SinkTracker implements SessionOwner {
   /** Whether {@link #refusal} is that of an empty site. */
   private boolean abstained;
 
-  /** Whether {@link #refusal} ended an adoption, so that only a finished one revokes it. */
-  private boolean adoptionRefused;
-
   SinkTracker(LeaderContext context, String name, SourceRole source) {
     this.context = context;
     this.name = name;
@@ -113,7 +101,7 @@ final class SinkTracker implements SessionOwner {
     this.lostWriteReceiver = new LostWriteReceiver(context, name, record);
     this.link = context.site().links().apply(name);
     this.relayProbe = new RelayProbe(context, link);
-    this.barrier = new AdoptionBarrier(context, name, record, link);
+
     this.requests = new FullsyncRequests(context, record, link);
     this.completeThrough =
         Watermark.convertWallTime(record.completeThroughMillis, context.getClock());
@@ -121,7 +109,7 @@ final class SinkTracker implements SessionOwner {
     this.lastConnectedNanos = nextOpenNanos;
     this.nextProbeNanos = nextOpenNanos;
     this.continuity = new SessionContinuity(context);
-    if (record.completePosition.epoch() == context.state().epoch && !record.awaitingAdoption) {
+    if (record.completePosition.epoch() == context.state().epoch) {
       continuity.inheritState(
           record.streamPosition.isAfter(record.completePosition), completeThrough);
     }
@@ -129,20 +117,12 @@ final class SinkTracker implements SessionOwner {
 
   private static SinkRecord createRecord(LeaderContext context, String name) {
     ReplicationState state = context.state();
-    boolean unwritten =
-        state.restorePending
-            || (state.source.barrier != BarrierCause.NONE && state.takeover.ownEpochs.size() == 1);
-    SinkRecord record =
-        state.source.addSink(
-            name, unwritten ? Version.ZERO : context.leader().getState().position());
+
+    SinkRecord record = state.source.addSink(name, context.leader().getState().position());
     state.source.additionRevision =
         Math.max(state.source.additionRevision, context.getDirective().revision());
     record.tombstonesReleased = true;
-    record.awaitingAdoption = state.source.barrier != BarrierCause.NONE;
-    if (record.awaitingAdoption) {
-      // The takeover learns late of this site, which may have been a source.
-      state.takeover.unreachedSites.add(name);
-    }
+
     // The creation time is on the clock of the first source.
     record.completeThroughMillis =
         state.takeover.previousSource.isEmpty()
@@ -160,10 +140,6 @@ final class SinkTracker implements SessionOwner {
 
   SinkRecord getRecord() {
     return record;
-  }
-
-  AdoptionCheckpoint getCheckpoint() {
-    return checkpoint;
   }
 
   FullsyncRequests getRequests() {
@@ -189,8 +165,7 @@ final class SinkTracker implements SessionOwner {
       openTimeout = FIRST_OPEN_TIMEOUT;
     } else if (session != null && session.isUnansweredFor(openTimeout)) {
       closeSession();
-      openTimeout =
-          Collections.min(List.of(openTimeout.multipliedBy(2), barrier.getMaxOpenTimeout()));
+      openTimeout = Collections.min(List.of(openTimeout.multipliedBy(2), MAX_OPEN_TIMEOUT));
     }
     EpochClaim claim = session == null ? context.findClaim() : null;
     if (enabled && context.getNanoTime() - nextOpenNanos >= 0 && claim != null) {
@@ -205,7 +180,7 @@ final class SinkTracker implements SessionOwner {
     } else if (isPaused() && link.isConnected() && context.getNanoTime() - nextProbeNanos >= 0) {
       sendProbe();
     }
-    barrier.runTick(session != null && session.isAnswering() && !session.isStalled());
+
     if (isConnected()) {
       lastConnectedNanos = context.getNanoTime();
     } else if (requests.isPending() && context.hasElapsed(REQUEST_TIMEOUT, lastConnectedNanos)) {
@@ -272,11 +247,7 @@ final class SinkTracker implements SessionOwner {
     }
     openTimeout = FIRST_OPEN_TIMEOUT;
     link.reportSessionProgress(current.provesDelivery(message));
-    if (message instanceof SinkMessage.Offer offer) {
-      barrier.recordOffer(offer);
-    } else if (message instanceof SinkMessage.EvidenceOffer offer) {
-      barrier.recordEvidenceOffer(offer);
-    }
+
     try {
       current.receiveMessage(packet, message);
     } catch (MalformedDataException exception) {
@@ -305,7 +276,7 @@ final class SinkTracker implements SessionOwner {
     refusal = cause;
     abstained = false;
     answered = true;
-    adoptionRefused = session != null && session.isAdopting();
+
     closeSession();
     nextOpenNanos += REFUSAL_DELAY.toNanos();
   }
@@ -358,8 +329,7 @@ final class SinkTracker implements SessionOwner {
         session != null && session.getLiveness().isLive(),
         session != null && session.getLiveness().isEstablished(),
         session != null && session.isDrainConfirmed(),
-        record.aheadOfSource,
-        isAdoptionPending());
+        record.aheadOfSource);
   }
 
   void stopTracking(String cause) {
@@ -369,7 +339,7 @@ final class SinkTracker implements SessionOwner {
 
   /** Returns a time at which the sink followed this source and had all its writes, or 0. */
   long getAgreementMillis() {
-    return followedTime == null || context.state().takeover.lacksAdoptedChange(record)
+    return followedTime == null
         ? 0
         : Math.min(
             followedTime.getEarliestWallMillis(context.getClock()), record.completeThroughMillis);
@@ -383,7 +353,7 @@ final class SinkTracker implements SessionOwner {
     record.streamPosition = Version.max(record.streamPosition, ack.position());
     checkForLostData(ack.completePosition());
     record.completePosition = ack.completePosition();
-    record.flushEpoch = ack.flushed() ? context.state().epoch : Epochs.NONE;
+
     record.inheritedSequence = 0;
     StreamSender stream = getStream();
     if (stream != null) {
@@ -437,12 +407,6 @@ final class SinkTracker implements SessionOwner {
     };
   }
 
-  /** Returns whether writes wait for this sink's newer records. */
-  boolean isAwaited() {
-    // An empty site has no record to offer.
-    return !isPaused() && !(abstained && isRefused()) && barrier.isAwaitingSink(isRefused());
-  }
-
   /**
    * Returns whether the sink has sent its position or a refusal to this role, in reply to a request
    * that followed the last {@link #discardAnswer}.
@@ -459,88 +423,13 @@ final class SinkTracker implements SessionOwner {
     closeSession();
   }
 
-  /**
-   * Returns the complete position of the sink's offer, zero if it has none, or null before its
-   * first Hello.
-   */
-  @Nullable Version getOfferedPosition() {
-    return offeredPosition;
-  }
-
-  /** Returns the last epoch of another source that the sink has reported, even with a gap. */
-  long getOfferedEpoch() {
-    return offeredEpoch;
-  }
-
   void recordHello(SinkMessage.Hello hello) {
-    Version position = hello.coverage().getCompletePosition(hello.position());
-    offeredPosition = hello.hasOffer() ? position : Version.ZERO;
-    helloEpoch = hello.position().epoch();
-    if ((hello.hasOffer() || hello.runId() != 0)
-        && !context.state().takeover.isOwnEpoch(helloEpoch)) {
-      offeredEpoch = helloEpoch;
-      TakeoverState takeover = context.state().takeover;
-      if (takeover.isRestored() && helloEpoch > takeover.latestSinkHistory.getLastEpoch()) {
-        // The state is committed before the stream replaces the sink's history.
-        takeover.latestSinkHistory = hello.history().truncateAfter(helloEpoch);
-      }
-    }
-    formerSource = hello.formerSource();
-    checkForLostData(position);
+    checkForLostData(hello.coverage().getCompletePosition(hello.position()));
   }
 
-  /** Returns whether the sink is a former source, and another sink has reported a later epoch. */
-  boolean isReplacedSource() {
-    return formerSource
-        && !context.state().takeover.isOwnEpoch(helloEpoch)
-        && context.state().takeover.latestSinkHistory.getLastEpoch() > helloEpoch;
-  }
-
-  /**
-   * Returns whether this source was restored, has not adopted from the sink since, and knows no
-   * later epoch than the sink's. Such an epoch has decided which of that site's writes are lost.
-   */
-  boolean mayHoldOnlyCopy() {
-    TakeoverState takeover = context.state().takeover;
-    return takeover.isRestored()
-        && !takeover.isOwnEpoch(helloEpoch)
-        && !takeover.isOwnEpoch(record.completePosition.epoch())
-        && helloEpoch >= takeover.latestSinkHistory.getLastEpoch()
-        && source.isLastOfferedEpoch(helloEpoch);
-  }
-
-  /** See {@link SourceRole#findPrecedingSink}. */
-  boolean hasPrecedingSink() {
-    return source.findPrecedingSink(this) != null;
-  }
-
-  /** See {@link SourceRole#adoptHistory}. If the result is true, the session has ended. */
-  boolean adoptHistory(OfferBasis basis) {
-    refusal = null;
-    return source.adoptHistory(basis);
-  }
-
-  void restartAdoption() {
-    record.awaitingAdoption = true;
-    checkpoint = new AdoptionCheckpoint();
-    closeSession();
-  }
-
-  /** Revokes the refusal of an earlier handshake, which would hide that an adoption is pending. */
-  void beginAdoption() {
-    if (!adoptionRefused) {
-      refusal = null;
-    }
-  }
-
-  boolean isRefused() {
-    return refusal != null;
-  }
-
-  /** Records that this source has every change that the sink has shown. */
-  void finishAdoption() {
-    record.awaitingAdoption = false;
-    context.state().completeOffer(name);
+  /** Records that the handshake has found no reason to refuse the sink. */
+  void acceptSink() {
+    context.state().source.completeAddition(name);
     refusal = null;
   }
 
@@ -630,17 +519,7 @@ final class SinkTracker implements SessionOwner {
       state = ReplicationStatus.State.FULLSYNC;
       cause = "fullsync is repairing keys that changed after position " + record.completePosition;
     }
-    SinkTracker precedingSink = source.findPrecedingSink(this);
-    if (isAwaited() && isConnected() && precedingSink != null) {
-      cause = "its newer records wait for those of " + precedingSink.name;
-    } else if (isAwaited()) {
-      cause = (isConnected() ? "" : cause + "; ") + barrier.describeWait();
-    } else if (isConnected() && context.state().isAdoptingOverBackup()) {
-      cause = "its stream starts once the newer records of the other sinks are adopted";
-    }
-    if (state == ReplicationStatus.State.STREAMING && !cause.isEmpty()) {
-      state = ReplicationStatus.State.FULLSYNC;
-    }
+
     boolean silent = !isConnected() && isReachable();
     var progress =
         new ReplicationStatus.Progress(
@@ -701,12 +580,6 @@ final class SinkTracker implements SessionOwner {
   private long getPendingResetId() {
     SiteDirective.RemoteSite site = context.getDirective().findRemoteSite(name);
     return site != null && site.resetId() > record.resetId ? site.resetId() : 0;
-  }
-
-  /** A pause only postpones an adoption, whereas a refusal has ended it. */
-  private boolean isAdoptionPending() {
-    return refusal == null
-        && (record.awaitingAdoption || (isPaused() && context.state().source.isAdding(name)));
   }
 
   private boolean isPaused() {

@@ -8,10 +8,8 @@ import io.headwater.partition.TombstonePurger;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.SinkMessage;
-import io.headwater.replication.state.BarrierCause;
 import io.headwater.replication.state.ChangeIndex;
 import io.headwater.replication.state.LeaderContext;
-import io.headwater.replication.state.OfferBasis;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.RequestRefusedException;
@@ -21,9 +19,6 @@ import io.headwater.replication.state.SourceState;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.Watermark;
 import io.headwater.replication.stream.CatchUpPolicy;
-import io.headwater.replication.takeover.AdoptionEvidence;
-import io.headwater.replication.takeover.PurgedKeys;
-import io.headwater.replication.takeover.RestoredHistory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +51,8 @@ final class SourceRole implements SiteRole {
   SourceRole(LeaderContext context, RestartBarrier restartBarrier) {
     this.context = context;
     this.restartBarrier = restartBarrier;
-    this.purger = PurgedKeys.createPurger(context);
+    this.purger =
+        new TombstonePurger(context.leader(), () -> context.getConfig().tombstoneMaxBytes());
     this.changeIndex = new ChangeIndex(context, this::findNeededIndexStart);
     this.lastMarkNanos = context.getNanoTime();
     this.lastCheckpointNanos = lastMarkNanos;
@@ -71,7 +67,7 @@ final class SourceRole implements SiteRole {
         sinks.values().stream()
             .map(SinkTracker::getSkippedThrough)
             .reduce(Version.ZERO, Version::max));
-    releaseBarrier();
+
     restartBarrier.runTick(sinks.values());
     Version position = context.getAppliedState().position();
     if (context.hasElapsed(
@@ -140,115 +136,17 @@ final class SourceRole implements SiteRole {
   }
 
   boolean isAcceptingWrites() {
-    return context.state().source.barrier == BarrierCause.NONE
-        && !restartBarrier.isHoldingWrites()
-        && !isDraining();
+    return !restartBarrier.isHoldingWrites() && !isDraining();
   }
 
   /** Returns why {@link #isAcceptingWrites} is false. */
   Failure getWriteFailure() {
-    return context.state().source.barrier == BarrierCause.NONE && !isDraining()
-        ? Failure.AWAITING_SINKS
-        : Failure.UNAVAILABLE;
+    return !isDraining() ? Failure.AWAITING_SINKS : Failure.UNAVAILABLE;
   }
 
   boolean isDraining() {
     SiteDirective directive = context.getDirective();
     return directive.draining() || directive.revision() < context.state().source.drainRevision;
-  }
-
-  /**
-   * Returns whether some sink may hold a record of an earlier epoch that this source lacks. It
-   * arrives by adoption or, if it is unreplicated, by a promotion of that sink.
-   */
-  boolean hasSinkWithUnknownRecords() {
-    ReplicationState state = context.state();
-    if (state.history.branches().size() == 1 && state.source.hasUnreachedInitialSink()) {
-      // This source may have been created beside the sinks of an earlier deployment.
-      return true;
-    }
-    for (SinkRecord record : state.source.sinks.values()) {
-      if (record.awaitingAdoption
-          || (record.completePosition.epoch() != state.epoch
-              && state.history.branches().size() > 1)) {
-        return true;
-      }
-    }
-    return state.evidence.bounds.isAwaitingRemovedSink();
-  }
-
-  boolean isAwaitingRefusedSink() {
-    return sinks.values().stream().anyMatch(sink -> sink.isAwaited() && sink.isRefused());
-  }
-
-  /**
-   * Returns a sink from which a restored source must adopt before {@code sink}, because it is
-   * further ahead or has not sent its position; or null. A replaced source is last.
-   */
-  @Nullable SinkTracker findPrecedingSink(SinkTracker sink) {
-    Version position = sink.getOfferedPosition();
-    if (position == null || !context.state().isAdoptingOverBackup()) {
-      return null;
-    }
-    Version fork = context.state().history.getTakeoverPosition();
-    for (SinkTracker other : sinks.values()) {
-      Version offered = other.getOfferedPosition();
-      boolean precedes;
-      if (offered == null) {
-        precedes = true;
-      } else if (other.isReplacedSource() != sink.isReplacedSource()) {
-        // The changes of a later epoch decide which lost writes can be adopted with a transaction.
-        precedes = sink.isReplacedSource();
-      } else {
-        precedes =
-            offered.isAfter(fork)
-                && (offered.equals(position)
-                    ? other.getName().compareTo(sink.getName()) < 0
-                    : offered.isAfter(position));
-      }
-      if (precedes && other.isAwaited() && !other.isRefused()) {
-        return other;
-      }
-    }
-    return null;
-  }
-
-  /** Returns whether neither the history nor the offer of any sink can have a later epoch. */
-  boolean isLastOfferedEpoch(long epoch) {
-    for (SinkTracker sink : sinks.values()) {
-      Version offered = sink.getOfferedPosition();
-      if (offered == null
-          ? sink.isAwaited() && !sink.isRefused()
-          : sink.getOfferedEpoch() > epoch) {
-        return false;
-      }
-    }
-    // A sink that streams no longer reports the epoch of its offer.
-    return epoch >= context.state().history.getTakeoverPosition().epoch()
-        && context.state().takeover.receivedOffers.values().stream()
-            .allMatch(offer -> epoch >= offer.basis().position().epoch());
-  }
-
-  /** See {@link RestoredHistory}. What a sink offers depends on the history that it was sent. */
-  boolean adoptHistory(OfferBasis basis) {
-    boolean changed = RestoredHistory.adoptHistory(context, basis);
-    if (changed) {
-      sinks.values().forEach(SinkTracker::restartAdoption);
-      context.commitState(() -> {});
-    }
-    return changed;
-  }
-
-  /** A sink that returns after the release is adopted from while writes continue. */
-  private void releaseBarrier() {
-    ReplicationState state = context.state();
-    if (state.source.barrier != BarrierCause.NONE
-        && isCurrent(context.getDirective())
-        && sinks.values().stream().noneMatch(SinkTracker::isAwaited)) {
-      state.source.barrier = BarrierCause.NONE;
-      state.restorePending = false;
-      context.commitState(() -> {});
-    }
   }
 
   @Nullable SinkTracker findSink(String name) {
@@ -388,10 +286,7 @@ final class SourceRole implements SiteRole {
     PartitionState evaluated = context.leader().getState();
     Version confirmed =
         context.state().source.sinks.values().stream()
-
-            // A sink may have followed another site since it confirmed a position of an earlier
-            // epoch.
-            .map(record -> record.awaitingAdoption ? Version.ZERO : record.completePosition)
+            .map(record -> record.completePosition)
             .reduce(context.getAppliedState().position(), Version::min);
     context
         .leader()
@@ -402,9 +297,7 @@ final class SourceRole implements SiteRole {
                     : evaluated.queueStart(),
                 confirmed));
     sinks.values().forEach(SinkTracker::countOverflow);
-    if (context.state().evidence.bounds.isRecording()) {
-      AdoptionEvidence.updateRecording(context);
-    }
+
     context.commitState(() -> {});
   }
 }

@@ -353,9 +353,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   private List<Mutation> createInstallMutations(EngineView copy, byte[] header) {
     List<Mutation> mutations = new ArrayList<>();
     for (Table table : Table.values()) {
-      if (Table.EVIDENCE_TABLES.contains(table)) {
-        continue;
-      }
+
       Section section = Section.getSection(table);
       mutations.add(
           new Mutation.DeleteRange(

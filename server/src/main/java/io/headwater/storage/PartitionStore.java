@@ -118,9 +118,8 @@ public interface PartitionStore extends PartitionView {
   Importer openRestoreImporter(long copyId);
 
   /**
-   * Replaces everything with the records, tombstones and {@link Table#EVIDENCE_TABLES} of a copy in
-   * the {@link RestoreArea}, and {@code header}. The change is atomic and durable, and the copy
-   * remains.
+   * Replaces everything with the records and tombstones of a copy in the {@link RestoreArea}, and
+   * {@code header}. The change is atomic and durable, and the copy remains.
    *
    * @throws DamagedDataException if the copy is missing or damaged
    */

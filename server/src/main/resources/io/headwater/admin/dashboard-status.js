@@ -13,8 +13,8 @@
  *   replica_count?: number, recovering_replica_count?: number, disk_full?: boolean,
  *   write_failure?: string, corrupt_file?: boolean, links?: Link[]}} NodeStatus
  * @typedef {{epoch: number, previous_source: string, lossless: boolean, complete_through?: string,
- *   loss_window: {start: string, end: string, source_fenced: boolean}, adopted_key_count: number,
- *   awaited_sites: string[], unfenced_removed_sites?: {site: string, start: string}[]}} Promotion
+ *   loss_window: {start: string, end: string, source_fenced: boolean},
+ *    unfenced_removed_sites?: {site: string, start: string}[]}} Promotion
  * @typedef {Progress & {site: string, node: string, reaches_majority: boolean, role: string,
  *   source: string, epoch: number, key_count: number, partition_count: number,
  *   accepting_writes: boolean, draining: boolean, unavailable_partitions: number[],
@@ -128,9 +128,7 @@ function createPromotionCard(promotion) {
       fenced ? createBadge("neutral", "final") : createBadge("warning", "provisional"),
       [formatQuantity((Date.parse(end) - Date.parse(start)) / 1000, SECONDS), "loss window"],
       [["Start", formatTimestamp(start)], ["End", formatTimestamp(end)],
-        ...removedRows,
-        ["Keys adopted", formatCount(promotion.adopted_key_count)],
-        ...(promotion.awaited_sites.length > 0 ? [["Not yet heard from", promotion.awaited_sites.join(", ")]] : [])]);
+        ...removedRows]);
   if (!fenced) {
     card.append(createElement("p", "note", "A site that has not been reached may still accept writes, which extends the window."));
   }

@@ -108,13 +108,7 @@ class ReorderingTest {
       byte[] corrupt = iteration % 2 == 0 ? RandomInputs.editBytes(random, delta) : delta;
       statements.add(
           new Statement(
-              Statement.Kind.DELTA,
-              null,
-              Version.ZERO,
-              Version.ZERO,
-              null,
-              OptionalInt.empty(),
-              corrupt));
+              Statement.Kind.DELTA, null, Version.ZERO, null, OptionalInt.empty(), corrupt));
       try {
         Deltas.applyDelta(
             iteration % 2 == 0 ? base : RandomInputs.editBytes(random, base), corrupt);

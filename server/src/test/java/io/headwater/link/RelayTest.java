@@ -246,8 +246,7 @@ class RelayTest {
       byte[] payload = new byte[PAYLOAD_BYTES];
       random.nextBytes(payload);
       statements.add(
-          new Statement(
-              Statement.Kind.PUT, null, version, version, null, OptionalInt.empty(), payload));
+          new Statement(Statement.Kind.PUT, null, version, null, OptionalInt.empty(), payload));
     }
     return new Packet(partition, 7, offset, new byte[] {1}, statements);
   }

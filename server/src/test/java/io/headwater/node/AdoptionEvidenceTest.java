@@ -8,13 +8,8 @@ import io.headwater.command.ReplyWriter;
 import io.headwater.config.Address;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.KeyValueService;
-import io.headwater.partition.ChangeQueue;
-import io.headwater.record.Key;
-import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.ApplyResult;
-import io.headwater.replication.state.EvidenceState;
-import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.WriteSelection;
 import io.headwater.simulation.SimulatedBottleneck;
 import io.headwater.storage.Table;
@@ -279,27 +274,6 @@ class AdoptionEvidenceTest {
   }
 
   @Test
-  void sinkKeepsTheEvidenceUntilItHasTheAdoptedRecords() {
-    String value = new BigInteger(1 << 19, new Random(1)).toString(16);
-    promoteLaggingSite("", "SET k 1", "SET k " + value);
-    runCommands("b", "EXPIRE k 9000");
-    sites.healLinksExcept("c");
-    for (String node : List.of("a-1", "c-1")) {
-      sites.deployment.network.setBottleneck(
-          "b-1", node, new SimulatedBottleneck(sites.deployment.simulator, 2000));
-    }
-    runCommands("b", "SET backlog " + value);
-    sites.deployment.network.healAll();
-    sites.runForSeconds(10);
-    assertThat(runCommands("b", "STRLEN k")).containsExactly(":" + value.length());
-    assertThat(getEvidenceState("b").bounds.isRecording()).isTrue();
-
-    sites.runForSeconds(120);
-
-    assertThat(getEvidenceState("a").bounds.isRecording()).isFalse();
-  }
-
-  @Test
   void siteThatIsPromotedDuringItsRejoinKeepsItsNewerValue() {
     sites = new TakeoverScript("");
     runCommands("a", "SET k " + new BigInteger(1 << 19, new Random(1)).toString(16));
@@ -320,51 +294,6 @@ class AdoptionEvidenceTest {
     sites.runForSeconds(10);
 
     assertThat(runCommands("c", "STRLEN k;EXPIRETIME k")).containsExactly(":1", ":4000000000");
-  }
-
-  @Test
-  void rowOfALostAdoptionStillCoversTheStaleValue() {
-    String value = new BigInteger(1 << 19, new Random(1)).toString(16);
-    startFourSites("queue_max_bytes = \"16KiB\"");
-    sites.deployment.crashNode("d-1");
-    promoteLaggingSite("SET k 1", "SET k " + value);
-    runCommands("b", "EXPIRE k 9000");
-    sites.healLinksExcept("c");
-    sites.healLinksExcept("a");
-    long sequence = getEvidenceSequence("a");
-    sites.deployment.network.setBottleneck(
-        "b-1", "a-1", new SimulatedBottleneck(sites.deployment.simulator, 2000));
-    sites.deployment.network.healAll();
-    sites.deployment.simulator.runUntil(
-        () -> getEvidenceSequence("a") > sequence, CoreDeployment.TIMEOUT);
-    sites.deployment.crashNode("b-1");
-    sites.cutSites("a");
-    sites.promoteIsolatedSite("a");
-    assertThat(runCommands("a", "STRLEN k")).containsExactly(":1");
-
-    sites.healLinksExcept("b");
-
-    assertThat(runCommands("c", "STRLEN k")).containsExactly(":" + value.length());
-  }
-
-  @Test
-  void switchoverSendsNoRowToACurrentSite() {
-    startFourSites("");
-    runCommands("a", "SET k 1");
-    sites.runForSeconds(5);
-    sites.cutSites("a");
-    promoteSite("b");
-    sites.runForSeconds(20);
-    runCommands("b", "EXPIRE k 9000");
-    sites.runForSeconds(5);
-
-    promoteSite("c");
-    sites.runForSeconds(20);
-
-    assertThat(List.of("b", "c", "d"))
-        .map(this::getEvidenceSequence)
-        .as("row changes")
-        .containsOnly(1L);
   }
 
   @Test
@@ -459,32 +388,6 @@ class AdoptionEvidenceTest {
   }
 
   @Test
-  void unchangedWriteCostsTheLinkOnlyItsOwnCommand() {
-    var random = new Random(1);
-    String commands =
-        String.join(
-            ";",
-            IntStream.range(0, 30)
-                .mapToObj(
-                    index -> "HSET k field%d %x".formatted(index, new BigInteger(400, random)))
-                .toList());
-    promoteLaggingSite("", commands, "HSET k other 1");
-    sites.healLinksExcept("c");
-    runCommands("b", commands);
-    sites.runForSeconds(5);
-    sites.cutSites("a");
-    Version start = sites.getReplica("b").getAppliedState().position();
-
-    runCommands("b", commands);
-
-    sites.runForSeconds(1);
-    assertThat(sites.getReplica("b").getQueue().readRows(start, Long.MAX_VALUE))
-        .flatMap(ChangeQueue.Row::attachments)
-        .hasSize(30)
-        .allMatch(attachment -> attachment.length < 256);
-  }
-
-  @Test
   void largestTransactionOfExpiriesFitsALogEntry() {
     String key = "{t}%05d" + "k".repeat(1020);
     promoteLaggingSite("", "SET other 1", "SET other 2");
@@ -519,29 +422,6 @@ class AdoptionEvidenceTest {
     return IntStream.range(0, KeyValueService.MAX_OPERATION_KEYS)
         .mapToObj(format::formatted)
         .toArray(String[]::new);
-  }
-
-  /** The writes continue while the rows of the skipped ones cross a slow link. */
-  @Test
-  void sinkGetsTheRowsOfItsGap() {
-    promoteLaggingSite(
-        "queue_max_bytes = \"16KiB\"", "SET other 1", repeatCommand("SADD key%d a b"));
-    sites.healLinksExcept("c");
-    sites.cutSites("a");
-    // These rows exceed the send window.
-    runCommands("b", repeatCommand("SREM key%d a " + "x".repeat(3000)));
-    var bottleneck = new SimulatedBottleneck(sites.deployment.simulator, 4000);
-    sites.deployment.network.setBottleneck("b-1", "a-1", bottleneck);
-    sites.deployment.network.heal(List.of("a-1"), List.of("b-1"));
-    sites.deployment.simulator.runUntil(() -> getEvidenceSequence("a") > 0, CoreDeployment.TIMEOUT);
-    runCommands("b", repeatCommand("SREM key%d b"));
-    assertThat(getEvidenceSequence("a")).as("received rows").isLessThan(1500);
-    bottleneck.setBytesPerSecond(1 << 24);
-    sites.runForSeconds(30);
-
-    sites.healLinks(changeSource(SourceChange.FAILOVER));
-
-    assertThat(sites.getReplica("c").getStore().getKeyCount()).isOne();
   }
 
   @Test
@@ -587,41 +467,6 @@ class AdoptionEvidenceTest {
 
     assertThat(runCommands("c", "GET {s}k;GET {s}other")).containsExactly("new", "old");
     assertThat(sites.listGroups("b", LOST)).anyMatch(group -> group.contains("{s}k"));
-  }
-
-  /** Site d has the row with the adopted delete of site c, but not yet that delete. */
-  @Test
-  void rowThatIsAheadOfItsRecordRevivesNoPurgedKey() {
-    startFourSites("tombstone_max_bytes = \"1B\"\nqueue_max_bytes = \"16KiB\"");
-    runCommands("a", "SET k 1");
-    sites.runForSeconds(5);
-    sites.cutSites("d");
-    promoteLaggingSite("GET k", "DEL k");
-    for (String node : List.of("c-1", "d-1")) {
-      sites.deployment.network.setLatency("b-1", node, Duration.ofMillis(100), Duration.ZERO);
-    }
-    sites.deployment.network.heal(List.of("b-1"), List.of("d-1"));
-    runCommands("b", "EXPIRE k 9000");
-    sites.runForSeconds(20);
-    sites.cutSites("d");
-    sites.deployment.network.heal(List.of("b-1"), List.of("c-1"));
-    sites.deployment.simulator.runUntil(
-        () -> sites.getReplica("b").getStore().getKeyCount() == 0, CoreDeployment.TIMEOUT);
-    sites.cutSites("c");
-    runCommands("b", repeatCommand("SET key%d 1"));
-    long sequence = getEvidenceSequence("d");
-    sites.deployment.network.heal(List.of("b-1"), List.of("d-1"));
-    sites.deployment.simulator.runUntil(
-        () -> getEvidenceSequence("d") > sequence, CoreDeployment.TIMEOUT);
-    sites.cutSites("b");
-    assertThat(runCommands("d", "GET k")).containsExactly("1");
-    forcePromotion("c", 2);
-
-    sites.deployment.network.heal(List.of("c-1"), List.of("d-1"));
-    sites.runForSeconds(20);
-
-    assertThat(runCommands("c", "EXISTS k")).containsExactly(":0");
-    assertThat(runCommands("d", "EXISTS k")).containsExactly(":0");
   }
 
   /** Site c repeats the expiry on value 2, which then has a higher origin than value 3. */
@@ -724,36 +569,6 @@ class AdoptionEvidenceTest {
     assertThat(List.of("d", "e")).flatMap(site -> sites.listGroups(site, LOST)).isEmpty();
   }
 
-  /** Site d adopts the delete of site c between the row and the record of site e. */
-  @Test
-  void adoptedDeleteGetsNoLowerOriginThanAnOfferedExpiry() {
-    sites = new TakeoverScript(new CoreDeployment(1, List.of("a", "b", "c", "d", "e"), 1, 1, ""));
-    sites.cutSites("d");
-    runCommands("a", "SET k " + new BigInteger(1 << 21, new Random(1)).toString(16));
-    sites.runForSeconds(5);
-    sites.cutSites("b", "e");
-    runCommands("a", "DEL k");
-    sites.promoteIsolatedSite("b");
-    sites.deployment.network.heal(List.of("b-1"), List.of("e-1"));
-    runCommands("b", "EXPIRE k 9000");
-    sites.runForSeconds(20);
-    sites.cutSites("b");
-    var key = new Key(new byte[] {'k'});
-    Version shownOrigin = sites.getReplica("e").getStore().getMetadata(key).origin();
-    forcePromotion("d", 2);
-    var bottleneck = new SimulatedBottleneck(sites.deployment.simulator, 2000);
-    sites.deployment.network.setBottleneck("e-1", "d-1", bottleneck);
-    sites.deployment.network.heal(List.of("d-1"), List.of("e-1"));
-    sites.deployment.simulator.runUntil(() -> countRows("d") > 0, CoreDeployment.TIMEOUT);
-
-    sites.deployment.network.heal(List.of("d-1"), List.of("c-1"));
-    sites.runForSeconds(20);
-
-    KeyMetadata adopted = sites.getReplica("d").getStore().getMetadata(key);
-    assertThat(adopted.isTombstone()).isTrue();
-    assertThat(adopted.origin()).isGreaterThan(shownOrigin);
-  }
-
   /** Site a has {@code laterWrite}, and adopts site c's repetition of {@code repeatedCommand}. */
   private void adoptRepeatedWrite(
       String initialCommand, String olderCommand, String repeatedCommand, Runnable laterWrite) {
@@ -835,15 +650,6 @@ class AdoptionEvidenceTest {
         .getStore()
         .scanTable(Table.REPLAYABLE_WRITES, new byte[0], (rowKey, _) -> rowKeys.add(rowKey));
     return rowKeys.size();
-  }
-
-  private long getEvidenceSequence(String site) {
-    return getEvidenceState(site).lastSequence;
-  }
-
-  private EvidenceState getEvidenceState(String site) {
-    return ReplicationState.decodeState(sites.getReplica(site).getAppliedReplicationState())
-        .evidence;
   }
 
   private static String repeatCommand(String format) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.node.TakeoverScript.Backup;
-import io.headwater.replication.state.LoadingCause;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -43,13 +42,6 @@ final class RestoredSourceTest {
     sites.deployment.wipeNode("b-1");
     sites.restoreSource("a", backup, 0);
     sites.runForSeconds(10);
-    sites.waitForStatus(
-        "a",
-        status ->
-            status.outages().stream()
-                .noneMatch(
-                    outage ->
-                        outage.cause().equals(LoadingCause.ADOPTION_REFUSED.getDescription())));
 
     sites.deployment.awaitResult(sites.deployment.getOperations("a-1").setSinkPaused("c", true));
 

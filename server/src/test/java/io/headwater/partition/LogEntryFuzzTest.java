@@ -38,7 +38,6 @@ class LogEntryFuzzTest {
             new Key(new byte[2]),
             Version.ZERO,
             Version.ZERO,
-            Version.ZERO,
             1,
             2,
             new byte[2],

@@ -50,7 +50,7 @@ final class KeyRowsTest {
 
   private static KeyState createState(int sequence) {
     var version = new Version(1, sequence);
-    return KeyState.createState(KEY, version, version, TestStores.createRecord(sequence, 100));
+    return KeyState.createState(KEY, version, TestStores.createRecord(sequence, 100));
   }
 
   private KeyRows.Update appendUpdate(int sequence) {

@@ -204,7 +204,7 @@ final class ScaleModelBenchmark {
       byte[] record =
           change.delta == null ? change.record : Deltas.applyDelta(base.record(), change.delta);
       Version version = new Version(1, ++sequence);
-      KeyState next = KeyState.createState(key, version, version, record);
+      KeyState next = KeyState.createState(key, version, record);
       changedStates.put(key, next);
       batch.changeKey(key, previous, next, change.delta);
       next.metadata().hash().writeTo(queueRow.writeSizedBytes(key.getBytes()));

@@ -161,9 +161,8 @@ class StoreModelTest {
     TestStores.readChunks(export, importer.createResumeToken()).forEach(importer::writeChunk);
     importer.finishImport();
     commitBatch(index);
-    Arrays.stream(Table.values())
-        .filter(table -> !Table.EVIDENCE_TABLES.contains(table))
-        .forEach(table -> restored.tables.get(table).clear());
+    Arrays.stream(Table.values()).forEach(table -> restored.tables.get(table).clear());
+
     restored.header = new ByteWriter().writeLong(++sequence).toByteArray();
     stores[index].installRestoredCopy(copyId, restored.header);
     histories.get(index).clear();
@@ -214,7 +213,7 @@ class StoreModelTest {
     byte[] record = choice < 2 ? null : createRecord(choice < 4 ? null : previousRecord);
     Version version = new Version(1 + random.nextInt(2), ++sequence);
     Version origin = random.nextInt(4) == 0 ? Version.ZERO : version;
-    KeyState next = choice == 0 ? null : KeyState.createState(key, version, origin, record);
+    KeyState next = choice == 0 ? null : KeyState.createState(key, version, record);
     boolean hasDelta = record != null && previousRecord != null && random.nextInt(8) > 0;
     batch.changeKey(
         key,

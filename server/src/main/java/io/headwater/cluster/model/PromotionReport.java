@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * @param lossWindow spans the windows of all partitions
  * @param unfencedRemovedSites the further loss windows of sites that were removed before they had
  *     accepted a later epoch
- * @param adoptedKeys up to about 1,000 of the keys taken from other sinks, in printable ASCII
- * @param awaitedSites sites whose newer records have not been adopted yet
  */
 public record PromotionReport(
     int epoch,
@@ -38,9 +36,6 @@ public record PromotionReport(
     @Nullable Instant completeThrough,
     LossWindow lossWindow,
     List<RemovedSite> unfencedRemovedSites,
-    long adoptedKeyCount,
-    List<String> adoptedKeys,
-    List<String> awaitedSites,
     List<Partition> partitions) {
 
   /**
@@ -56,8 +51,7 @@ public record PromotionReport(
   public record RemovedSite(String site, Instant start) {}
 
   /** The loss window of one partition. */
-  public record Partition(
-      int partition, Instant start, Instant end, boolean sourceFenced, long adoptedKeyCount) {}
+  public record Partition(int partition, Instant start, Instant end, boolean sourceFenced) {}
 
   public PromotionReport {
     // A report that an earlier release has stored lacks this field.
@@ -80,8 +74,7 @@ public record PromotionReport(
                     partition,
                     Instant.ofEpochMilli(empty ? endMillis : promotion.lossStartMillis()),
                     Instant.ofEpochMilli(empty ? endMillis : promotion.lossEndMillis()),
-                    promotion.sourceFenced(),
-                    promotion.adoptedKeyCount())));
+                    promotion.sourceFenced())));
     return new PromotionReport(
         Epochs.getNumber(epoch),
         promotions.firstEntry().getValue().previousSource(),
@@ -99,13 +92,6 @@ public record PromotionReport(
             Instant.ofEpochMilli(endMillis),
             fenced),
         listRemovedSites(promotions.values()),
-        partitions.stream().mapToLong(Partition::adoptedKeyCount).sum(),
-        List.of(),
-        promotions.values().stream()
-            .flatMap(promotion -> promotion.awaitedSites().stream())
-            .distinct()
-            .sorted()
-            .toList(),
         List.copyOf(partitions));
   }
 
@@ -123,11 +109,11 @@ public record PromotionReport(
   }
 
   public PromotionReport withoutDetail() {
-    return withDetail(null, List.of(), List.of());
+    return withDetail(null, List.of());
   }
 
   public PromotionReport withDetail(
-      @Nullable DrainResult drainResult, List<String> keys, List<Partition> partitionWindows) {
+      @Nullable DrainResult drainResult, List<Partition> partitionWindows) {
     return new PromotionReport(
         epoch,
         previousSource,
@@ -138,9 +124,6 @@ public record PromotionReport(
         completeThrough,
         lossWindow,
         unfencedRemovedSites,
-        adoptedKeyCount,
-        keys,
-        awaitedSites,
         partitionWindows);
   }
 }

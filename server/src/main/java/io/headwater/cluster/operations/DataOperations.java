@@ -13,7 +13,6 @@ import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.CallServer;
 import io.headwater.cluster.rpc.Procedure;
-import io.headwater.cluster.status.StatusCollector;
 import io.headwater.record.Epochs;
 import io.headwater.record.Slots;
 import io.headwater.replication.KeyVersion;
@@ -21,8 +20,6 @@ import io.headwater.replication.ReplicationControl;
 import io.headwater.replication.ReplicationControl.NotLeaderException;
 import io.headwater.replication.backup.RestoreStep;
 import io.headwater.replication.protocol.EpochClaim;
-import io.headwater.replication.state.LoadingCause;
-import io.headwater.replication.state.ReplicationStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -239,32 +236,16 @@ public final class DataOperations {
             new RestoreStep.Begin(request.restoreId(), dryRun),
             getPartitions(),
             TIMEOUT)
-        .thenCompose(
+        .thenApply(
             results -> {
               List<Boolean> finished = results.requireAll();
               List<Integer> partitions =
                   getPartitions().stream().filter(partition -> !finished.get(partition)).toList();
-              return partitions.isEmpty()
-                  ? requireAdopting().thenApply(_ -> partitions)
-                  : CompletableFuture.completedFuture(partitions);
-            });
-  }
-
-  /** A source that has loaded all partitions finishes its restore by adopting from its sinks. */
-  private CompletableFuture<Void> requireAdopting() {
-    return calls
-        .callLeaders(StatusCollector.GET_STATUS, "", getPartitions(), TIMEOUT)
-        .thenAccept(
-            results -> {
-              if (results.requireAll().stream()
-                  .map(ReplicationStatus::loadingCause)
-                  .noneMatch(
-                      cause ->
-                          cause == LoadingCause.ADOPTING
-                              || cause == LoadingCause.ADOPTION_REFUSED)) {
+              if (partitions.isEmpty()) {
                 throw new OperationException(
                     REFUSED, context.getSiteName() + " has already been restored from this backup");
               }
+              return partitions;
             });
   }
 

@@ -81,12 +81,7 @@ public final class Procedures {
         MembershipOperations.GET_MAX_REPLICA_COUNT,
         (_, _) -> CompletableFuture.completedFuture(node.getStoreStatus().maxReplicaCount()));
     LostWriteOperations.registerHandlers(server, this::getControl);
-    server.registerProcedure(
-        TakeoverRecords.LIST_ADOPTED_KEYS,
-        (partition, limit) ->
-            getControl(partition)
-                .listAdoptedKeys(limit)
-                .thenApply(TakeoverRecords.AdoptedKeys::new));
+
     server.registerProcedure(
         RECORD_DRAIN, (partition, revision) -> getControl(partition).recordDrain(revision));
     server.registerProcedure(

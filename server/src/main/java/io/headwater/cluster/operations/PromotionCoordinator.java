@@ -236,7 +236,7 @@ final class PromotionCoordinator {
               }
               return storeReport(latestEpoch, promotions);
             })
-        .thenApply(report -> report.withDetail(drain, List.of(), report.partitions()));
+        .thenApply(report -> report.withDetail(drain, report.partitions()));
   }
 
   private CompletableFuture<PromotionReport> storeReport(

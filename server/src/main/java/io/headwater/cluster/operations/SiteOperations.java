@@ -93,7 +93,7 @@ public final class SiteOperations {
   private final MetadataClient metadata;
   private final StatusCollector collector;
   private final CallClient calls;
-  private final TakeoverRecords takeoverRecords;
+
   private final MembershipOperations membership;
   private final DataOperations dataOperations;
   private final CopyOperations copyOperations;
@@ -124,7 +124,6 @@ public final class SiteOperations {
     this.calls = calls;
     this.keyCounts = keyCounts;
     this.keyLookup = keyLookup;
-    takeoverRecords = new TakeoverRecords(group, calls);
   }
 
   public CopyOperations getCopyOperations() {
@@ -234,19 +233,12 @@ public final class SiteOperations {
                 new SinkResetPlan(
                     sink,
                     sinkCount.exact() ? sinkCount.value() : null,
-                    statuses.requireAll().stream().map(status -> status.replication()).toList(),
-                    statuses.requireAll().stream()
-                        .anyMatch(
-                            status ->
-                                status.hasPeer(
-                                    peer -> peer.site().equals(sink) && peer.adopting()))))
+                    statuses.requireAll().stream().map(status -> status.replication()).toList()))
         .thenCompose(
             plan -> {
               SinkResetReport report = plan.createReport(isPaused(document, sink));
               report.requireConsent(confirmed, force);
-              if (!force) {
-                plan.requireNoAdoption();
-              }
+
               if (!force && plan.isSinkFollowing()) {
                 return startFullsync(sink).thenApply(_ -> report);
               }
@@ -291,8 +283,7 @@ public final class SiteOperations {
                 "above_epoch=%d; expected 0 to %d".formatted(aboveEpoch, MAX_EPOCH_NUMBER));
           }
           return new PromotionCoordinator(context, metadata, collector, calls, options)
-              .promoteSite()
-              .thenCompose(this::addAdoptedKeys);
+              .promoteSite();
         });
   }
 
@@ -332,14 +323,6 @@ public final class SiteOperations {
               .callNodes(Procedures.OVERRIDE_RECOVERY, "", nodeIds, NODE_TIMEOUT)
               .thenApply(results -> new OverrideReport(nodeName, results.requireAll().getFirst()));
         });
-  }
-
-  private CompletableFuture<PromotionReport> addAdoptedKeys(PromotionReport report) {
-    return report.adoptedKeyCount() == 0
-        ? CompletableFuture.completedFuture(report)
-        : takeoverRecords
-            .listAdoptedKeys()
-            .thenApply(keys -> report.withDetail(report.drain(), keys, report.partitions()));
   }
 
   private List<Integer> getPartitions() {

@@ -14,8 +14,7 @@ import java.util.OptionalInt;
 final class StatementModel {
   /** The argument of a decoder's {@link #codeStatement}. */
   static final Statement UNKNOWN =
-      new Statement(
-          Kind.NAME, null, Version.ZERO, Version.ZERO, null, OptionalInt.empty(), new byte[0]);
+      new Statement(Kind.NAME, null, Version.ZERO, null, OptionalInt.empty(), new byte[0]);
 
   /** The index of a kind in this list is its value in the two low bits of the flags. */
   private static final List<Kind> KINDS = List.of(Kind.PUT, Kind.DELTA, Kind.DELETE, Kind.NAME);
@@ -24,13 +23,13 @@ final class StatementModel {
   private static final int HAS_KEY = 1 << 2;
   private static final int HAS_BASE = 1 << 3;
   private static final int HAS_CHECKSUM = 1 << 4;
-  private static final int HAS_ORIGIN = 1 << 5;
+
   private static final int HAS_PAYLOAD = 1 << 6;
   private static final int IS_NEXT_VERSION = 1 << 7;
 
   private static final int FLAGS_CONTEXT = 1;
   private static final int VERSION_CONTEXT = 2;
-  private static final int ORIGIN_CONTEXT = 3;
+
   private static final int BASE_CONTEXT = 4;
   private static final int KEY_CONTEXT = 5;
   private static final int PAYLOAD_CONTEXT = 6;
@@ -73,10 +72,7 @@ final class StatementModel {
         (flags & IS_NEXT_VERSION) != 0
             ? previous.getNext()
             : codeVersion(VERSION_CONTEXT, flags, previous, statement.version());
-    Version origin =
-        (flags & HAS_ORIGIN) != 0
-            ? codeVersion(ORIGIN_CONTEXT, flags, version, statement.origin())
-            : version;
+
     Version base = statement.baseVersion();
     if ((flags & HAS_BASE) != 0) {
       base = codeVersion(BASE_CONTEXT, flags, version, base == null ? Version.ZERO : base);
@@ -101,8 +97,7 @@ final class StatementModel {
         direct.codeFlag(
             Bytes.computeHash(TRANSACTION_CONTEXT, previousTransactional ? 1 : 0),
             statement.transactional());
-    return new Statement(
-        kind, key, version, origin, base, checksum, payload, previousTransactional);
+    return new Statement(kind, key, version, base, checksum, payload, previousTransactional);
   }
 
   private static int computeFlags(Statement statement, Version previous) {
@@ -110,7 +105,6 @@ final class StatementModel {
         | (statement.key() != null ? HAS_KEY : 0)
         | (statement.baseVersion() != null ? HAS_BASE : 0)
         | (statement.checksum().isPresent() ? HAS_CHECKSUM : 0)
-        | (!statement.origin().equals(statement.version()) ? HAS_ORIGIN : 0)
         | (statement.payload().length > 0 ? HAS_PAYLOAD : 0)
         | (statement.version().equals(previous.getNext()) ? IS_NEXT_VERSION : 0);
   }

@@ -15,7 +15,7 @@ import java.util.OptionalInt;
  *
  * <pre>
  * packet:     partition:varint | sessionId:u64 | offset:varint | control:bytes | count:varint | statements
- * statement:  flags:u8 | [key:bytes] | version | [origin] | [baseVersion] | [checksum:u32] | payload:bytes
+ * statement:  flags:u8 | [key:bytes] | version | [baseVersion] | [checksum:u32] | payload:bytes
  * </pre>
  *
  * The low two bits of {@code flags} are the kind; the others tell which fields are present.
@@ -25,7 +25,7 @@ final class ForwardCodec {
   private static final List<Statement.Kind> KINDS = List.of(Statement.Kind.values());
   private static final int KIND_MASK = 3;
   private static final int HAS_KEY = 4;
-  private static final int HAS_ORIGIN = 8;
+
   private static final int HAS_BASE_VERSION = 16;
   private static final int HAS_CHECKSUM = 32;
   private static final int IS_TRANSACTIONAL = 64;
@@ -53,11 +53,10 @@ final class ForwardCodec {
   private static void writeStatement(Statement statement, ByteWriter writer) {
     Key key = statement.key();
     Version baseVersion = statement.baseVersion();
-    boolean hasOrigin = !statement.origin().equals(statement.version());
+
     writer.writeByte(
         statement.kind().ordinal()
             | (key != null ? HAS_KEY : 0)
-            | (hasOrigin ? HAS_ORIGIN : 0)
             | (baseVersion != null ? HAS_BASE_VERSION : 0)
             | (statement.checksum().isPresent() ? HAS_CHECKSUM : 0)
             | (statement.transactional() ? IS_TRANSACTIONAL : 0));
@@ -65,9 +64,7 @@ final class ForwardCodec {
       writer.writeSizedBytes(key.getBytes());
     }
     statement.version().writeTo(writer);
-    if (hasOrigin) {
-      statement.origin().writeTo(writer);
-    }
+
     if (baseVersion != null) {
       baseVersion.writeTo(writer);
     }
@@ -86,7 +83,6 @@ final class ForwardCodec {
         KINDS.get(flags & KIND_MASK),
         key,
         version,
-        (flags & HAS_ORIGIN) != 0 ? Version.readFrom(reader) : version,
         (flags & HAS_BASE_VERSION) != 0 ? Version.readFrom(reader) : null,
         (flags & HAS_CHECKSUM) != 0 ? OptionalInt.of(reader.readInt()) : OptionalInt.empty(),
         reader.readSizedBytes(),

@@ -133,7 +133,6 @@ final class LinkFrameEncoder implements AutoCloseable {
     return first.kind() == second.kind()
         && Objects.equals(first.key(), second.key())
         && first.version().equals(second.version())
-        && first.origin().equals(second.origin())
         && Objects.equals(first.baseVersion(), second.baseVersion())
         && first.checksum().equals(second.checksum())
         && first.transactional() == second.transactional();

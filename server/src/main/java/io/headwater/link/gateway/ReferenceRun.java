@@ -31,7 +31,6 @@ record ReferenceRun(int literalCount, long numberOffset, int length, boolean pay
         statement.kind(),
         statement.key(),
         statement.version(),
-        statement.origin(),
         statement.baseVersion(),
         statement.checksum(),
         payload,

@@ -14,7 +14,8 @@ import java.util.TreeMap;
 /**
  * Decodes some keys of a backup of format 1, which release 0.1.0 wrote. A chunk is a format
  * version, the varint length of the content, and the content as one zstd frame. The content
- * repeats: sized key, version, origin, nullable sized record (null for a tombstone).
+ * repeats: sized key, version, a second version that is skipped, nullable sized record (null for a
+ * tombstone).
  */
 public final class BackupChunks {
   /** A chunk ends with the key at which its content reaches this size. */
@@ -37,13 +38,13 @@ public final class BackupChunks {
     while (content.getRemaining() > 0) {
       Key key = new Key(content.readSizedBytes());
       Version version = Version.readFrom(content);
-      Version origin = Version.readFrom(content);
+      var _ = Version.readFrom(content);
       byte[] record = content.readNullable(ByteReader::readSizedBytes);
       if (key.getBytes().length > Key.MAX_BYTES
           || (record != null && !Records.isWellFormed(record))) {
         throw new MalformedDataException("the key or record at version=" + version + " is invalid");
       }
-      states.put(key, KeyState.createState(key, version, origin, record));
+      states.put(key, KeyState.createState(key, version, record));
     }
     return states;
   }

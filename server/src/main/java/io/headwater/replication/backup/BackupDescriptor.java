@@ -4,13 +4,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
-import io.headwater.replication.protocol.EvidenceBounds;
 import io.headwater.replication.protocol.History;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshot of one partition that a backup holds, apart from its keys.
@@ -21,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * @param completeThroughMillis every write acknowledged before this time is in the snapshot
  * @param agreementMillis when all sites last followed one source; 0 in a backup from before 0.3.0
  * @param unfencedSinceMillis see {@code TakeoverState}; empty in a backup from before 0.3.0
- * @param evidence null in a backup from before 0.3.0
  */
 @JsonInclude(JsonInclude.Include.ALWAYS) // The body of an admin request may omit no field.
 public record BackupDescriptor(
@@ -33,18 +30,7 @@ public record BackupDescriptor(
     long keyCount,
     long completeThroughMillis,
     long agreementMillis,
-    Map<String, Long> unfencedSinceMillis,
-    @Nullable Evidence evidence) {
-  /**
-   * What adoption needs beside the snapshot's tables; see {@code EvidenceState} and {@code
-   * TakeoverState.flushEpoch}.
-   */
-  public record Evidence(
-      EvidenceBounds bounds, long lastSequence, long absentKeyBytes, long flushEpoch) {
-    public Evidence {
-      Objects.requireNonNull(bounds.removedSinks());
-    }
-  }
+    Map<String, Long> unfencedSinceMillis) {
 
   public BackupDescriptor {
     Stream.of(sourceSite, history, position, tombstoneHorizon, rootHash)

@@ -5,7 +5,6 @@ import io.headwater.partition.Replica;
 import io.headwater.partition.ReplicaExport;
 import io.headwater.partition.Role;
 import io.headwater.record.Version;
-import io.headwater.replication.state.BarrierCause;
 import io.headwater.replication.state.LoadingCause;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.RequestRefusedException;
@@ -32,17 +31,12 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
       export.exporter().close();
       throw new RequestRefusedException(LoadingCause.FORMER_DISKS.getDescription());
     }
-    if (state.source.barrier != BarrierCause.NONE) {
-      export.exporter().close();
-      throw new RequestRefusedException(
-          "it is adopting newer records from its sinks; wait, or back up another site");
-    }
+
     // A restore drops the tables of changes, so no visible change may be waiting in one.
     if (state.coverage.hasGap()
         || !state.hasData()
         || partition.role() == Role.REJOINING
-        || partition.publishingLeaves() != null
-        || state.takeover.exclusiveAdoption != null) {
+        || partition.publishingLeaves() != null) {
       export.exporter().close();
       throw new RequestRefusedException(
           "its data is incomplete until a fullsync has finished; wait, or back up another site");
@@ -57,17 +51,12 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
             state.sourceSite,
             state.history,
             partition.position(),
-            Version.max(state.getForeignHorizon(), partition.purgedThrough()),
+            Version.max(state.inheritedHorizon, partition.purgedThrough()),
             export.tree().hash(),
             export.tree().keyCount(),
             partition.role() == Role.SOURCE ? startMillis : state.sink.completeThroughMillis,
             state.agreementMillis,
-            state.takeover.unfencedSinceMillis,
-            new BackupDescriptor.Evidence(
-                state.getEvidenceBounds(),
-                state.evidence.lastSequence,
-                state.evidence.absentKeyBytes,
-                state.takeover.flushEpoch)),
+            state.takeover.unfencedSinceMillis),
         export.exporter());
   }
 }

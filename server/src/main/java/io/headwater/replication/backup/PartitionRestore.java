@@ -11,7 +11,6 @@ import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.History;
-import io.headwater.replication.state.BarrierCause;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.RequestRefusedException;
@@ -129,13 +128,7 @@ public final class PartitionRestore {
     state.sourceSite = backup.sourceSite();
     state.inheritedHorizon = backup.tombstoneHorizon();
     state.seeded = true;
-    BackupDescriptor.Evidence evidence = backup.evidence();
-    if (evidence != null) {
-      state.evidence.bounds = evidence.bounds();
-      state.evidence.lastSequence = evidence.lastSequence();
-      state.evidence.absentKeyBytes = evidence.absentKeyBytes();
-      state.takeover.flushEpoch = evidence.flushEpoch();
-    }
+
     // The gap keeps a sink from serving reads until a fullsync has compared it with its source.
     state.coverage.closeGap(LeafRange.ALL);
     state.coverage.openGap(LeafRange.ALL, backup.position());
@@ -143,8 +136,7 @@ public final class PartitionRestore {
     if (finish.asSource()) {
       String site = context.getConfig().siteName();
       state.sink.completeThroughMillis = discardFutureTime(backup.completeThroughMillis());
-      state.source.barrier = BarrierCause.RESTORE;
-      state.takeover.restoredEpoch = finish.ownEpoch();
+
       backup
           .unfencedSinceMillis()
           .forEach(
@@ -153,6 +145,7 @@ public final class PartitionRestore {
       state.takeover.unfencedSinceMillis.remove(site);
       EpochTransitions.changeEpoch(context, finish.ownEpoch(), site, /* clockStepMillis= */ 0);
       state.takeover.earliestRivalMillis = discardFutureTime(backup.agreementMillis());
+      state.restorePending = false;
     }
   }
 

@@ -70,7 +70,7 @@ record RepairReader(
       if (metadata == null) {
         repairs.put(
             index,
-            Statements.createWhole(null, position, Version.ZERO, null, OptionalInt.empty(), null)
+            Statements.createWhole(null, position, null, OptionalInt.empty(), null)
                 .withTransactional(true));
       } else if (method != Method.DELTA_IF_CHANGED || !metadata.version().equals(held.version())) {
         recordBytes += metadata.recordBytes();
@@ -138,12 +138,7 @@ record RepairReader(
                 record);
     if (delta == null || delta.length >= metadata.recordBytes()) {
       return Statements.createWhole(
-          null,
-          metadata.version(),
-          metadata.origin(),
-          null,
-          OptionalInt.of(metadata.hash().getChecksum()),
-          record);
+          null, metadata.version(), null, OptionalInt.of(metadata.hash().getChecksum()), record);
     }
     cache.putEntry(new RepairCache.Entry(key, held.version(), sentBase, metadata.version(), delta));
     return createDeltaStatement(metadata, delta);
@@ -155,7 +150,6 @@ record RepairReader(
         Statement.Kind.DELTA,
         null,
         metadata.version(),
-        metadata.origin(),
         null,
         OptionalInt.of(metadata.hash().getChecksum()),
         delta);

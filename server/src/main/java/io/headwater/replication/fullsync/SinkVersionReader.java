@@ -94,7 +94,7 @@ final class SinkVersionReader {
         recordBytes += record.length;
         var reference = new Version(Epochs.NONE, index);
         answer.records.add(
-            Statements.createWhole(null, reference, reference, null, OptionalInt.empty(), record));
+            Statements.createWhole(null, reference, null, OptionalInt.empty(), record));
       }
       answer.keyVersions.add(new SinkKeyVersion(version, signatures));
     }

@@ -13,7 +13,6 @@ import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.UnresolvedWrite;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,15 +95,9 @@ public final class LostWriteExporter {
    * replication state with it.
    *
    * @param streamedBaseVersion for a streamed change, the version that it replaced at the source
-   * @param mayBeStale whether a lost write has kept a value of which an awaited sink may have a
-   *     newer one
    */
   public static void exportIfLost(
-      LeaderContext context,
-      Key key,
-      KeyState replacement,
-      @Nullable Version streamedBaseVersion,
-      Predicate<KeyMetadata> mayBeStale) {
+      LeaderContext context, Key key, KeyState replacement, @Nullable Version streamedBaseVersion) {
     KeyMetadata metadata = context.leader().getKeyMetadata(key);
     if (metadata == null) {
       return;
@@ -112,47 +105,12 @@ public final class LostWriteExporter {
     ReplicationState state = context.state();
     ExportProgress progress = state.incidents.export;
     if (progress != null && state.takeover.isLostWrite(metadata, state.history)) {
-      Version origin = replacement.metadata().origin();
-      // A source that was promoted with a gap can return an earlier write of this site, and adopt
-      // the key's last one afterwards.
-      boolean replicated =
-          (origin.epoch() == metadata.origin().epoch() && !metadata.origin().isAfter(origin))
-              || metadata.version().equals(streamedBaseVersion);
+      boolean replicated = metadata.version().equals(streamedBaseVersion);
       if (!replicated) {
         KeyState held = Objects.requireNonNull(context.leader().getKeyState(key));
-        exportWrite(
-            context, progress, key, held, replacement.metadata(), mayBeStale.test(metadata));
+        exportWrite(context, progress, key, held, replacement.metadata());
       }
-    } else if (state.seeded
-        && !state.restorePending
-        && isRevival(metadata, replacement)
-        && (progress == null || !isAfterCompletePosition(context, key, metadata))
-        && !isMarked(metadata, state.history)) {
-      // The source had no record to delete when this site rejoined, and has adopted one since.
-      Version version = metadata.version();
-      UnresolvedWriteTable.addRow(
-          context,
-          state.incidents.getOrCreateIncident(UnresolvedWrite.Kind.LOST, version.epoch()),
-          new UnresolvedWriteTable.Content(
-              key,
-              version,
-              null,
-              false,
-              version.sequence(),
-              false,
-              replacement.metadata().version()));
     }
-  }
-
-  /**
-   * At a rejoining site, such a change may come from an earlier source, and no reader has seen it.
-   */
-  private static boolean isAfterCompletePosition(
-      LeaderContext context, Key key, KeyMetadata metadata) {
-    Version position = context.leader().getState().position();
-    return metadata
-        .version()
-        .isAfter(context.state().coverage.getCompletePosition(key.getLeaf(), position));
   }
 
   /** Returns whether a change of {@code key} may export its evaluated state. */
@@ -181,8 +139,7 @@ public final class LostWriteExporter {
       ExportProgress progress,
       Key key,
       KeyState lost,
-      KeyMetadata replacement,
-      boolean stale) {
+      KeyMetadata replacement) {
     if (progress.groupIds == null) {
       progress.groupIds = LostTransactions.loadGroups(context);
     }
@@ -204,27 +161,13 @@ public final class LostWriteExporter {
             lost.record(),
             marked,
             groupId,
-            stale || isConcurrentChange(progress, replacement),
+            isConcurrentChange(progress, replacement),
             replacement.isTombstone() ? null : replacement.version()));
   }
 
   /** Returns whether this site made its lost writes without {@code change}. */
   private static boolean isConcurrentChange(ExportProgress progress, KeyMetadata change) {
-    Version origin = change.origin();
-    return origin.epoch() > progress.ownEpochs.getLast()
-        || (!origin.equals(Version.ZERO)
-            && !progress.ownEpochs.contains(origin.epoch())
-            && !progress.ownHistory.containsChange(change));
-  }
-
-  /**
-   * Returns whether an older record replaces a delete, which only an unreplicated delete permits.
-   */
-  private static boolean isRevival(KeyMetadata held, KeyState replacement) {
-    Version origin = held.origin();
-    return held.isTombstone()
-        && replacement.record() != null
-        && origin.equals(held.version())
-        && origin.isAfter(replacement.metadata().origin());
+    Version version = change.version();
+    return !version.equals(Version.ZERO) && !progress.ownHistory.containsVersion(version);
   }
 }

@@ -115,27 +115,22 @@ public final class LostWriteReceiver {
         restore.overwrite()
             ? !unconfirmed || group.stream().allMatch(this::hasBaseRecord)
             : !superseded && group.stream().allMatch(write -> isUnchanged(write, restore.fork()));
-    // An equal record needs a new origin too, or adoption could replace it with an earlier write.
-    List<Statement> writes =
-        group.stream()
-            .filter(write -> !equal || write.version().isAfter(getOrigin(write)))
-            .toList();
-    if (!permitted && (!equal || (superseded && !restore.overwrite() && !writes.isEmpty()))) {
+    if (!permitted && !equal) {
       return false;
     }
-    for (Statement write : writes) {
+    for (Statement write : equal ? List.<Statement>of() : group) {
       context
           .leader()
           .writeRecord(
-              Statements.getKey(write), Statements.getWholeRecord(write), null, group.size() > 1);
+              Statements.getKey(write), Statements.getWholeRecord(write), group.size() > 1);
     }
     context.leader().changeRow(Table.APPLIED_GROUPS, rowKey, new byte[0]);
     return true;
   }
 
-  private Version getOrigin(Statement lostWrite) {
+  private Version getCurrentVersion(Statement lostWrite) {
     KeyMetadata current = context.leader().getKeyMetadata(Statements.getKey(lostWrite));
-    return current == null ? Version.ZERO : current.origin();
+    return current == null ? Version.ZERO : current.version();
   }
 
   /** Returns whether the key has the record that the former source found when it rejoined. */
@@ -152,8 +147,7 @@ public final class LostWriteReceiver {
 
   /**
    * Returns whether the key still has the record at the base version of {@code lostWrite} or, if
-   * that is null, has no record and provably no newer delete. A record that preceded the lost write
-   * and was adopted after the rejoin is no change.
+   * that is null, has no record and provably no newer delete.
    *
    * @param fork see {@link SinkMessage.Restore}
    */
@@ -167,27 +161,31 @@ public final class LostWriteReceiver {
     }
     KeyState current = context.leader().getKeyState(Statements.getKey(lostWrite));
     Version version = lostWrite.version();
-    Version origin = getOrigin(lostWrite);
-    if (origin.isAfter(version)) {
+    Version changeVersion = getCurrentVersion(lostWrite);
+    if (changeVersion.isAfter(version)) {
       return false;
     }
     if (current != null && current.record() != null) {
-      return hasBaseRecord(lostWrite) || origin.epoch() == version.epoch();
+      return hasBaseRecord(lostWrite);
     }
     return lostWrite.baseVersion() == null
-        && !context.state().takeover.isOwnEpoch(origin.epoch())
-        && precedesLostWrite(origin, version, fork)
+        && !context.state().takeover.isOwnEpoch(changeVersion.epoch())
+        && precedesLostWrite(changeVersion, version, fork)
         && precedesLostWrite(context.getTombstoneHorizon(), version, fork)
         && !context.state().takeover.isOwnEpoch(context.getTombstoneHorizon().epoch());
   }
 
   /**
-   * Returns whether the lost write at {@code version} was made with the change from {@code origin}.
+   * Returns whether the lost write at {@code version} was made with the change from {@code
+   * changeVersion}.
    */
-  private boolean precedesLostWrite(Version origin, Version version, @Nullable Version fork) {
-    return (fork == null || origin.equals(Version.ZERO) || origin.epoch() == version.epoch())
-        ? !origin.isAfter(version)
-        : !origin.isAfter(fork) && context.state().history.containsVersion(origin);
+  private boolean precedesLostWrite(
+      Version changeVersion, Version version, @Nullable Version fork) {
+    return (fork == null
+            || changeVersion.equals(Version.ZERO)
+            || changeVersion.epoch() == version.epoch())
+        ? !changeVersion.isAfter(version)
+        : !changeVersion.isAfter(fork) && context.state().history.containsVersion(changeVersion);
   }
 
   /**

@@ -216,7 +216,6 @@ public final class LostWriteRestore {
             Statements.createWhole(
                 write.key(),
                 write.version(),
-                write.version(),
                 write.replacedBy(),
                 OptionalInt.empty(),
                 write.record()));

@@ -24,13 +24,10 @@ public final class MissedRemovals {
   private MissedRemovals() {}
 
   public static void recordRemoval(LeaderContext context, Key key) {
-    if (context.state().takeover.missedRemovalEpoch != context.state().epoch) {
-      context.state().takeover.missedRemovalEpoch = context.state().epoch;
-      context.addStateToEntry();
-    }
+
     if (mayHaveLostWrites(context.state())) {
       KeyState current = context.leader().getKeyState(key);
-      if (current == null || current.metadata().origin().epoch() != context.state().epoch) {
+      if (current == null || current.metadata().version().epoch() != context.state().epoch) {
         context.leader().changeRow(Table.MISSED_REMOVALS, encodeKey(key), new byte[0]);
       }
     }

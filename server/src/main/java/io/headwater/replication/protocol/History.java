@@ -3,7 +3,6 @@ package io.headwater.replication.protocol;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.Epochs;
-import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,34 +57,6 @@ public record History(long createdMillis, List<Branch> branches) {
     return new History(isEmpty() ? nowMillis : createdMillis, ancestors);
   }
 
-  /** Returns this history without the epochs after {@code lastEpoch}. */
-  public History truncateAfter(long lastEpoch) {
-    return new History(
-        createdMillis, branches.stream().filter(branch -> branch.epoch <= lastEpoch).toList());
-  }
-
-  /** Returns the position at which the last source took over, even if it has raised its epoch. */
-  public Version getTakeoverPosition() {
-    return branches.get(findTakeoverIndex()).fork;
-  }
-
-  /** Returns this history if its last source had taken over at {@code fork} in {@code base}. */
-  public History moveTakeover(History base, Version fork) {
-    int index = findTakeoverIndex();
-    List<Branch> moved =
-        new ArrayList<>(base.createBranch(branches.get(index).epoch, fork, createdMillis).branches);
-    moved.addAll(branches.subList(index + 1, branches.size()));
-    return new History(createdMillis, moved);
-  }
-
-  private int findTakeoverIndex() {
-    int index = branches.size() - 1;
-    while (index > 0 && Epochs.hasSameIdentifier(branches.get(index - 1).epoch, getLastEpoch())) {
-      index--;
-    }
-    return index;
-  }
-
   /** Returns whether the change at {@code version} is part of this history. */
   public boolean containsVersion(Version version) {
     for (int index = 0; index < branches.size(); index++) {
@@ -94,22 +65,6 @@ public record History(long createdMillis, List<Branch> branches) {
       }
     }
     return false;
-  }
-
-  /** Returns whether {@code change} was made in this history, or adopted into it. */
-  public boolean containsChange(KeyMetadata change) {
-    return containsVersion(change.version()) || containsVersion(change.origin());
-  }
-
-  /**
-   * Returns whether a key that is absent at {@code position} in this history has lost the record
-   * from {@code origin}.
-   */
-  public boolean isSupersededByAbsence(Version origin, Version position) {
-    // A tombstone can outlast its history, and then says nothing about the records of this one.
-    return !origin.isAfter(position)
-        && (origin.epoch() == position.epoch()
-            || (containsVersion(origin) && containsEpoch(position.epoch())));
   }
 
   /**

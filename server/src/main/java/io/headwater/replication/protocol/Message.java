@@ -12,12 +12,11 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
    * The version of the session protocol. Messages that do not follow an accepted {@code Open} carry
    * it.
    */
-  int FORMAT_VERSION = 3;
+  int FORMAT_VERSION = 4;
 
   /** The kinds of message. New ones go last. */
   enum Type {
     OPEN,
-    PULL,
     START,
     STREAM,
     SKIP,
@@ -30,7 +29,6 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
     REFUSE,
     RESET,
     HELLO,
-    OFFER,
     ACK,
     CHECK_REPLY,
     SKETCH_REPLY,
@@ -38,10 +36,7 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
     RESTORE,
     RESERVE,
     PROBE,
-    PROBE_REPLY,
-    EVIDENCE,
-    PULL_EVIDENCE,
-    EVIDENCE_OFFER
+    PROBE_REPLY
   }
 
   void writeTo(ByteWriter writer);
@@ -57,7 +52,7 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
     ByteReader reader = new ByteReader(control);
     return switch (reader.readEnum(Type.values())) {
       case OPEN -> SourceMessage.Open.readFrom(reader);
-      case PULL -> new SourceMessage.Pull(reader.readNullable(ByteReader::readLong));
+
       case START ->
           new SourceMessage.Start(
               reader.readLong(), reader.readLong(), Version.readFrom(reader), reader.readBoolean());
@@ -74,12 +69,6 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
       case RESTORE_REPLY ->
           new SourceMessage.RestoreReply(reader.readBoolean(), reader.readBitSet());
       case RESERVE -> new SourceMessage.Reserve(reader.readVarintAsInt());
-      case EVIDENCE -> SourceMessage.Evidence.readFrom(reader);
-      case PULL_EVIDENCE -> new SourceMessage.PullEvidence(EvidenceCursor.readFrom(reader));
-      case EVIDENCE_OFFER ->
-          new SinkMessage.EvidenceOffer(
-              reader.readNullable(EvidenceCursor::readFrom),
-              reader.readList(EvidenceRow::readFrom));
       case PROBE -> Probe.readFrom(reader);
       case PROBE_REPLY ->
           new SinkMessage.ProbeReply(
@@ -92,7 +81,7 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
           new SinkMessage.Refuse(reader.readString(), reader.readLong(), reader.readBoolean());
       case RESET -> new SinkMessage.Reset();
       case HELLO -> SinkMessage.Hello.readFrom(reader);
-      case OFFER -> SinkMessage.Offer.readFrom(reader);
+
       case ACK -> SinkMessage.Ack.readFrom(reader);
       case CHECK_REPLY ->
           new SinkMessage.CheckReply(

@@ -74,18 +74,12 @@ public sealed interface SinkMessage extends Message {
    *
    * @param changedSites see {@code SiteDirective}
    * @param history empty if the sink has no data or is being reset
-   * @param hasOffer whether it may have shown changes that the source lacks
-   * @param tombstoneHorizon it may lack the tombstones through this position
    * @param deflaterFingerprint the source sends inflated deltas only if it has the same one
    * @param heapShareBytes what the sink can hold of this session's {@link KeyReferences}, and of
    *     its fullsync requests
    * @param continuous if false, the sink may have had epochs that {@code history} omits
-   * @param evidenceCursor that of this epoch's last {@link SourceMessage.Evidence}, or past the
-   *     rows that the sink does not need
-   * @param hasEvidenceOffer whether it may have replayable writes that the source lacks
    * @param epochKnownToSource whether the source has lost data if its history lacks the epoch of
    *     {@code position}
-   * @param formerSource whether it has epochs of its own whose lost writes it has not exported
    * @param unfencedSites the keys of the sink's {@code TakeoverState.unfencedSinceMillis}
    */
   record Hello(
@@ -96,15 +90,10 @@ public sealed interface SinkMessage extends Message {
       Version position,
       Coverage coverage,
       long runId,
-      boolean hasOffer,
-      Version tombstoneHorizon,
       int deflaterFingerprint,
       long heapShareBytes,
       boolean continuous,
-      EvidenceCursor evidenceCursor,
-      boolean hasEvidenceOffer,
-      boolean epochKnownToSource,
-      boolean formerSource)
+      boolean epochKnownToSource)
       implements SinkMessage {
     static Hello readFrom(ByteReader reader) {
       return new Hello(
@@ -115,13 +104,8 @@ public sealed interface SinkMessage extends Message {
           Version.readFrom(reader),
           Coverage.readFrom(reader),
           reader.readLong(),
-          reader.readBoolean(),
-          Version.readFrom(reader),
           reader.readInt(),
           reader.readVarint(),
-          reader.readBoolean(),
-          EvidenceCursor.readFrom(reader),
-          reader.readBoolean(),
           reader.readBoolean(),
           reader.readBoolean());
     }
@@ -149,83 +133,9 @@ public sealed interface SinkMessage extends Message {
       history.writeTo(writer.writeList(unfencedSites, (site, output) -> output.writeString(site)));
       position.writeTo(writer);
       coverage.writeTo(writer);
-      tombstoneHorizon.writeTo(writer.writeLong(runId).writeBoolean(hasOffer));
+      writer.writeLong(runId);
       writer.writeInt(deflaterFingerprint).writeVarint(heapShareBytes).writeBoolean(continuous);
-      evidenceCursor.writeTo(writer);
-      writer
-          .writeBoolean(hasEvidenceOffer)
-          .writeBoolean(epochKnownToSource)
-          .writeBoolean(formerSource);
-    }
-  }
-
-  /**
-   * Answers a {@code PullEvidence} with replayable writes outside the source's history.
-   *
-   * @param nextCursor null after the last row
-   */
-  record EvidenceOffer(@Nullable EvidenceCursor nextCursor, List<EvidenceRow> rows)
-      implements SinkMessage {
-    @Override
-    public void writeTo(ByteWriter writer) {
-      writer
-          .writeEnum(Type.EVIDENCE_OFFER)
-          .writeNullable(nextCursor, EvidenceCursor::writeTo)
-          .writeList(rows, EvidenceRow::writeTo);
-    }
-  }
-
-  /**
-   * Answers a {@code Pull} with, as its statements, the records and tombstones outside the source's
-   * history.
-   *
-   * @param nextHash where the next {@code Pull} starts; 0 after the last key
-   * @param keyHashes if the sink has purged tombstones that the source lacks, all its keys of this
-   *     part
-   * @param lostWrites the indexes of the statements that are the sink's lost writes. The base
-   *     version of one is the origin of another site's change that it has replaced, if the source's
-   *     history lacks that.
-   * @param lostRows the rows of the lost writes that have kept an older value
-   * @param ownEpochs the epochs in which the sink made those writes
-   * @param lastForeignPosition it made them without any change of another site with a later origin
-   * @param flushEpoch that of a flush that the source lacks, or {@code Epochs.NONE}
-   * @param partial whether the sink may omit any change, whatever the coverage of its Hello
-   * @param formerPrefix see {@code SinkState.formerPrefix}
-   */
-  record Offer(
-      long nextHash,
-      long flushEpoch,
-      @Nullable List<Long> keyHashes,
-      BitSet lostWrites,
-      List<EvidenceRow> lostRows,
-      List<Long> ownEpochs,
-      Version lastForeignPosition,
-      boolean partial,
-      HistoryPrefix formerPrefix)
-      implements SinkMessage {
-    static Offer readFrom(ByteReader reader) {
-      return new Offer(
-          reader.readLong(),
-          reader.readVarint(),
-          reader.readNullable(input -> input.readList(ByteReader::readLong)),
-          reader.readBitSet(),
-          reader.readList(EvidenceRow::readFrom),
-          reader.readList(ByteReader::readLong),
-          Version.readFrom(reader),
-          reader.readBoolean(),
-          HistoryPrefix.readFrom(reader));
-    }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      writeHashes(
-          keyHashes, writer.writeEnum(Type.OFFER).writeLong(nextHash).writeVarint(flushEpoch));
-      writer
-          .writeBitSet(lostWrites)
-          .writeList(lostRows, EvidenceRow::writeTo)
-          .writeList(ownEpochs, (epoch, output) -> output.writeLong(epoch));
-      lastForeignPosition.writeTo(writer);
-      formerPrefix.writeTo(writer.writeBoolean(partial));
+      writer.writeBoolean(epochKnownToSource);
     }
   }
 
@@ -235,7 +145,6 @@ public sealed interface SinkMessage extends Message {
    * @param probeMillis the sink's monotonic time, which comes back in a {@code Mark}
    * @param needsTombstones whether the sink may have lost writes to check against the source's
    *     tombstones. It and the later fields are encoded only if one of them is set.
-   * @param flushed whether the sink has recorded a {@code FLUSHALL} of the current epoch
    */
   record Ack(
       long offset,
@@ -244,8 +153,7 @@ public sealed interface SinkMessage extends Message {
       long probeMillis,
       boolean needsTombstones,
       long lostWriteCount,
-      long conflictCount,
-      boolean flushed)
+      long conflictCount)
       implements SinkMessage {
     static Ack readFrom(ByteReader reader) {
       long offset = reader.readVarint();
@@ -253,7 +161,7 @@ public sealed interface SinkMessage extends Message {
       Version completePosition = reader.readBoolean() ? Version.readFrom(reader) : position;
       long probeMillis = reader.readVarint();
       return reader.getRemaining() == 0
-          ? new Ack(offset, position, completePosition, probeMillis, false, 0, 0, false)
+          ? new Ack(offset, position, completePosition, probeMillis, false, 0, 0)
           : new Ack(
               offset,
               position,
@@ -261,8 +169,7 @@ public sealed interface SinkMessage extends Message {
               probeMillis,
               reader.readBoolean(),
               reader.readVarint(),
-              reader.readVarint(),
-              reader.readBoolean());
+              reader.readVarint());
     }
 
     @Override
@@ -272,9 +179,8 @@ public sealed interface SinkMessage extends Message {
           .writeNullable(
               completePosition.equals(position) ? null : completePosition, Version::writeTo)
           .writeVarint(probeMillis);
-      if (needsTombstones || lostWriteCount > 0 || conflictCount > 0 || flushed) {
+      if (needsTombstones || lostWriteCount > 0 || conflictCount > 0) {
         writer.writeBoolean(needsTombstones).writeVarint(lostWriteCount).writeVarint(conflictCount);
-        writer.writeBoolean(flushed);
       }
     }
   }

@@ -18,58 +18,18 @@ public sealed interface SourceMessage extends Message {
    *
    * @param resetId if not 0 and new to the sink, lets the source overwrite a sink with another
    *     history
-   * @param restored whether the source's data comes from a backup, and it has not adopted from this
-   *     site since. Any newer record here may then be the only copy.
-   * @param restorePending whether the source has served no client since its restore
-   * @param flushEpoch see {@code TakeoverState.flushEpoch}
-   * @param latestSinkHistory see {@code TakeoverState.latestSinkHistory}
    */
-  record Open(
-      EpochClaim claim,
-      History history,
-      long flushEpoch,
-      long resetId,
-      boolean restored,
-      boolean restorePending,
-      History latestSinkHistory)
-      implements SourceMessage {
+  record Open(EpochClaim claim, History history, long resetId) implements SourceMessage {
     static Open readFrom(ByteReader reader) {
       reader.readFormatVersion("replication session", FORMAT_VERSION);
-      return new Open(
-          EpochClaim.readFrom(reader),
-          History.readFrom(reader),
-          reader.readVarint(),
-          reader.readLong(),
-          reader.readBoolean(),
-          reader.readBoolean(),
-          History.readFrom(reader));
+      return new Open(EpochClaim.readFrom(reader), History.readFrom(reader), reader.readLong());
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
       claim.writeTo(writer.writeEnum(Type.OPEN).writeByte(FORMAT_VERSION));
       history.writeTo(writer);
-      writer
-          .writeVarint(flushEpoch)
-          .writeLong(resetId)
-          .writeBoolean(restored)
-          .writeBoolean(restorePending);
-      latestSinkHistory.writeTo(writer);
-    }
-  }
-
-  /**
-   * Confirms the previous {@link SinkMessage.Offer}. Unless {@code firstHash} is null, asks for one
-   * of the keys whose unsigned hash is at least that.
-   */
-  record Pull(@Nullable Long firstHash) implements SourceMessage {
-    public static final Pull RECEIPT = new Pull(null);
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      writer
-          .writeEnum(Type.PULL)
-          .writeNullable(firstHash, (hash, output) -> output.writeLong(hash));
+      writer.writeLong(resetId);
     }
   }
 
@@ -96,20 +56,12 @@ public sealed interface SourceMessage extends Message {
    * from those to keys that await repair. With no changes it is also the heartbeat.
    *
    * @param checksum covers all statements; if it is empty, each has its own
-   * @param attachments the encoded {@link EvidenceRow}s of the changes. They follow {@code
-   *     throttled}, if there are any.
    * @param throttled whether the changes shorten a backlog, and so wait for the sink's background
    *     rate limit. It is omitted if it is false and last.
    */
-  record Stream(
-      long changeCount,
-      OptionalInt checksum,
-      @Nullable Mark mark,
-      boolean throttled,
-      List<byte[]> attachments)
+  record Stream(long changeCount, OptionalInt checksum, @Nullable Mark mark, boolean throttled)
       implements SourceMessage {
-    public static final Stream HEARTBEAT =
-        new Stream(0, OptionalInt.empty(), null, false, List.of());
+    public static final Stream HEARTBEAT = new Stream(0, OptionalInt.empty(), null, false);
 
     /**
      * Returns the {@link #checksum} after one more statement, whose result has {@code
@@ -131,11 +83,9 @@ public sealed interface SourceMessage extends Message {
                       input.readInt(),
                       input.readVarint(),
                       input.readVarint(),
-                      input.readVarint(),
                       input.readList(CoveredSite::readFrom),
                       input.readNullable(list -> list.readList(UnfencedSite::readFrom)))),
-          reader.getRemaining() > 0 && reader.readBoolean(),
-          reader.getRemaining() > 0 ? reader.readList(ByteReader::readSizedBytes) : List.of());
+          reader.getRemaining() > 0 && reader.readBoolean());
     }
 
     @Override
@@ -151,14 +101,10 @@ public sealed interface SourceMessage extends Message {
                   .writeInt(value.confirmingSinksHash)
                   .writeVarint(value.pendingCount)
                   .writeVarint(value.agreementAgeMillis)
-                  .writeVarint(value.flushEpoch)
                   .writeList(value.coveredSites, CoveredSite::writeTo)
                   .writeNullable(value.unfencedSites, Mark::writeSites));
-      if (throttled || !attachments.isEmpty()) {
+      if (throttled) {
         writer.writeBoolean(throttled);
-      }
-      if (!attachments.isEmpty()) {
-        writer.writeList(attachments, (attachment, output) -> output.writeSizedBytes(attachment));
       }
     }
   }
@@ -173,7 +119,6 @@ public sealed interface SourceMessage extends Message {
    *     receiver may already know a newer one; that of the empty set if the distance is unknown
    * @param pendingCount no sink lacks more than this many of the last changes, whatever their epoch
    * @param agreementAgeMillis how long ago all sites were complete and followed this source
-   * @param flushEpoch see {@code TakeoverState.flushEpoch}
    * @param coveredSites the sites that {@code pendingCount} and {@code agreementAgeMillis}
    *     describe; empty if they are those of the session's previous mark
    * @param unfencedSites the sites that may have acknowledged writes alone and have not answered
@@ -185,7 +130,6 @@ public sealed interface SourceMessage extends Message {
       int confirmingSinksHash,
       long pendingCount,
       long agreementAgeMillis,
-      long flushEpoch,
       List<CoveredSite> coveredSites,
       @Nullable List<UnfencedSite> unfencedSites) {
     private static void writeSites(List<UnfencedSite> sites, ByteWriter writer) {
@@ -198,32 +142,6 @@ public sealed interface SourceMessage extends Message {
   record UnfencedSite(String name, long ageMillis) {
     private static UnfencedSite readFrom(ByteReader reader) {
       return new UnfencedSite(reader.readString(), reader.readVarint());
-    }
-  }
-
-  /** Gives rows of adoption evidence. The sink then has all that changed through {@code cursor}. */
-  record Evidence(EvidenceBounds bounds, EvidenceCursor cursor, List<EvidenceRow> rows)
-      implements SourceMessage {
-    static Evidence readFrom(ByteReader reader) {
-      return new Evidence(
-          EvidenceBounds.readFrom(reader),
-          EvidenceCursor.readFrom(reader),
-          reader.readList(EvidenceRow::readFrom));
-    }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      bounds.writeTo(writer.writeEnum(Type.EVIDENCE));
-      cursor.writeTo(writer);
-      writer.writeList(rows, EvidenceRow::writeTo);
-    }
-  }
-
-  /** Asks for the {@link SinkMessage.EvidenceOffer} that starts after the sink's {@code cursor}. */
-  record PullEvidence(EvidenceCursor cursor) implements SourceMessage {
-    @Override
-    public void writeTo(ByteWriter writer) {
-      cursor.writeTo(writer.writeEnum(Type.PULL_EVIDENCE));
     }
   }
 

@@ -21,13 +21,7 @@ public final class Statements {
         .map(
             key ->
                 new Statement(
-                    Statement.Kind.NAME,
-                    key,
-                    Version.ZERO,
-                    Version.ZERO,
-                    null,
-                    OptionalInt.empty(),
-                    NO_PAYLOAD))
+                    Statement.Kind.NAME, key, Version.ZERO, null, OptionalInt.empty(), NO_PAYLOAD))
         .toList();
   }
 
@@ -35,20 +29,13 @@ public final class Statements {
   public static Statement createWhole(
       @Nullable Key key,
       Version version,
-      Version origin,
       @Nullable Version baseVersion,
       OptionalInt checksum,
       byte @Nullable [] record) {
     return record == null
         ? new Statement(
-            Statement.Kind.DELETE,
-            key,
-            version,
-            origin,
-            baseVersion,
-            OptionalInt.empty(),
-            NO_PAYLOAD)
-        : new Statement(Statement.Kind.PUT, key, version, origin, baseVersion, checksum, record);
+            Statement.Kind.DELETE, key, version, baseVersion, OptionalInt.empty(), NO_PAYLOAD)
+        : new Statement(Statement.Kind.PUT, key, version, baseVersion, checksum, record);
   }
 
   /** Returns the record of a statement from {@link #createWhole}, or null for a delete. */

@@ -87,6 +87,6 @@ public record LeaderContext(Leader leader, ReplicationState state, ReplicationCo
 
   /** Returns the position through which this site may lack the tombstone of a deleted key. */
   public Version getTombstoneHorizon() {
-    return Version.max(state.getForeignHorizon(), leader.getState().purgedThrough());
+    return Version.max(state.inheritedHorizon, leader.getState().purgedThrough());
   }
 }

@@ -16,11 +16,7 @@ public enum LoadingCause {
   FORMER_DISKS(
       "these are former disks, whose replacement has served newer data; waiting to catch up with the source. To use them as they are, stop the nodes, delete their marker files SITE.NODE.served, and start them"),
   REJOINING("waiting for a fullsync to replace the data that the source lacks"),
-  RESTORING("a restore is loading a backup"),
-  ADOPTING(
-      "restored data is served once every sink's newer records are adopted; see each sink's cause"),
-  ADOPTION_REFUSED(
-      "restored data is not served because a sink's newer records cannot be adopted; see each sink's cause");
+  RESTORING("a restore is loading a backup");
 
   private final String description;
 
@@ -38,9 +34,7 @@ public enum LoadingCause {
     if (context.getReplica().isWithheld()) {
       return FORMER_DISKS;
     }
-    if (durable.hasData() && durable.isAdoptingOverBackup()) {
-      return ADOPTING;
-    }
+
     if (durable.hasData()) {
       return context.getAppliedState().role() == Role.REJOINING ? REJOINING : null;
     }

@@ -27,7 +27,6 @@ public record ReplicationContext(
     SessionBudgets budgets,
     RepairCache repairCache,
     ReplyCredit replyCredit,
-    OfferPageCounts offerPages,
     ServedIncarnations served,
     PauseDetector pauseDetector) {
   /** Learns of epochs above that of the directive. */

@@ -8,9 +8,7 @@ import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.CoveredSite;
-import io.headwater.replication.protocol.EvidenceBounds;
 import io.headwater.replication.protocol.History;
-import io.headwater.replication.protocol.HistoryPrefix;
 import io.headwater.runtime.Clock;
 import java.util.Map;
 
@@ -20,7 +18,7 @@ import java.util.Map;
  * order.
  */
 public final class ReplicationState {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final int EPOCH_OFFSET = 3;
 
   public static final ReplicationStateFormat FORMAT =
@@ -64,17 +62,13 @@ public final class ReplicationState {
   /** The restore that is loading or has loaded this partition, or 0. */
   public long restoreId;
 
-  /**
-   * Whether restored data has yet to be compared with other sites. A source then answers no client
-   * until its {@link SourceState#barrier} ends; a sink has served no read, so it offers only to a
-   * restored source.
-   */
+  /** Whether restored data has yet to be compared with other sites. */
   public boolean restorePending;
 
   public final SourceState source = new SourceState();
   public final SinkState sink = new SinkState();
   public final TakeoverState takeover = new TakeoverState();
-  public final EvidenceState evidence = new EvidenceState();
+
   public Incidents incidents = new Incidents();
 
   public static ReplicationState decodeState(byte[] bytes) {
@@ -111,7 +105,9 @@ public final class ReplicationState {
     state.takeover.lossStartMillis = reader.readVarint();
     state.takeover.lossEndMillis = reader.readVarint();
     state.takeover.unfencedSources.addAll(reader.readList(ByteReader::readString));
-    state.takeover.adoptedKeyCount = reader.readVarint();
+    if (formatVersion < 4) {
+      var _ = reader.readVarint();
+    }
     reader
         .readList(input -> Map.entry(input.readString(), SinkRecord.readFrom(input, formatVersion)))
         .forEach(sink -> state.source.sinks.put(sink.getKey(), sink.getValue()));
@@ -127,33 +123,36 @@ public final class ReplicationState {
           .forEach(group -> state.sink.stagedHashDifferences.put(group.getKey(), group.getValue()));
       state.source.changeIndex = IndexExtent.readFrom(reader);
       state.incidents = Incidents.readFrom(reader);
-      state.takeover.exclusiveAdoption =
-          reader.readNullable(input -> AdoptionProgress.readFrom(input, formatVersion));
+      AdoptionFields.skipProgress(reader, formatVersion);
       state.takeover.unreachedSites.addAll(reader.readList(ByteReader::readString));
       state.takeover.handedOver = reader.readBoolean();
-      reader
-          .readList(input -> Map.entry(input.readString(), Version.readFrom(input)))
-          .forEach(offer -> state.takeover.offerHorizons.put(offer.getKey(), offer.getValue()));
+      state.inheritHorizon(AdoptionFields.readOfferHorizon(reader, formatVersion));
     }
     if (formatVersion > 2) {
-      state.takeover.readAdoptionFields(reader, formatVersion);
-      state.evidence.readFrom(reader);
+      AdoptionFields.skipOffers(reader, formatVersion);
+      state.takeover.flushEpoch = reader.readVarint();
+      AdoptionFields.skipEpochs(reader, formatVersion);
+      reader
+          .readList(input -> Map.entry(input.readString(), input.readVarint()))
+          .forEach(site -> state.takeover.unfencedSinceMillis.put(site.getKey(), site.getValue()));
+      AdoptionFields.skipEvidence(reader, formatVersion);
       state.takeover.continuous = reader.readBoolean();
       state.sink.confirmedSequence = reader.readVarint();
       state.takeover.earliestRivalMillis = reader.readVarint();
-      state.sink.formerPrefix = HistoryPrefix.readFrom(reader);
+      AdoptionFields.skipPrefix(reader, formatVersion);
       state.sink.divergentChangeCount = reader.readVarint();
       state.sink.firstSourceEpoch = reader.readLong();
       state.source.activeMillis = reader.readVarint();
-      state.source.barrier = reader.readEnum(BarrierCause.values());
+      if (formatVersion == 3) {
+        var _ = reader.readByte();
+      }
       state.source.readMembershipFields(reader, formatVersion);
       state.sink.coveredSites = reader.readList(CoveredSite::readFrom);
       state.clockOffset = ClockOffset.readFrom(reader);
     } else {
       long sinceMillis = state.agreementMillis;
       if (state.takeover.isOwnEpoch(state.epoch)) {
-        state.source.barrier = state.restorePending ? BarrierCause.RESTORE : BarrierCause.NONE;
-        state.takeover.missedRemovalEpoch = state.epoch;
+
         // The agreement advances again after the removal of an unfenced source.
         sinceMillis = Math.min(sinceMillis, state.takeover.lossStartMillis);
       }
@@ -188,9 +187,7 @@ public final class ReplicationState {
         .writeString(takeover.previousSource)
         .writeVarint(takeover.lossStartMillis)
         .writeVarint(takeover.lossEndMillis);
-    writer
-        .writeList(takeover.unfencedSources, (site, output) -> output.writeString(site))
-        .writeVarint(takeover.adoptedKeyCount);
+    writer.writeList(takeover.unfencedSources, (site, output) -> output.writeString(site));
     writer.writeList(
         source.sinks.entrySet(),
         (sink, output) -> sink.getValue().writeTo(output.writeString(sink.getKey())));
@@ -201,22 +198,21 @@ public final class ReplicationState {
         (group, output) -> group.getValue().writeTo(output.writeVarint(group.getKey())));
     source.changeIndex.writeTo(writer);
     incidents.writeTo(writer);
-    writer.writeNullable(takeover.exclusiveAdoption, AdoptionProgress::writeTo);
+
     writer
         .writeList(takeover.unreachedSites, (site, output) -> output.writeString(site))
         .writeBoolean(takeover.handedOver);
+    writer.writeVarint(takeover.flushEpoch);
     writer.writeList(
-        takeover.offerHorizons.entrySet(),
-        (offer, output) -> offer.getValue().writeTo(output.writeString(offer.getKey())));
-    takeover.writeAdoptionFields(writer);
-    evidence.writeTo(writer);
+        takeover.unfencedSinceMillis.entrySet(),
+        (site, output) -> output.writeString(site.getKey()).writeVarint(site.getValue()));
     writer.writeBoolean(takeover.continuous).writeVarint(sink.confirmedSequence);
-    sink.formerPrefix.writeTo(writer.writeVarint(takeover.earliestRivalMillis));
+    writer.writeVarint(takeover.earliestRivalMillis);
     writer
         .writeVarint(sink.divergentChangeCount)
         .writeLong(sink.firstSourceEpoch)
         .writeVarint(source.activeMillis);
-    writer.writeEnum(source.barrier);
+
     source.writeMembershipFields(writer);
     writer.writeList(sink.coveredSites, CoveredSite::writeTo);
     clockOffset.writeTo(writer);
@@ -231,93 +227,22 @@ public final class ReplicationState {
     return seeded || sink.resetId != 0;
   }
 
-  /**
-   * Returns the maximum of {@link #inheritedHorizon} and the {@link TakeoverState#offerHorizons}.
-   */
-  public Version getForeignHorizon() {
-    return takeover.offerHorizons.values().stream().reduce(inheritedHorizon, Version::max);
-  }
-
-  /** Records the part of the offer of {@code sinkName} that the source has compared. */
-  public void recordOffer(String sinkName, ReceivedOffer offer) {
-    takeover.offerHorizons.merge(sinkName, offer.basis().tombstoneHorizon(), Version::max);
-    takeover.receivedOffers.put(sinkName, offer);
-  }
-
-  /**
-   * Returns whether some sink may yet offer changes of another epoch to this source. A removed sink
-   * counts until the rows of replayable writes exceed {@code maxRowBytes}.
-   */
-  public boolean isAwaitingOffer(long maxRowBytes) {
-    return history.branches().size() > 1
-        && (source.isAwaitingOffer()
-            || (evidence.bounds.isAwaitingRemovedSink() && evidence.writeRowBytes <= maxRowBytes));
-  }
-
-  /**
-   * Returns the bounds of the adoption evidence for a later source, which has not seen the offers.
-   */
-  public EvidenceBounds getEvidenceBounds() {
-    EvidenceBounds bounds = evidence.bounds;
-    for (Version horizon : takeover.offerHorizons.values()) {
-      bounds = bounds.raiseHorizon(horizon);
-    }
-    return bounds;
-  }
-
   /** At a sink, notes that a repair may omit the source's tombstones through {@code horizon}. */
   public void inheritHorizon(Version horizon) {
     inheritedHorizon = Version.max(inheritedHorizon, horizon);
-    Version listedAfter = evidence.sourcePurgedKeysStart;
-    evidence.bounds =
-        evidence.bounds.raiseHorizon(
-            listedAfter == null ? horizon : Version.min(horizon, listedAfter));
   }
 
-  /**
-   * See {@link SourceState#removeSink}. The evidence for the sink's offer is kept for its return.
-   */
+  /** See {@link SourceState#removeSink}. */
   public void removeSink(String sinkName, Version position) {
-    // What only the replaced source has are lost writes, which it does not offer.
-    boolean replacedSource = isFollowedPredecessor(sinkName) && !restorePending;
-    if (history.branches().size() > 1
-        && source.isAwaitingOffer(sinkName)
-        && !replacedSource
-        && !evidence.bounds.removedSinks().containsKey(sinkName)) {
-      // Deletes may have left no tombstone during an earlier removal.
-      Version horizon =
-          takeover.hasMissedRemoval() ? source.getAdditionPosition(sinkName) : Version.ZERO;
-      evidence.bounds = evidence.bounds.withRemovedSink(sinkName, horizon);
-    }
+
     if (takeover.unreachedSites.contains(sinkName)) {
       takeover.unfencedSinceMillis.putIfAbsent(sinkName, takeover.earliestRivalMillis);
     }
     source.removeSink(sinkName, position);
   }
 
-  /**
-   * Returns whether the sink is the replaced source, and this site had caught up with its epoch.
-   * Its silence is then expected, and what only it holds are lost writes.
-   */
-  public boolean isFollowedPredecessor(String sinkName) {
-    return sinkName.equals(takeover.previousSource)
-        && Epochs.getNumber(history.getTakeoverPosition().epoch()) + 1
-            >= Epochs.getNumber(takeover.ownEpochs.getFirst());
-  }
-
-  /** Notes that the offer of {@code sinkName} is adopted. */
-  public void completeOffer(String sinkName) {
-    source.completeAddition(sinkName);
-    evidence.bounds = evidence.bounds.withRemovedSink(sinkName, null);
-  }
-
-  /** Returns whether this is a source whose data comes from a backup and may be behind a sink. */
-  public boolean isAdoptingOverBackup() {
-    return restorePending && source.barrier != BarrierCause.NONE;
-  }
-
   public boolean isReadable() {
-    return hasData() && !isAdoptingOverBackup();
+    return hasData();
   }
 
   /**

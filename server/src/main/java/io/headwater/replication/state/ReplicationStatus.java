@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     source had acknowledged before the request
  * @param seeded whether the partition has received its data and has not lost it since
  * @param loadingCause null if the partition answers clients
- * @param acceptingWrites false at a sink, during a drain once no write is in progress, and while a
- *     promotion pulls from other sinks
+ * @param acceptingWrites false at a sink, during a drain once no write is in progress
  * @param upstream at a sink, its state as seen from here; null at the source
  * @param sinks empty at a sink
  * @param promotion at a source that took over, the result of that
@@ -94,7 +93,6 @@ public record ReplicationStatus(
    * @param lossless whether the previous source has handed over all its writes
    * @param lossStartMillis every write acknowledged before this time is present or superseded
    * @param lossEndMillis the time of the promotion or, once the old source is fenced, of that
-   * @param awaitedSites sites whose newer records have not been adopted yet
    * @param removedSiteStartMillis by removed site that may still accept writes, the start of its
    *     own window
    */
@@ -105,7 +103,5 @@ public record ReplicationStatus(
       long lossEndMillis,
       boolean sourceFenced,
       boolean lossless,
-      long adoptedKeyCount,
-      List<String> awaitedSites,
       Map<String, Long> removedSiteStartMillis) {}
 }

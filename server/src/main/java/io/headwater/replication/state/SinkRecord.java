@@ -2,9 +2,7 @@ package io.headwater.replication.state;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
-import io.headwater.record.Epochs;
 import io.headwater.record.Version;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -39,15 +37,6 @@ public final class SinkRecord {
    */
   public boolean backlogDropped = true;
 
-  /** Whether the sink may have shown changes that this source has not adopted yet. */
-  public boolean awaitingAdoption;
-
-  /**
-   * How long writes have waited for the silent sink since its offer last advanced. It is counted in
-   * ticks, so a pause of a node adds nothing. Neither a new session nor a new leader resets it.
-   */
-  public Duration adoptionSilence = Duration.ZERO;
-
   /** Whether the sink holds writes of this source that this source has lost. */
   public boolean aheadOfSource;
 
@@ -74,16 +63,15 @@ public final class SinkRecord {
    */
   public boolean tombstonesReleased;
 
-  /** The epoch of the {@code FLUSHALL} that the sink has confirmed, or {@code Epochs.NONE}. */
-  public long flushEpoch = Epochs.NONE;
-
   static SinkRecord readFrom(ByteReader reader, int formatVersion) {
     SinkRecord record = new SinkRecord();
     record.completePosition = Version.readFrom(reader);
     record.streamPosition = Version.readFrom(reader);
     record.completeThroughMillis = reader.readVarint();
     record.backlogDropped = reader.readBoolean();
-    record.awaitingAdoption = reader.readBoolean();
+    if (formatVersion < 4) {
+      var _ = reader.readBoolean();
+    }
     record.aheadOfSource = formatVersion > 1 && reader.readBoolean();
     record.overflowCount = reader.readVarint();
     record.fullsyncCount = reader.readVarint();
@@ -99,8 +87,10 @@ public final class SinkRecord {
     if (formatVersion > 2) {
       record.inheritedSequence = reader.readVarint();
       record.newMember = reader.readBoolean();
-      record.flushEpoch = reader.readVarint();
-      record.adoptionSilence = Duration.ofMillis(reader.readVarint());
+    }
+    if (formatVersion == 3) {
+      var _ = reader.readVarint();
+      var _ = reader.readVarint();
     }
     return record;
   }
@@ -111,14 +101,12 @@ public final class SinkRecord {
     writer
         .writeVarint(completeThroughMillis)
         .writeBoolean(backlogDropped)
-        .writeBoolean(awaitingAdoption)
         .writeBoolean(aheadOfSource);
     writer.writeVarint(overflowCount).writeVarint(fullsyncCount).writeVarint(fullsyncKeysSent);
     writer.writeVarint(lastFullsyncMillis).writeVarint(resetId);
     writer.writeList(runs, (run, output) -> run.end.writeTo(output.writeLong(run.id)));
     writer.writeVarint(lostWriteCount).writeVarint(conflictCount).writeBoolean(tombstonesReleased);
-    writer.writeVarint(inheritedSequence).writeBoolean(newMember).writeVarint(flushEpoch);
-    writer.writeVarint(adoptionSilence.toMillis());
+    writer.writeVarint(inheritedSequence).writeBoolean(newMember);
   }
 
   /** Returns the sequence number above which the sink may lack changes. */

@@ -17,14 +17,10 @@ public final class SinkSets {
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  /**
-   * Returns the sinks that have confirmed every change through {@code position}, and any {@code
-   * FLUSHALL} of the current epoch, which has no position of its own.
-   */
+  /** Returns the sinks that have confirmed every change through {@code position}. */
   public static Set<String> listCompleteSinks(ReplicationState state, Version position) {
-    boolean flushed = state.takeover.flushEpoch == state.epoch;
+
     return state.source.sinks.entrySet().stream()
-        .filter(sink -> !flushed || sink.getValue().flushEpoch == state.epoch)
         .filter(sink -> !position.isAfter(sink.getValue().completePosition))
         .map(Map.Entry::getKey)
         .collect(Collectors.toUnmodifiableSet());

@@ -2,7 +2,6 @@ package io.headwater.replication.state;
 
 import io.headwater.record.RecordHash;
 import io.headwater.replication.protocol.CoveredSite;
-import io.headwater.replication.protocol.HistoryPrefix;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -26,12 +25,6 @@ public final class SinkState {
    * which its sequence number does not count.
    */
   public long divergentChangeCount;
-
-  /**
-   * What the partition had applied when a stream last moved its complete position back. The source
-   * had adopted those changes, so the data still includes them, although its history does not.
-   */
-  public HistoryPrefix formerPrefix = HistoryPrefix.EMPTY;
 
   /** The identifiers of the last stream that it started and of the last reset. */
   public long runId;

@@ -23,13 +23,11 @@ public final class SourceState {
    */
   private final Map<String, SinkRecord> removedSinks = new TreeMap<>();
 
-  /** By sink, the position at which it was added, until its offer is adopted. */
+  /** By sink, the position at which it was added, until its first stream. */
   private final Map<String, Version> additionPositions = new TreeMap<>();
 
   /** A directive with a lower revision may lack an added sink. */
   public long additionRevision;
-
-  public BarrierCause barrier = BarrierCause.NONE;
 
   /** When a leader last ran without waiting for the sinks after an outage; 0 during that wait. */
   public long activeMillis;
@@ -59,32 +57,7 @@ public final class SourceState {
     return record;
   }
 
-  /** Returns whether no stream has begun to some sink that was added before the first write. */
-  public boolean hasUnreachedInitialSink() {
-    for (Map.Entry<String, SinkRecord> sink : sinks.entrySet()) {
-      if (sink.getValue().newMember && getAdditionPosition(sink.getKey()).sequence() == 0) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Returns whether some sink has yet to be asked for an offer. */
-  boolean isAwaitingOffer() {
-    for (SinkRecord sink : sinks.values()) {
-      if (sink.awaitingAdoption) {
-        return true;
-      }
-    }
-    return !additionPositions.isEmpty();
-  }
-
-  /** Returns whether {@code sinkName} was a sink at the takeover, and has not been asked since. */
-  boolean isAwaitingOffer(String sinkName) {
-    return Objects.requireNonNull(sinks.get(sinkName)).awaitingAdoption;
-  }
-
-  void completeAddition(String sinkName) {
+  public void completeAddition(String sinkName) {
     additionPositions.remove(sinkName);
   }
 
@@ -107,7 +80,6 @@ public final class SourceState {
     sinks.clear();
     removedSinks.clear();
     additionPositions.clear();
-    barrier = BarrierCause.NONE;
   }
 
   void readMembershipFields(ByteReader reader, int formatVersion) {
@@ -130,7 +102,7 @@ public final class SourceState {
     writer.writeVarint(additionRevision);
   }
 
-  /** Returns whether this source has yet to adopt from the added sink {@code sinkName}. */
+  /** Returns whether this source has started no stream to the added sink {@code sinkName}. */
   public boolean isAdding(String sinkName) {
     return additionPositions.containsKey(sinkName);
   }

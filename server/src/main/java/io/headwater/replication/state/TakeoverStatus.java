@@ -27,15 +27,13 @@ public record TakeoverStatus(
    * @param drainConfirmed whether the sink has confirmed a packet that was sent after the last
    *     drain was recorded
    * @param aheadOfSource whether the sink holds writes that this source has lost
-   * @param adopting whether the source is about to adopt or list changes that only the sink has
    */
   public record Peer(
       String site,
       boolean live,
       boolean established,
       boolean drainConfirmed,
-      boolean aheadOfSource,
-      boolean adopting) {}
+      boolean aheadOfSource) {}
 
   public boolean hasPeer(Predicate<Peer> condition) {
     return peers.stream().anyMatch(condition);

@@ -110,9 +110,7 @@ public final class DivergentTombstones {
         && tombstone.equals(context.leader().getKeyMetadata(key))
         && staging.findChange(key) == null) {
       staging.stageChange(
-          key,
-          KeyState.createState(key, Version.ZERO, Version.ZERO, Version.ZERO, PLACEHOLDER_RECORD),
-          null);
+          key, KeyState.createState(key, Version.ZERO, Version.ZERO, PLACEHOLDER_RECORD), null);
       batches.requireEntry();
     }
   }

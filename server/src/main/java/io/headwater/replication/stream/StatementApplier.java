@@ -214,8 +214,7 @@ public final class StatementApplier {
     Version lastTransaction =
         KeyMetadata.computeLastTransaction(
             held, statement.version(), staged || historyUnknown || statement.transactional());
-    KeyState state =
-        KeyState.createState(key, statement.version(), statement.origin(), lastTransaction, record);
+    KeyState state = KeyState.createState(key, statement.version(), lastTransaction, record);
     int checksum = state.metadata().hash().getChecksum();
     return statement.checksum().orElse(checksum) == checksum
         ? new Result(key, statement, state, staged)

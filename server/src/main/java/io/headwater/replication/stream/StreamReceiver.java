@@ -41,7 +41,7 @@ public final class StreamReceiver {
   private final StatementApplier applier;
   private final ReplicationState state;
   private final long openNanos;
-  private long sourceFlushEpoch;
+
   private List<String> unfencedSites = List.of();
 
   public StreamReceiver(
@@ -55,7 +55,6 @@ public final class StreamReceiver {
     this.applier = applier;
     this.state = context.state();
     this.openNanos = context.getNanoTime();
-    this.sourceFlushEpoch = state.takeover.flushEpoch;
   }
 
   /**
@@ -65,12 +64,7 @@ public final class StreamReceiver {
   public Supplier<SinkMessage.Ack> prepareAck(long endOffset, BooleanSupplier needsTombstones) {
     Version position = context.leader().getState().position();
     Version completePosition = state.coverage.getCompletePosition(position);
-    // With a gap, this site may lack the deletes of that flush.
-    if (state.takeover.flushEpoch != sourceFlushEpoch && !state.coverage.hasGap()) {
-      state.takeover.flushEpoch = sourceFlushEpoch;
-      batches.requireEntry();
-    }
-    boolean flushed = state.takeover.flushEpoch == state.epoch;
+
     return () ->
         new SinkMessage.Ack(
             endOffset,
@@ -79,8 +73,7 @@ public final class StreamReceiver {
             TimeUnit.NANOSECONDS.toMillis(context.getNanoTime() - openNanos),
             needsTombstones.getAsBoolean(),
             state.incidents.countWrites(UnresolvedWrite.Kind.LOST),
-            state.incidents.countWrites(UnresolvedWrite.Kind.CONFLICT),
-            flushed);
+            state.incidents.countWrites(UnresolvedWrite.Kind.CONFLICT));
   }
 
   /** Returns false if {@code stream} opened a gap that the source does not know of. */
@@ -131,7 +124,7 @@ public final class StreamReceiver {
   private void evaluateMark(SourceMessage.Mark mark) {
     Version position = context.leader().getState().position();
     listener.setConfirmingSinks(mark.confirmingSinksHash());
-    sourceFlushEpoch = mark.flushEpoch();
+
     Watermark time =
         Watermark.convertNanoTime(
             openNanos + TimeUnit.MILLISECONDS.toNanos(mark.probeMillis()), context.getClock());

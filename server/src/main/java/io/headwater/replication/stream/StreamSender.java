@@ -7,7 +7,6 @@ import io.headwater.partition.Change;
 import io.headwater.partition.ChangeQueue;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
-import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.CoveredSite;
 import io.headwater.replication.protocol.KeyReferences;
 import io.headwater.replication.protocol.SinkMessage;
@@ -65,22 +64,11 @@ public final class StreamSender {
     }
   }
 
-  /** Sends the adoption evidence that the rows of the queue do not carry. */
-  public interface EvidenceSource {
-    /** Sends what must precede the applied changes. */
-    void sendBounds();
-
-    /** Sends some of what must precede repairs of the gap, and returns whether that was all. */
-    boolean sendPage(Coverage coverage);
-
-    void recordSkip();
-  }
-
   private record PendingMark(Version position, long probeMillis) {}
 
   private final LeaderContext context;
   private final SendWindow window;
-  private final EvidenceSource evidence;
+
   private final GapTracker gaps;
   private final SinkRecord record;
   private final QueueBuffer buffer;
@@ -98,8 +86,7 @@ public final class StreamSender {
   private long lastBatchNanos;
   private boolean blocked;
   private boolean sending;
-  private boolean evidencePending;
-  private boolean evidenceScheduled;
+
   private List<CoveredSite> sentSites = List.of();
   private List<String> sentUnfencedSites = List.of();
 
@@ -114,9 +101,8 @@ public final class StreamSender {
       SendWindow window,
       SinkRecord record,
       Version start,
-      SinkMessage.Hello hello,
-      EvidenceSource evidence) {
-    this.evidence = evidence;
+      SinkMessage.Hello hello) {
+
     this.context = context;
     this.window = window;
     this.gaps = new GapTracker(hello.coverage(), start, context.getConfig().heapShareBytes());
@@ -176,7 +162,7 @@ public final class StreamSender {
 
   /** Continues a stream that stopped for lack of capacity or of rows. */
   public void resumeStream() {
-    if (blocked || evidencePending) {
+    if (blocked) {
       sendStream(true);
     }
   }
@@ -187,10 +173,10 @@ public final class StreamSender {
     if (sending || !(urgent || blocked || batchDue)) {
       return;
     }
-    evidence.sendBounds();
+
     blocked = false;
     sending = true;
-    var _ = sendEvidencePage();
+
     if (batchDue) {
       lastBatchNanos = context.getNanoTime();
     }
@@ -198,26 +184,9 @@ public final class StreamSender {
     if (!window.getScope().isClosed()
         && !marks.isEmpty()
         && !marks.element().position.isAfter(sentPosition)) {
-      window.sendMessage(
-          new SourceMessage.Stream(0, OptionalInt.empty(), takeMark(), false, List.of()));
+      window.sendMessage(new SourceMessage.Stream(0, OptionalInt.empty(), takeMark(), false));
     }
     sending = false;
-  }
-
-  /** Returns whether all pages are sent, and otherwise continues once there is capacity. */
-  private boolean sendEvidencePage() {
-    evidencePending = !evidence.sendPage(gaps.getCoverage());
-    if (evidencePending && !evidenceScheduled && window.hasCapacity(SiteLink.Traffic.REPAIR)) {
-      evidenceScheduled = true;
-      window
-          .getScope()
-          .executeTask(
-              () -> {
-                evidenceScheduled = false;
-                resumeStream();
-              });
-    }
-    return !evidencePending;
   }
 
   /** Takes one step, and returns whether another may follow. */
@@ -225,7 +194,7 @@ public final class StreamSender {
     Insertion insertion = insertions.peek();
     Version limit = insertion != null ? insertion.position : context.getAppliedState().position();
     if (limit.equals(sentPosition)) {
-      if (insertion == null || insertion.action == null || !sendEvidencePage()) {
+      if (insertion == null || insertion.action == null) {
         return false;
       }
       insertions.remove();
@@ -260,7 +229,7 @@ public final class StreamSender {
 
   private void skipStream(Version position) {
     gaps.recordSkip(sentPosition, position);
-    evidence.recordSkip();
+
     window.sendMessage(new SourceMessage.Skip(position));
     sentVersions.clear();
     sentPosition = position;
@@ -273,21 +242,18 @@ public final class StreamSender {
     boolean hasGap = gaps.getCoverage().hasGap();
     long firstSequence = sentPosition.sequence();
     List<Statement> statements = new ArrayList<>();
-    List<byte[]> attachments = new ArrayList<>();
+
     int checksum = 0;
     long recordBytes = 0;
     long rowBytes = 0;
     while (buffer.hasRowAt(sentPosition)
         && limit.isAfter(sentPosition)
-        && Math.max(statements.size(), attachments.size()) < MAX_PACKET_CHANGES
+        && statements.size() < MAX_PACKET_CHANGES
         && recordBytes < MAX_PACKET_RECORD_BYTES) {
       ChangeQueue.Row row = buffer.removeRow();
       rowBytes += row.byteCount();
       sentPosition = row.getEndPosition();
-      for (byte[] attachment : row.attachments()) {
-        attachments.add(attachment);
-        recordBytes += attachment.length;
-      }
+
       for (Change change : row.changes()) {
         boolean withheld = hasGap && gaps.withholdChange(change);
         if (!withheld) {
@@ -308,8 +274,7 @@ public final class StreamSender {
             sentPosition.sequence() - firstSequence,
             hasGap ? OptionalInt.empty() : OptionalInt.of(checksum),
             takeMark(),
-            buffer.recordSentRows(sentPosition, rowBytes),
-            attachments);
+            buffer.recordSentRows(sentPosition, rowBytes));
     window.announceRecords(recordBytes);
     window.sendPacket(message, statements, SiteLink.Traffic.STREAM);
     buffer.releaseRemovedRows();
@@ -340,7 +305,6 @@ public final class StreamSender {
           Statement.Kind.DELTA,
           key,
           change.version(),
-          change.origin(),
           referable || hasGap ? base : null,
           checksum,
           inflatedDelta != null ? inflatedDelta : change.payload());
@@ -348,7 +312,6 @@ public final class StreamSender {
     return Statements.createWhole(
         key,
         change.version(),
-        change.origin(),
         referable || hasGap ? base : null,
         checksum,
         change.kind() == Change.Kind.PUT ? change.payload() : null);
@@ -373,7 +336,6 @@ public final class StreamSender {
         sentPosition.sequence()
             - context.state().source.getConfirmedSequence(sentPosition.sequence()),
         computeAgreementAge(reached.probeMillis),
-        context.state().takeover.flushEpoch,
         takeChangedSites(),
         takeUnfencedSites());
   }

@@ -7,9 +7,6 @@ import io.headwater.record.Epochs;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.MissedRemovals;
-import io.headwater.replication.protocol.History;
-import io.headwater.replication.protocol.HistoryPrefix;
-import io.headwater.replication.state.BarrierCause;
 import io.headwater.replication.state.ChangeIndex;
 import io.headwater.replication.state.IndexExtent;
 import io.headwater.replication.state.LeaderContext;
@@ -17,7 +14,6 @@ import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.SinkRecord;
 import io.headwater.replication.state.SiteDirective;
 import io.headwater.replication.stream.StagingArea;
-import java.time.Duration;
 import java.util.Set;
 
 /** The changes of a partition's durable state when it accepts a higher epoch. */
@@ -35,10 +31,7 @@ public final class EpochTransitions {
     StagingArea.discardChanges(context);
     ChangeIndex.restartIndex(context, IndexExtent.EMPTY.end());
     ReplicationState state = context.state();
-    state.inheritedHorizon = state.getForeignHorizon();
-    state.evidence.bounds = state.getEvidenceBounds();
-    state.takeover.offerHorizons.clear();
-    state.takeover.receivedOffers.clear();
+
     state.compensateClockStep(context.getClock());
     if (context.leader().getState().role() == Role.SOURCE) {
       state.sink.coveredSites = state.source.listCoveredSites(context.getConfig().siteName());
@@ -109,8 +102,7 @@ public final class EpochTransitions {
     PartitionState partition = context.leader().getState();
     long nowMillis = context.getClock().getWallTimeMillis();
     boolean takesOver = partition.role() != Role.SOURCE && !state.history.isEmpty();
-    boolean created = state.history.isEmpty();
-    if (created) {
+    if (state.history.isEmpty()) {
       state.agreementMillis = nowMillis;
       state.takeover.continuous = true;
     }
@@ -128,17 +120,12 @@ public final class EpochTransitions {
     if (!raisesEpoch) {
       state.source.activeMillis = nowMillis;
     }
-    if (state.source.barrier == BarrierCause.NONE && !created && !raisesEpoch) {
-      state.source.barrier = BarrierCause.PROMOTION;
-    }
+
     if (partition.role() != Role.SOURCE) {
       state.incidents.closeCurrentIncident();
       state.takeover.unexportedEpochs.addAll(state.takeover.ownEpochs);
       state.takeover.lastForeignPosition = partition.position();
       state.takeover.ownEpochs.clear();
-      state.takeover.adoptedKeyCount = 0;
-      state.takeover.latestSinkHistory = History.EMPTY;
-      state.sink.formerPrefix = HistoryPrefix.EMPTY;
     }
     state.takeover.ownEpochs.add(epoch);
     if (takesOver) {
@@ -179,25 +166,11 @@ public final class EpochTransitions {
     state.takeover.unreachedSites.addAll(state.source.sinks.keySet());
     // The predecessor can have started another epoch only after the window's start.
     state.takeover.unreachedSites.remove(state.sourceSite);
-    // A raise does not extend the wait for offers.
-    Duration longestSilence =
-        state.source.sinks.values().stream()
-            .map(record -> record.adoptionSilence)
-            .max(Duration::compareTo)
-            .orElse(Duration.ZERO);
+
     for (SinkRecord record : state.source.sinks.values()) {
-      // A source that raises its epoch may pass that of another site, which its sinks have
-      // followed.
-      if (!raisesEpoch || !record.awaitingAdoption) {
-        record.adoptionSilence = raisesEpoch ? longestSilence : Duration.ZERO;
-      }
-      record.awaitingAdoption = true;
+
       record.backlogDropped |= !keepsQueue;
       record.closeRuns(partition.position());
-      if (state.takeover.lacksAdoptedChange(record)) {
-        record.completeThroughMillis =
-            Math.min(record.completeThroughMillis, state.agreementMillis);
-      }
     }
     PartitionState promoted = partition.withRole(Role.SOURCE, new Version(epoch, startSequence));
     context
@@ -218,16 +191,13 @@ public final class EpochTransitions {
     state.sink.completeThroughMillis = state.agreementMillis;
     state.sink.confirmedSequence =
         state.source.getConfirmedSequence(partition.position().sequence());
-    state.takeover.followed =
-        state.source.sinks.values().stream()
-            .anyMatch(sink -> state.takeover.isOwnEpoch(sink.completePosition.epoch()));
+
     if (lossless) {
-      // It keeps serving reads, so if a third site takes over, it must offer its writes like any
-      // sink.
+
       state.takeover.forgetOwnEpochs();
       state.takeover.lastForeignPosition = partition.position();
     }
-    state.source.sinks.keySet().forEach(sink -> new OfferTable(context, sink).clearRows());
+
     state.entriesLost |= state.source.isBehindSink();
     state.source.clearSinks();
     MissedRemovals.releaseRows(context);

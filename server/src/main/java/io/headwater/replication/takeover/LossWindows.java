@@ -5,7 +5,6 @@ import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.ReplicationStatus.Promotion;
 import io.headwater.replication.state.Watermark;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -74,7 +73,7 @@ public final class LossWindows {
     ReplicationState state = context.state();
     for (String site : hello.unfencedSites()) {
       // The sender may have missed that the predecessor has answered this source.
-      boolean tracked = site.equals(state.takeover.previousSource) && !state.takeover.isRestored();
+      boolean tracked = site.equals(state.takeover.previousSource);
       // A site that has confirmed this epoch was fenced after every epoch that the sender missed.
       if (!tracked
           && !state.source.wasRemovedAfterConfirming(site, state.epoch)
@@ -130,11 +129,6 @@ public final class LossWindows {
         state.takeover.lossEndMillis,
         hasFencedAllSites(state) && inheritedMillis == Long.MAX_VALUE,
         lossless,
-        state.takeover.adoptedKeyCount,
-        state.source.sinks.entrySet().stream()
-            .filter(sink -> sink.getValue().awaitingAdoption)
-            .map(Map.Entry::getKey)
-            .toList(),
         removedSites);
   }
 
@@ -187,8 +181,6 @@ public final class LossWindows {
         Math.max(completeThroughMillis, nowMillis + clockStepMillis),
         /* sourceFenced= */ false,
         /* lossless= */ false,
-        0,
-        List.of(),
         removedSites);
   }
 }

@@ -260,8 +260,7 @@ class FramesTest {
   private static List<Packet> createPackets(Kind kind, byte[] payload) {
     Version version = new Version(1, 1);
     Key key = new Key(new byte[] {'k'});
-    Statement statement =
-        new Statement(kind, key, version, version, null, OptionalInt.empty(), payload);
+    Statement statement = new Statement(kind, key, version, null, OptionalInt.empty(), payload);
     return List.of(new Packet(0, 1, 0, new byte[0], List.of(statement)));
   }
 }

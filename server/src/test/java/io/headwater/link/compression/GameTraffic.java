@@ -109,13 +109,7 @@ public final class GameTraffic {
       payload = kind == Kind.DELTA ? delta : payload;
     }
     return new Statement(
-        kind,
-        isRecent ? null : key,
-        version,
-        version,
-        isRecent ? base : null,
-        OptionalInt.empty(),
-        payload);
+        kind, isRecent ? null : key, version, isRecent ? base : null, OptionalInt.empty(), payload);
   }
 
   /** Returns a repair with a random recent version, and a checksum if it is a delta. */
@@ -123,13 +117,11 @@ public final class GameTraffic {
     Version version = new Version(EPOCH, 1L + random.nextInt(REPAIR_VERSION_RANGE));
     OptionalInt checksum =
         kind == Kind.DELTA ? OptionalInt.of(random.nextInt()) : OptionalInt.empty();
-    return new Statement(
-        kind, key == null ? null : new Key(key), version, version, null, checksum, payload);
+    return new Statement(kind, key == null ? null : new Key(key), version, null, checksum, payload);
   }
 
   static Statement createName(byte[] key) {
-    return new Statement(
-        Kind.NAME, new Key(key), Version.ZERO, Version.ZERO, null, OptionalInt.empty(), EMPTY);
+    return new Statement(Kind.NAME, new Key(key), Version.ZERO, null, OptionalInt.empty(), EMPTY);
   }
 
   /** Returns frames of one packet each that carry {@code repairs}. */

@@ -33,7 +33,7 @@ final class PacketAssertions {
     assertEquals(expected.kind(), actual.kind());
     assertEquals(expected.key(), actual.key());
     assertEquals(expected.version(), actual.version());
-    assertEquals(expected.origin(), actual.origin());
+
     assertEquals(expected.baseVersion(), actual.baseVersion());
     assertEquals(expected.checksum(), actual.checksum());
     assertEquals(expected.transactional(), actual.transactional());

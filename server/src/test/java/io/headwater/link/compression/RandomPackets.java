@@ -52,7 +52,6 @@ final class RandomPackets {
         KINDS.get(random.nextInt(KINDS.size())),
         random.nextBoolean() ? null : new Key(createBytes(7)),
         version,
-        random.nextBoolean() ? version : createVersion(),
         random.nextBoolean() ? null : createVersion(),
         random.nextBoolean() ? OptionalInt.empty() : OptionalInt.of(random.nextInt()),
         createPayload(),

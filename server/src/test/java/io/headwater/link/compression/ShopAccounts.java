@@ -96,8 +96,7 @@ public final class ShopAccounts {
     byte[] delta = Deltas.encodeDelta(base, target);
     assertArrayEquals(target, Deltas.applyDelta(base, delta));
     Version version = new Version(1, writeCount);
-    return new Statement(
-        Statement.Kind.DELTA, null, version, version, null, OptionalInt.empty(), delta);
+    return new Statement(Statement.Kind.DELTA, null, version, null, OptionalInt.empty(), delta);
   }
 
   private Map<String, Object> createAccount() {

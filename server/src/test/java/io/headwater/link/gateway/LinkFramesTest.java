@@ -135,7 +135,6 @@ class LinkFramesTest {
     new SplittableRandom(sequence).nextBytes(payload);
     var version = new Version(1, sequence);
     Key key = hasKey ? new Key(("key:" + sequence).getBytes(StandardCharsets.UTF_8)) : null;
-    return new Statement(
-        Statement.Kind.PUT, key, version, version, null, OptionalInt.empty(), payload);
+    return new Statement(Statement.Kind.PUT, key, version, null, OptionalInt.empty(), payload);
   }
 }

@@ -55,13 +55,11 @@ class LinkHubTest {
     var key = new Key("player:7".getBytes(StandardCharsets.UTF_8));
     List<Statement> statements =
         List.of(
-            new Statement(
-                Statement.Kind.PUT, key, version, version, null, OptionalInt.empty(), new byte[9]),
+            new Statement(Statement.Kind.PUT, key, version, null, OptionalInt.empty(), new byte[9]),
             new Statement(
                 Statement.Kind.DELTA,
                 null,
                 version.getNext(),
-                new Version(2, 5),
                 new Version(3, 1),
                 OptionalInt.of(-5),
                 new byte[] {4}));

@@ -50,7 +50,6 @@ class LinkProtocolFuzzTest {
             new Key(new byte[2]),
             Version.ZERO,
             Version.ZERO,
-            Version.ZERO,
             OptionalInt.of(1),
             new byte[2]);
     Set<Statement.Kind> kinds = new HashSet<>();

@@ -20,8 +20,7 @@ class SinkVersionReaderTest {
 
   @Test
   void answerHasAllVersionsButBoundedSignaturesAndRecords() {
-    var metadata =
-        new KeyMetadata(VERSION, Version.ZERO, Version.ZERO, new RecordHash(1, 1), RECORD_BYTES, 0);
+    var metadata = new KeyMetadata(VERSION, Version.ZERO, new RecordHash(1, 1), RECORD_BYTES, 0);
     var view =
         (PartitionView)
             Proxy.newProxyInstance(

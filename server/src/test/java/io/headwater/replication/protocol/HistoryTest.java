@@ -41,24 +41,6 @@ class HistoryTest {
   }
 
   @Test
-  void absenceSupersedesOnlyChangesOfItsOwnHistory() {
-    Version position = new Version(2, 150);
-
-    assertThat(second.isSupersededByAbsence(new Version(1, 100), position)).isTrue();
-    assertThat(second.isSupersededByAbsence(new Version(1, 101), position)).isFalse();
-    assertThat(second.isSupersededByAbsence(new Version(2, 151), position)).isFalse();
-  }
-
-  @Test
-  void ignoresAnAbsenceFromAnEpochOfAnotherHistory() {
-    History history =
-        History.EMPTY.createBranch(1, Version.ZERO, 0).createBranch(4, new Version(1, 9), 0);
-
-    assertThat(history.isSupersededByAbsence(new Version(1, 9), new Version(4, 9))).isTrue();
-    assertThat(history.isSupersededByAbsence(new Version(1, 9), new Version(3, 5))).isFalse();
-  }
-
-  @Test
   void keepsItsRootWhenPromotedDuringAReset() {
     History history = History.EMPTY.createBranch(1, Version.ZERO, 0);
 

@@ -19,10 +19,6 @@ public record StoredReplicationState(
         state.seeded);
   }
 
-  public static boolean hasExclusiveAdoption(byte[] bytes) {
-    return ReplicationState.decodeState(bytes).takeover.exclusiveAdoption != null;
-  }
-
   /** Returns the state of a sink that has finished a fullsync, and has opened a gap since. */
   public byte[] encodeAsSeededWithGap() {
     ReplicationState state = new ReplicationState();

@@ -36,7 +36,6 @@ final class GapTrackerTest {
         Change.Kind.DELETE,
         KEY,
         version,
-        version,
         createVersion(baseSequence),
         0,
         0,

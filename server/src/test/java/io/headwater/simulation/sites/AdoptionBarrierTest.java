@@ -95,7 +95,7 @@ final class AdoptionBarrierTest {
   @Test
   void acceptsWritesAlthoughEverySessionEndsBeforeItsOffer() {
     startPromotion(1);
-    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SinkMessage.Offer;
+    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SourceMessage.Repair;
 
     for (int index = 0; index < 20; index++) {
       sites.isolateSite(sites.siteC);
@@ -133,7 +133,7 @@ final class AdoptionBarrierTest {
     var offerCount = new AtomicInteger();
     sites.deployment.packets.filter =
         (_, _, _, message) ->
-            message instanceof SinkMessage.Offer && offerCount.incrementAndGet() % 3 == 0;
+            message instanceof SourceMessage.Repair && offerCount.incrementAndGet() % 3 == 0;
 
     var _ = sites.deployment.operator.forcePromotion(sites.siteB, 0);
     sites.waitUntilPositionInEpoch(sites.siteC, 2);
@@ -207,7 +207,7 @@ final class AdoptionBarrierTest {
     var offered = new AtomicBoolean();
     sites.deployment.packets.filter =
         (_, _, _, message) -> {
-          offered.compareAndSet(false, message instanceof SinkMessage.Offer);
+          offered.compareAndSet(false, message instanceof SourceMessage.Repair);
           // The offer counts as progress, but follows a lost packet and is not adopted.
           return message instanceof SinkMessage.Ack;
         };

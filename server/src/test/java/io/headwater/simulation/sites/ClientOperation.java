@@ -1,10 +1,8 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.keyspace.ExpiryChange;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
-import io.headwater.keyspace.ReplayableWrite;
 import io.headwater.partition.UnappliedReads;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
@@ -195,22 +193,23 @@ final class ClientOperation implements Operation {
 
   private void writeSamePayload(Keyspace keyspace) {
     byte[] record = readRecords[0];
-    ReplayableWrite write = ReplayableWrite.createUnrepeatableWrite(false);
+
     if (kind != Kind.NO_OP) {
       // Most expiry times exceed the offsets between the sites' clocks.
       long expiryMillis =
           kind == Kind.PERSIST
               ? Records.NO_EXPIRY
               : timeMillis + 1 + writeId * 397L % 3000 + Duration.ofDays(writeId % 4).toMillis();
-      write =
-          ReplayableWrite.createExpiryWrite(
-              ExpiryChange.createUnconditional(expiryMillis),
-              expiryMillis != Records.getExpiryMillis(record));
+
       record = Values.replaceExpiry(record, expiryMillis);
     }
     writtenRecords[0] = record;
     keys.getFirst().getTimeline(partitionLog.site).samePayloadWrites.add(this);
-    keyspace.putReplayableWrite(keys.getFirst().key, record, write);
+    if (Arrays.equals(record, readRecords[0])) {
+      keyspace.confirmRecord(keys.getFirst().key);
+    } else {
+      keyspace.putRecord(keys.getFirst().key, record);
+    }
   }
 
   private boolean deletesKey(int keyIndex) {

@@ -193,10 +193,7 @@ final class Clients {
     }
     operation.completedNanos = deployment.simulator.getNanoTime();
     if (operation.succeeded) {
-      // A restored source can acknowledge a write before the end of its wait is applied.
-      if (!operation.partitionLog.storedState.isAdoptingOverBackup()) {
-        NoAnswerWithoutData.checkAnswer(operation, deployment.log);
-      }
+      NoAnswerWithoutData.checkAnswer(operation, deployment.log);
       operation.partitionLog.unappliedWrites.runWhenApplied(
           operation, () -> checkAgainstHistory(operation));
     } else {

@@ -213,20 +213,7 @@ final class CommitHistory {
     boolean claimsData = !hadData && role == Role.SINK && replication.seeded();
     boolean equalledSource =
         claimsData && NoAnswerWithoutData.equalsSource(partitionLog, partition);
-    List<SourceWrite> adoptedWrites = partitionLog.adoptedWrites;
-    boolean wasAdopting = partitionLog.adoptingExclusively;
-    partitionLog.adoptingExclusively =
-        StoredReplicationState.hasExclusiveAdoption(header.replicationState());
-    // A restored source shows all its adoptions at once.
-    if (!wasAdopting && !partitionLog.storedState.isAdoptingOverBackup()) {
-      adoptedWrites.clear();
-      partitionLog.writesBeforeAdoption.clear();
-    } else if (!wasAdopting) {
-      // An earlier sink's offer that has left a bank whole is not part of a later conflict.
-      var banks = partitionLog.writesBeforeAdoption.keySet();
-      banks.removeIf(bank -> bank.validSums.contains(bank.computeSum(partitionLog.site)));
-      adoptedWrites.removeIf(write -> !banks.contains(write.key.bank));
-    }
+
     List<KeyHistory> changedKeys = new ArrayList<>();
     for (KeyChange change : newChanges) {
       (change.isPurge() ? partitionLog.purgeHashes : partitionLog.changeHashes)
@@ -263,17 +250,11 @@ final class CommitHistory {
       Site source = partition.epochs.get(partitionLog.position.epoch()).source.site;
       partition.keys.forEach(key -> key.getTimeline(partitionLog.site).recordRejoin(source));
     }
-    if (wasAdopting && !partitionLog.adoptingExclusively) {
-      log.countEvent("exclusive adoptions");
-    }
+
     // A source can adopt and then be fenced in one batch.
-    if (partitionLog.hasData
-        && !partitionLog.adoptingExclusively
-        && (!partitionLog.isHidden() || (!wasHidden && !adoptedWrites.isEmpty()))) {
+    if (partitionLog.hasData && !partitionLog.adoptingExclusively && !partitionLog.isHidden()) {
       transactions.checkShownKeys(
-          partitionLog,
-          wasHidden || wasAdopting || !hadData ? partition.keys : changedKeys,
-          adoptedWrites);
+          partitionLog, wasHidden || !hadData ? partition.keys : changedKeys, List.of());
     }
     transactions.checkStreamingSink(partitionLog, onlyStreamed ? changedKeys : partition.keys);
     BoundedResources.checkQueue(partitionLog, header.state(), parameters, log);
@@ -339,30 +320,24 @@ final class CommitHistory {
     if (sourceChange) {
       epoch.skipThrough(version.sequence() - 1);
       epoch.changeCounts.add(partitionLog.changeHashes.size());
-      if (version.equals(next.metadata().origin())) {
-        SourceWrite write =
-            new SourceWrite(partitionLog.site, version, key, next.record(), log.getNanoTime());
-        partition.writes.put(version, write);
-        durability.checkWriteWasSubmitted(write);
-        silentLoss.recordWrite(write);
-        key.writes.add(write);
-        if (key.bank != null) {
-          key.bank.writes.add(write);
-          if (!next.metadata().lastTransaction().equals(version)) {
-            transactions.recordSingleKeyWrite(write);
-          }
+
+      SourceWrite write =
+          new SourceWrite(partitionLog.site, version, key, next.record(), log.getNanoTime());
+      partition.writes.put(version, write);
+      durability.checkWriteWasSubmitted(write);
+      silentLoss.recordWrite(write);
+      key.writes.add(write);
+      if (key.bank != null) {
+        key.bank.writes.add(write);
+        if (!next.metadata().lastTransaction().equals(version)) {
+          transactions.recordSingleKeyWrite(write);
         }
-        if (write.record == null) {
-          key.deleteVersions.add(version);
-        }
-      } else {
-        Optional.ofNullable(partition.writes.get(next.metadata().origin()))
-            .ifPresent(origin -> recordAdoption(partitionLog, origin, next));
-        silentLoss.recordAdoption(partitionLog.site, key, version.epoch(), next.record());
-        log.countEvent(next.record() == null ? "adopted deletes" : "adopted records");
+      }
+      if (write.record == null) {
+        key.deleteVersions.add(version);
       }
     }
-    SourceWrite write = partition.writes.get(next.metadata().origin());
+    SourceWrite write = partition.writes.get(version);
     if (write == null || !write.key.equals(key) || !Arrays.equals(write.record, next.record())) {
       if (next.record() != null) {
         loss.reportInventedRecord(partitionLog, key, next);
@@ -402,24 +377,10 @@ final class CommitHistory {
     }
   }
 
-  private static void recordAdoption(PartitionLog partitionLog, SourceWrite origin, KeyState next) {
-    if (origin.key.bank != null) {
-      partitionLog.writesBeforeAdoption.computeIfAbsent(
-          origin.key.bank, bank -> bank.listCurrentWrites(partitionLog.site));
-    }
-    // A delete that was adopted by absence has the origin of the record that it removed.
-    boolean adoptedByAbsence = next.record() == null && origin.record != null;
-    partitionLog.adoptedWrites.addAll(
-        adoptedByAbsence ? origin.key.listDeletesAfter(origin) : List.of(origin));
-  }
-
   private static String describeState(KeyState state) {
     return state == null
         ? "purge"
-        : "%s version=%s origin=%s"
-            .formatted(
-                Values.describeRecord(state.record()),
-                state.metadata().version(),
-                state.metadata().origin());
+        : "%s version=%s "
+            .formatted(Values.describeRecord(state.record()), state.metadata().version());
   }
 }

@@ -2,7 +2,7 @@ package io.headwater.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.simulation.SimulatedProcess;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.time.Duration;
@@ -59,7 +59,7 @@ final class InterruptedOfferTest {
     var offered = new AtomicBoolean();
     sites.deployment.packets.filter =
         (_, _, _, message) -> {
-          offered.compareAndSet(false, message instanceof SinkMessage.Offer);
+          offered.compareAndSet(false, message instanceof SourceMessage.Repair);
           return false;
         };
     var _ = sites.deployment.operator.forcePromotion(sites.siteB, 0);

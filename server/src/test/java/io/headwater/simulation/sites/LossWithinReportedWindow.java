@@ -155,7 +155,7 @@ final class LossWithinReportedWindow {
   void reportInventedRecord(PartitionLog log, KeyHistory key, KeyState state) {
     reportViolation(
         "%s holds a record of %s that no source wrote at origin=%s"
-            .formatted(log, key, state.metadata().origin()));
+            .formatted(log, key, state.metadata().version()));
   }
 
   /** Another site's {@code next} has replaced {@code previous} in {@code log}. */

@@ -2,7 +2,7 @@ package io.headwater.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
 
 /** Operators' procedures that {@link InjectedBugTest} runs with and without a bug. */
 final class OperatorScripts {
@@ -107,6 +107,6 @@ final class OperatorScripts {
   }
 
   private static void dropOffers(ScriptedSites sites) {
-    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SinkMessage.Offer;
+    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SourceMessage.Repair;
   }
 }

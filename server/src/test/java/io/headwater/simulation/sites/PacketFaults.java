@@ -71,10 +71,7 @@ final class PacketFaults {
       case SourceMessage.Start start -> countSkippedBacklog(node.site, packet.partition(), start);
       case SinkMessage.CheckReply reply when reply.partHashes() != null ->
           deployment.log.countEvent("differing ranges");
-      case SinkMessage.Offer offer when offer.nextHash() != 0 ->
-          deployment.log.countEvent("offers with a further page");
-      case SinkMessage.Offer offer ->
-          deployment.log.countEvent(offer.keyHashes() == null ? "offers" : "offers with key lists");
+
       default -> {}
     }
     deployment.log.traceEvent(

@@ -4,9 +4,7 @@ import io.headwater.partition.Role;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
-import io.headwater.replication.state.BarrierCause;
 import io.headwater.replication.state.ReplicationState;
-import io.headwater.replication.state.SinkRecord;
 import io.headwater.replication.state.StoredReplicationState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -113,17 +111,12 @@ final class PartitionLog {
 
   /** Returns whether this source holds its writes back and has not adopted from {@code sink}. */
   boolean isAwaitingOffer(Site sink) {
-    SinkRecord record = storedState.source.sinks.get(sink.name);
-    return storedState.source.barrier != BarrierCause.NONE
-        && record != null
-        && record.awaitingAdoption;
+    return false;
   }
 
   /** Returns whether this source was restored from a backup and waits for no sink any more. */
   boolean isRestoredSource() {
-    return role == Role.SOURCE
-        && storedState.restoreId != 0
-        && storedState.source.barrier == BarrierCause.NONE;
+    return role == Role.SOURCE && storedState.restoreId != 0;
   }
 
   /** Returns the epoch of the last stream, which a position from a backup does not imply. */

@@ -2,7 +2,7 @@ package io.headwater.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,7 +86,7 @@ final class PausedSinkDataTest {
     sites.runForSeconds(10);
     assertThat(sites.getSinkProgress(sites.siteB, sites.siteC).cause()).contains("it is empty");
 
-    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SinkMessage.Offer;
+    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SourceMessage.Repair;
     sink.losePower();
     sink.restoreData(sinkData);
     sink.startProcess();

@@ -43,7 +43,7 @@ final class UnrequestedDeleteTest {
     log.adoptedKeys = adoptedKeys;
     var version = new Version(log.position.epoch(), log.position.sequence() + 1);
 
-    history.recordChange(log, key, KeyState.createState(key.key, version, version, null), false);
+    history.recordChange(log, key, KeyState.createState(key.key, version, null), false);
 
     assertThatThrownBy(history.log::throwIfViolated)
         .hasMessageContaining("DurableLinearizableSource");

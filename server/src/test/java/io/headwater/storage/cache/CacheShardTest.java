@@ -13,8 +13,7 @@ import org.junit.jupiter.api.Test;
 class CacheShardTest {
   private static final int OWNER = 1;
   private static final Key KEY = new Key(new byte[] {1});
-  private static final KeyState STATE =
-      KeyState.createState(KEY, Version.ZERO, Version.ZERO, new byte[] {3});
+  private static final KeyState STATE = KeyState.createState(KEY, Version.ZERO, new byte[] {3});
 
   @Test
   void missesInsteadOfWaitingForALockHolder() {

@@ -217,7 +217,7 @@ class RocksMigrationTest {
   private static KeyState createState(int partition, int index) {
     var version = new Version(1, index + 1);
     byte[] record = index % 10 == 0 ? null : createRecord(index, index * (5 + partition));
-    return KeyState.createState(createKey(index), version, version, record);
+    return KeyState.createState(createKey(index), version, record);
   }
 
   private static List<Mutation> createRows(int partition) {

@@ -59,7 +59,7 @@ public final class TestStores {
     batch.changeKey(
         key,
         previous == null ? null : previous.metadata(),
-        KeyState.createState(key, version, version, record),
+        KeyState.createState(key, version, record),
         hasDelta ? Deltas.encodeDelta(previous.record(), record) : null);
     batch.commit(HEADER);
   }
