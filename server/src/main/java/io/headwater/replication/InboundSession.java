@@ -352,6 +352,7 @@ final class InboundSession {
       }
       case SourceMessage.Stream stream ->
           failed = !streamReceiver.evaluateStream(stream, statements);
+      case SourceMessage.CopyRefusal _ -> failed = true;
       case SourceMessage.Reserve reserve -> announcedBytes = reserve.recordBytes();
 
       case SourceMessage.Skip skip -> streamReceiver.evaluateSkip(skip.position());

@@ -177,7 +177,10 @@ final class OutboundSession {
       return;
     }
     switch (message) {
-      case SinkMessage.Reset _, SinkMessage.Announce _, SinkMessage.ProbeReply _ ->
+      case SinkMessage.Reset _,
+          SinkMessage.Announce _,
+          SinkMessage.ProbeReply _,
+          SinkMessage.CopyRequest _ ->
           sink.closeSession();
       case SinkMessage.Refuse refuse -> receiveRefusal(refuse);
       case SinkMessage.Hello received -> receiveHello(received);

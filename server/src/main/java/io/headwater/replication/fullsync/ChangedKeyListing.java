@@ -16,6 +16,7 @@ import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.stream.GapTracker;
 import io.headwater.replication.stream.GapTracker.ActiveRange;
 import io.headwater.replication.stream.RangePhase;
+import io.headwater.replication.stream.RepairStream;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.PartitionView;
 import java.util.ArrayList;
@@ -90,7 +91,8 @@ final class ChangedKeyListing {
    * Returns null if the index will cover their gap soon, but does not yet.
    */
   static @Nullable ChangedKeyListing startListing(
-      LeaderContext context, GapTracker gaps, int firstSlotGroup) {
+      LeaderContext context, RepairStream stream, int firstSlotGroup) {
+    GapTracker gaps = stream.getGaps();
     Version skippedThrough = gaps.getSkippedThrough();
     int firstLeaf = LeafRange.getSlotGroupLeaves(firstSlotGroup).start();
     Version complete = gaps.getCoverage().getCompletePosition(firstLeaf, skippedThrough);
@@ -106,7 +108,8 @@ final class ChangedKeyListing {
     long indexedKeyCount = Math.max(0, index.keyCount() - generation.earlierKeyCount());
     IntPredicate prefersIndex =
         group ->
-            !index.start().isAfter(repairedThrough)
+            !stream.isFrozen()
+                && !index.start().isAfter(repairedThrough)
                 && !(repairedThrough.isAfter(complete)
                     && isScanCheaper(context.getStore(), group, repairedThrough, indexedKeyCount));
     boolean readsIndex = prefersIndex.test(firstSlotGroup);

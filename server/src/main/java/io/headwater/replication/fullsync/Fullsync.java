@@ -13,16 +13,16 @@ import io.headwater.replication.stream.DivergenceLog;
 import io.headwater.replication.stream.GapTracker;
 import io.headwater.replication.stream.GapTracker.ActiveRange;
 import io.headwater.replication.stream.RangePhase;
-import io.headwater.replication.stream.StreamSender;
+import io.headwater.replication.stream.RepairStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The source's side of fullsync in one session. It takes each range of slot groups with a gap
+ * The sending side of fullsync in one session. It takes each range of slot groups with a gap
  * through the {@link RangePhase}s until the range's hash is equal, which closes the gap. A fullsync
- * ends when the roots are equal.
+ * ends when the roots are equal or, if the stream is frozen, when its slot groups have no gap.
  */
 public final class Fullsync {
   public static final int METADATA_BYTES_PER_KEY = 64;
@@ -34,7 +34,7 @@ public final class Fullsync {
 
   private final LeaderContext context;
   private final SendWindow window;
-  private final StreamSender stream;
+  private final RepairStream stream;
   private final GapTracker gaps;
   private final FullsyncRequests requests;
   private final RepairSender repairs;
@@ -55,7 +55,7 @@ public final class Fullsync {
   private @Nullable VerifiedGaps verifiedGaps;
 
   public Fullsync(
-      LeaderContext context, SendWindow window, StreamSender stream, FullsyncRequests requests) {
+      LeaderContext context, SendWindow window, RepairStream stream, FullsyncRequests requests) {
     this.context = context;
     this.window = window;
     this.stream = stream;
@@ -85,7 +85,9 @@ public final class Fullsync {
       double backlog = 1 - gaps.getCoverage().getCurrentFraction();
       window.getLink().reportRepairBacklog(context.getReplica().getPartition(), backlog);
       window.getScope().setReadPriority(backlog);
-    } else if ((rootCheckNeeded || requests.isFullsyncDue()) && !isRootActive()) {
+    } else if (!stream.isFrozen()
+        && (rootCheckNeeded || requests.isFullsyncDue())
+        && !isRootActive()) {
       checkRoot();
     }
     if (!reading) {
@@ -239,7 +241,7 @@ public final class Fullsync {
       sketches.sendSketch(maxBytes, this::finishRead);
     } else {
       if (listing == null) {
-        listing = ChangedKeyListing.startListing(context, gaps, findWaitingSlotGroup());
+        listing = ChangedKeyListing.startListing(context, stream, findWaitingSlotGroup());
       }
       reading = listing != null;
       if (listing != null) {

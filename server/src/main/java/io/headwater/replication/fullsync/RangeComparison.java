@@ -7,7 +7,7 @@ import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.session.SendWindow;
 import io.headwater.replication.state.LeaderContext;
-import io.headwater.replication.stream.StreamSender;
+import io.headwater.replication.stream.RepairStream;
 import io.headwater.storage.PartitionStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,13 +28,13 @@ final class RangeComparison {
 
   private final LeaderContext context;
   private final SendWindow window;
-  private final StreamSender stream;
+  private final RepairStream stream;
   private final FullsyncRequests requests;
   private final Map<Long, SentCheck> sentChecks = new HashMap<>();
   private long lastRequestId;
 
   RangeComparison(
-      LeaderContext context, SendWindow window, StreamSender stream, FullsyncRequests requests) {
+      LeaderContext context, SendWindow window, RepairStream stream, FullsyncRequests requests) {
     this.context = context;
     this.window = window;
     this.stream = stream;
@@ -56,13 +56,14 @@ final class RangeComparison {
    * @param beforeSend runs when the stream is at that position; false cancels the comparison
    */
   void compareRange(LeafRange range, boolean binding, BooleanSupplier beforeSend, Handler handler) {
-    StreamSender.Insertion insertion = stream.reserveInsertion();
+    RepairStream.Insertion insertion = stream.reserveInsertion();
     var check =
         new SourceMessage.Check(
             ++lastRequestId,
             range,
             context.getStore().summarizeLeaves(range).hash(),
             binding,
+            insertion.getPosition(),
             context.getTombstoneHorizon());
     var sent =
         new SentCheck(

@@ -14,7 +14,7 @@ import io.headwater.replication.session.SendWindow;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.stream.GapTracker;
 import io.headwater.replication.stream.RangePhase;
-import io.headwater.replication.stream.StreamSender;
+import io.headwater.replication.stream.RepairStream;
 import io.headwater.runtime.HeapBudget;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -118,7 +118,7 @@ final class RepairSender {
   /** Both sites hold the keys of a request until its repair, so the smaller share limits them. */
   private final long maxRequestedBytes;
 
-  private final StreamSender stream;
+  private final RepairStream stream;
   private final FullsyncRequests requests;
   private final Runnable onProgress;
   private final Deque<Chunk> listings = new ArrayDeque<>();
@@ -140,7 +140,7 @@ final class RepairSender {
   RepairSender(
       LeaderContext context,
       SendWindow window,
-      StreamSender stream,
+      RepairStream stream,
       FullsyncRequests requests,
       ListingMemory listingMemory,
       Runnable onProgress) {
@@ -333,7 +333,7 @@ final class RepairSender {
     recentLoadNanos.add(context.getNanoTime());
     request.bases.releaseBases();
     Chunk chunk = request.chunk;
-    StreamSender.Insertion insertion = stream.reserveInsertion();
+    RepairStream.Insertion insertion = stream.reserveInsertion();
     RetainedSnapshot.Lease retained = context.getReplica().getRetainedSnapshot().acquireLease();
     List<Key> keys = getKeys(chunk);
     Version complete = chunk.range.getCompletePosition();

@@ -14,7 +14,7 @@ import io.headwater.replication.session.SendWindow;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.stream.GapTracker.ActiveRange;
 import io.headwater.replication.stream.RangePhase;
-import io.headwater.replication.stream.StreamSender;
+import io.headwater.replication.stream.RepairStream;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -57,7 +57,7 @@ final class SketchExchange {
 
   private final LeaderContext context;
   private final SendWindow window;
-  private final StreamSender stream;
+  private final RepairStream stream;
   private final FullsyncRequests requests;
   private final RepairSender repairs;
   private final ListingMemory memory;
@@ -70,7 +70,7 @@ final class SketchExchange {
   SketchExchange(
       LeaderContext context,
       SendWindow window,
-      StreamSender stream,
+      RepairStream stream,
       FullsyncRequests requests,
       RepairSender repairs,
       ListingMemory memory,
@@ -165,7 +165,7 @@ final class SketchExchange {
         takePart(
             Math.clamp(maxReplyBytes / BYTES_PER_CELL, 8 * MIN_SKETCH_CELLS, MAX_SKETCH_CELLS));
     TreeSummary summary = context.getStore().summarizeLeaves(part.records.keyHashes().getLeaves());
-    StreamSender.Insertion insertion = stream.reserveInsertion();
+    RepairStream.Insertion insertion = stream.reserveInsertion();
     window
         .getScope()
         .readInBackground(

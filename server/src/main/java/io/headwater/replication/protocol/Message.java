@@ -36,7 +36,9 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
     RESTORE,
     RESERVE,
     PROBE,
-    PROBE_REPLY
+    PROBE_REPLY,
+    COPY_REQUEST,
+    COPY_REFUSAL
   }
 
   void writeTo(ByteWriter writer);
@@ -52,7 +54,6 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
     ByteReader reader = new ByteReader(control);
     return switch (reader.readEnum(Type.values())) {
       case OPEN -> SourceMessage.Open.readFrom(reader);
-
       case START ->
           new SourceMessage.Start(
               reader.readLong(), reader.readLong(), Version.readFrom(reader), reader.readBoolean());
@@ -69,6 +70,8 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
       case RESTORE_REPLY ->
           new SourceMessage.RestoreReply(reader.readBoolean(), reader.readBitSet());
       case RESERVE -> new SourceMessage.Reserve(reader.readVarintAsInt());
+      case COPY_REQUEST -> SinkMessage.CopyRequest.readFrom(reader);
+      case COPY_REFUSAL -> new SourceMessage.CopyRefusal(reader.readString());
       case PROBE -> Probe.readFrom(reader);
       case PROBE_REPLY ->
           new SinkMessage.ProbeReply(
@@ -81,7 +84,6 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
           new SinkMessage.Refuse(reader.readString(), reader.readLong(), reader.readBoolean());
       case RESET -> new SinkMessage.Reset();
       case HELLO -> SinkMessage.Hello.readFrom(reader);
-
       case ACK -> SinkMessage.Ack.readFrom(reader);
       case CHECK_REPLY ->
           new SinkMessage.CheckReply(
@@ -89,7 +91,6 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
               reader.readNullable(input -> input.readList(ByteReader::readLong)));
       case SKETCH_REPLY -> SinkMessage.SketchReply.readFrom(reader);
       case VERSION_REPLY -> SinkMessage.VersionReply.readFrom(reader);
-
       case RESTORE ->
           new SinkMessage.Restore(
               reader.readBoolean(),

@@ -302,6 +302,37 @@ public sealed interface SinkMessage extends Message {
     }
   }
 
+  /**
+   * Starts a session in which a donor repairs some slot groups of the candidate of {@code epoch}.
+   * It replaces the handshake: the donor answers with the messages of fullsync.
+   *
+   * @param position that of the donor's groups
+   * @param coverage has a gap in each requested group, from the last position that both sites'
+   *     histories contain
+   * @param deflaterFingerprint see {@link Hello}, also for {@code heapShareBytes}
+   */
+  record CopyRequest(
+      long epoch, Version position, Coverage coverage, int deflaterFingerprint, long heapShareBytes)
+      implements SinkMessage {
+    static CopyRequest readFrom(ByteReader reader) {
+      reader.readFormatVersion("copy request", FORMAT_VERSION);
+      return new CopyRequest(
+          reader.readLong(),
+          Version.readFrom(reader),
+          Coverage.readFrom(reader),
+          reader.readInt(),
+          reader.readVarint());
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      position.writeTo(
+          writer.writeEnum(Type.COPY_REQUEST).writeByte(FORMAT_VERSION).writeLong(epoch));
+      coverage.writeTo(writer);
+      writer.writeInt(deflaterFingerprint).writeVarint(heapShareBytes);
+    }
+  }
+
   private static void writeHashes(@Nullable List<Long> hashes, ByteWriter writer) {
     writer.writeNullable(
         hashes,

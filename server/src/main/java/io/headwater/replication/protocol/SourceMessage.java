@@ -157,14 +157,20 @@ public sealed interface SourceMessage extends Message {
   }
 
   /**
-   * Gives the hash of {@code range}, which consists of whole slot groups, at the stream position.
-   * This is the only way to close a gap.
+   * Gives the hash of {@code range}, which consists of whole slot groups, at {@code position}. This
+   * is the only way to close a gap.
    *
    * @param binding whether the range loses its gap if it is equal, and otherwise gets one
-   * @param tombstoneHorizon the source may lack the tombstones through this position
+   * @param position the stream position, or that of a {@link SinkMessage.CopyRequest}
+   * @param tombstoneHorizon the sender may lack the tombstones through this position
    */
   record Check(
-      long requestId, LeafRange range, RecordHash hash, boolean binding, Version tombstoneHorizon)
+      long requestId,
+      LeafRange range,
+      RecordHash hash,
+      boolean binding,
+      Version position,
+      Version tombstoneHorizon)
       implements SourceMessage {
     static Check readFrom(ByteReader reader) {
       return new Check(
@@ -172,6 +178,7 @@ public sealed interface SourceMessage extends Message {
           LeafRange.readFrom(reader),
           RecordHash.readFrom(reader),
           reader.readBoolean(),
+          Version.readFrom(reader),
           Version.readFrom(reader));
     }
 
@@ -179,7 +186,8 @@ public sealed interface SourceMessage extends Message {
     public void writeTo(ByteWriter writer) {
       range.writeTo(writer.writeEnum(Type.CHECK).writeVarint(requestId));
       hash.writeTo(writer);
-      tombstoneHorizon.writeTo(writer.writeBoolean(binding));
+      position.writeTo(writer.writeBoolean(binding));
+      tombstoneHorizon.writeTo(writer);
     }
   }
 
@@ -255,6 +263,14 @@ public sealed interface SourceMessage extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeEnum(Type.RESERVE).writeVarint(recordBytes);
+    }
+  }
+
+  /** Answers a {@link SinkMessage.CopyRequest} for a state that the donor does not have. */
+  record CopyRefusal(String cause) implements SourceMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeEnum(Type.COPY_REFUSAL).writeString(cause);
     }
   }
 }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Sends a session's real-time stream from the queue, and lets fullsync insert messages at exact
  * positions.
  */
-public final class StreamSender {
+public final class StreamSender implements RepairStream {
   /** Fewer and larger packets cost fewer link bytes and fewer log entries at the sink. */
   private static final Duration BATCH_INTERVAL = Duration.ofMillis(70);
 
@@ -42,22 +42,16 @@ public final class StreamSender {
 
   private static final int MAX_MARKS = 64;
 
-  /**
-   * A stream position at which something must be sent. The stream waits there until that is known.
-   */
-  public final class Insertion {
-    private final Version position;
+  private final class PendingInsertion implements Insertion {
+    private final Version position = context.getAppliedState().position();
     private @Nullable Runnable action;
 
-    private Insertion(Version position) {
-      this.position = position;
-    }
-
+    @Override
     public Version getPosition() {
       return position;
     }
 
-    /** Runs {@code readyAction} when the stream is at this position, which may be now. */
+    @Override
     public void setAction(Runnable readyAction) {
       action = readyAction;
       sendStream(true);
@@ -75,7 +69,7 @@ public final class StreamSender {
   private final long sinkHeapShareBytes;
   private final KeyReferences references;
   private final boolean inflatedDeltasAllowed;
-  private final Deque<Insertion> insertions = new ArrayDeque<>();
+  private final Deque<PendingInsertion> insertions = new ArrayDeque<>();
   private final Deque<PendingMark> marks = new ArrayDeque<>();
 
   /** By {@link KeyReferences#getIndex}: whether the sink knows the key of a recent version. */
@@ -117,16 +111,22 @@ public final class StreamSender {
     this.lastBatchNanos = context.getNanoTime() - BATCH_INTERVAL.toNanos();
   }
 
-  /** Returns whether the sink compresses a value to the same bytes as this node. */
+  @Override
+  public boolean isFrozen() {
+    return false;
+  }
+
+  @Override
   public boolean allowsInflatedDeltas() {
     return inflatedDeltasAllowed;
   }
 
-  /** See {@link SinkMessage.Hello#heapShareBytes}. */
+  @Override
   public long getSinkHeapShareBytes() {
     return sinkHeapShareBytes;
   }
 
+  @Override
   public GapTracker getGaps() {
     return gaps;
   }
@@ -135,11 +135,9 @@ public final class StreamSender {
     return buffer;
   }
 
-  /**
-   * Reserves the applied position. The caller reads the state that it will send in the same task.
-   */
+  @Override
   public Insertion reserveInsertion() {
-    insertions.add(new Insertion(context.getAppliedState().position()));
+    insertions.add(new PendingInsertion());
     return insertions.getLast();
   }
 
@@ -150,10 +148,7 @@ public final class StreamSender {
     marks.add(new PendingMark(position, probeMillis));
   }
 
-  /**
-   * Notes that the sink got {@code version} of {@code key} in a repair, so later changes can refer
-   * to it.
-   */
+  @Override
   public void recordRepair(Key key, Version version) {
     if (references.isReferable(key, version, sentPosition)) {
       sentVersions.set(references.getIndex(version));
@@ -191,7 +186,7 @@ public final class StreamSender {
 
   /** Takes one step, and returns whether another may follow. */
   private boolean sendNext() {
-    Insertion insertion = insertions.peek();
+    PendingInsertion insertion = insertions.peek();
     Version limit = insertion != null ? insertion.position : context.getAppliedState().position();
     if (limit.equals(sentPosition)) {
       if (insertion == null || insertion.action == null) {
