@@ -70,7 +70,7 @@ final class InboundHandshake {
             hello =
                 new SinkMessage.Hello(
                     context.createRandomId(),
-                    context.getDirective().changedSites(),
+                    List.of(),
                     // The sink may have belonged to another deployment.
                     List.of(),
                     History.EMPTY,
@@ -87,7 +87,7 @@ final class InboundHandshake {
             hello =
                 new SinkMessage.Hello(
                     context.createRandomId(),
-                    context.getDirective().changedSites(),
+                    List.of(),
                     List.copyOf(state.takeover.unfencedSinceMillis.keySet()),
                     state.history,
                     context.getAppliedState().position(),

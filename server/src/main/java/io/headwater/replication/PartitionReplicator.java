@@ -510,7 +510,10 @@ final class PartitionReplicator implements LeaderListener {
       sendReply(
           remoteSite,
           packet,
-          new SinkMessage.Announce(open.history().getRootEpoch(), directive.getClaim()));
+          new SinkMessage.Announce(
+              open.history().getRootEpoch(),
+              io.headwater.replication.protocol.EpochClaim.createFollowed(
+                  directive.epoch(), directive.sourceSite())));
     } else if (foreign && !reset) {
       sendReply(
           remoteSite,

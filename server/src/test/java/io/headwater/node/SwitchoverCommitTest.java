@@ -20,8 +20,8 @@ class SwitchoverCommitTest {
     sites.writeKeys("a", "key=1");
     var partition = sites.deployment.getCore("a-1").findPartition(0);
     long epoch = SourceSessions.getLeaderState(partition).epoch;
-    var draining = new SiteDirective(100, epoch, "a", null, true, List.of(), List.of());
-    var committed = new SiteDirective(101, epoch + 1, "b", null, false, List.of(), List.of());
+    var draining = new SiteDirective(100, epoch, "a", epoch, true, List.of(), List.of());
+    var committed = new SiteDirective(101, epoch + 1, "b", 0, false, List.of(), List.of());
     var readCount = new AtomicInteger();
 
     Failure failure =

@@ -114,7 +114,7 @@ public record SiteMetadata(
         revision,
         epoch,
         sourceSite,
-        findStoredClaim(),
+        Epochs.NONE,
         drain != null,
         remoteSites.stream()
             .filter(
@@ -122,7 +122,7 @@ public record SiteMetadata(
                     site.name().equals(sourceSite)
                         || !Objects.requireNonNull(findSite(site.name())).removed())
             .toList(),
-        sites.stream().filter(site -> site.version() > 0).map(SiteEntry::name).toList());
+        List.of());
   }
 
   public List<Integer> getNodeIds() {
@@ -188,7 +188,9 @@ public record SiteMetadata(
     List<RemoteSite> settings =
         newSource.equals(sourceSite)
             ? remoteSites
-            : remoteSites.stream().map(site -> new RemoteSite(site.name(), false, 0)).toList();
+            : remoteSites.stream()
+                .map(site -> new RemoteSite(site.name(), false, 0, true))
+                .toList();
     boolean local = findSite(newSource) == null;
     EpochClaim claim = ownClaim;
     if (local) {
@@ -278,7 +280,7 @@ public record SiteMetadata(
   public SiteMetadata putSite(SiteEntry entry) {
     List<SiteEntry> entries = new ArrayList<>(sites);
     List<RemoteSite> settings = new ArrayList<>(remoteSites);
-    var defaults = new RemoteSite(entry.name(), false, 0);
+    var defaults = new RemoteSite(entry.name(), false, 0, true);
     int index = sites.stream().map(SiteEntry::name).toList().indexOf(entry.name());
     if (index < 0) {
       entries.add(entry);

@@ -202,7 +202,7 @@ public final class SiteOperations {
   /** Stops or resumes all sending to {@code sink}. */
   public CompletableFuture<SinkReport> setSinkPaused(String sink, boolean paused) {
     return context.runOperation(
-        () -> changeSink(sink, site -> new RemoteSite(sink, paused, site.resetId())));
+        () -> changeSink(sink, site -> new RemoteSite(sink, paused, site.resetId(), true)));
   }
 
   /**
@@ -248,7 +248,8 @@ public final class SiteOperations {
               return changeSink(
                       sink,
                       site ->
-                          new RemoteSite(sink, site.paused(), Math.max(site.resetId(), resetId)))
+                          new RemoteSite(
+                              sink, site.paused(), Math.max(site.resetId(), resetId), true))
                   .thenApply(_ -> report);
             });
   }

@@ -178,7 +178,7 @@ public final class StatusAggregator {
         });
     return promotions.size() == partitionCount
         ? PromotionReport.combinePartitions(
-                epoch, false, !directive.getClaim().isFollowed(), promotions)
+                epoch, false, !Epochs.hasMajorityLevel(epoch), promotions)
             .withoutDetail()
         : null;
   }

@@ -56,7 +56,9 @@ public record LeaderContext(Leader leader, ReplicationState state, ReplicationCo
    */
   public @Nullable EpochClaim findClaim() {
     SiteDirective directive = getDirective();
-    return directive.epoch() == state.epoch ? directive.getClaim() : null;
+    return directive.epoch() == state.epoch
+        ? EpochClaim.createFollowed(directive.epoch(), directive.sourceSite())
+        : null;
   }
 
   public void announceClaim(String remoteSite, EpochClaim claim) {

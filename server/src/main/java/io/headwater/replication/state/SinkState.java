@@ -42,8 +42,7 @@ public final class SinkState {
     if (coveredSites.isEmpty()) {
       // Releases before 0.3.0 stored no names. Only an added site can be newer than their last
       // mark.
-      return directive.changedSites().stream()
-          .allMatch(site -> directive.findRemoteSite(site) == null);
+      return List.<String>of().stream().allMatch(site -> directive.findRemoteSite(site) == null);
     }
     return directive.remoteSites().stream()
         .allMatch(

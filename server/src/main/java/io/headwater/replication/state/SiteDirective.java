@@ -1,42 +1,49 @@
 package io.headwater.replication.state;
 
-import io.headwater.replication.protocol.EpochClaim;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the site's metadata group has decided about replication. Partition leaders converge on it.
- * Each partition also keeps its own epoch, and ignores a directive with a lower one.
+ * Each partition also keeps its own promise, and ignores a directive with a lower one.
  *
  * @param revision rises with each decision, so a lower one is stale
- * @param epoch the highest epoch that the site knows, or {@code Epochs.NONE}
- * @param sourceSite the source of {@code epoch}; this site promotes its partitions if it is named
- * @param ownClaim null unless this site started {@code epoch} without the previous source, or knows
- *     it as a handover to another site
+ * @param epoch the highest epoch that the site has promised, or {@code Epochs.NONE}
+ * @param sourceSite the candidate or source of {@code epoch}
+ * @param sourceSinceEpoch if this site is the source, the epoch in which it became that; otherwise
+ *     {@code Epochs.NONE}. A partition that is the source in that epoch or a later one raises its
+ *     epoch to {@code epoch}, and keeps accepting writes.
  * @param draining whether the source refuses writes to prepare a switchover
  * @param remoteSites all other sites of the deployment
- * @param changedSites the sites that an operator has added or removed
+ * @param knownEpochs in ascending order, the epochs through {@code epoch} that a site may have
+ *     forked
  */
 public record SiteDirective(
     long revision,
     long epoch,
     String sourceSite,
-    @Nullable EpochClaim ownClaim,
+    long sourceSinceEpoch,
     boolean draining,
     List<RemoteSite> remoteSites,
-    List<String> changedSites) {
+    List<KnownEpoch> knownEpochs) {
   /**
    * Another site.
    *
    * @param paused whether the source sends it nothing
-   * @param resetId a higher value permits one overwrite of that site's data, whatever its history
+   * @param resetId 0, or a new value to permit one overwrite of that site's data, whatever its
+   *     history
+   * @param member false while the site joins; it then counts toward no majority, and its epochs are
+   *     ignored
    */
-  public record RemoteSite(String name, boolean paused, long resetId) {}
+  public record RemoteSite(String name, boolean paused, long resetId, boolean member) {}
 
-  /** Returns the claim to {@link #epoch}. */
-  public EpochClaim getClaim() {
-    return ownClaim != null ? ownClaim : EpochClaim.createFollowed(epoch, sourceSite);
-  }
+  /**
+   * An epoch and its candidate or source.
+   *
+   * @param startMillis on the clock of {@code sourceSite}, a time before the epoch's first write; 0
+   *     if unknown
+   */
+  public record KnownEpoch(long epoch, String sourceSite, long startMillis) {}
 
   /** Returns the site called {@code name}, or null if the deployment has none. */
   public @Nullable RemoteSite findRemoteSite(String name) {
@@ -46,5 +53,11 @@ public record SiteDirective(
       }
     }
     return null;
+  }
+
+  /** Returns whether {@code name} is another site and a member of the deployment. */
+  public boolean isMember(String name) {
+    RemoteSite site = findRemoteSite(name);
+    return site != null && site.member();
   }
 }

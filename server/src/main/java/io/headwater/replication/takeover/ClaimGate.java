@@ -83,8 +83,7 @@ public final class ClaimGate {
   /** Returns whether the site's metadata has {@code epoch} as followed, or has a higher epoch. */
   public boolean isRecorded(long epoch) {
     SiteDirective directive = context.getDirective();
-    return directive.epoch() > epoch
-        || (directive.epoch() == epoch && !directive.getClaim().isHandover());
+    return directive.epoch() > epoch || (directive.epoch() == epoch);
   }
 
   /**

@@ -156,7 +156,7 @@ public final class EpochTransitions {
           nowMillis);
     }
     SiteDirective directive = context.getDirective();
-    boolean selfPromoted = directive.epoch() == epoch && directive.ownClaim() != null;
+    boolean selfPromoted = directive.epoch() == epoch;
     state.takeover.handedOver =
         takesOver && !selfPromoted && !passesUnknownEpoch && !state.restorePending;
     state.takeover.earliestRivalMillis =

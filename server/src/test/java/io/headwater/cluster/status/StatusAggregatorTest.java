@@ -76,9 +76,9 @@ class StatusAggregatorTest {
             1,
             1,
             "a",
-            null,
+            0,
             false,
-            List.of(new SiteDirective.RemoteSite("b", false, 0)),
+            List.of(new SiteDirective.RemoteSite("b", false, 0, true)),
             List.of());
     SiteStatus status =
         new StatusAggregator(

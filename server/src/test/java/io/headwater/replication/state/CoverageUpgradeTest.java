@@ -45,9 +45,9 @@ class CoverageUpgradeTest {
   private static SiteDirective createDirective(String... changedSites) {
     List<SiteDirective.RemoteSite> sites =
         List.of(
-            new SiteDirective.RemoteSite("a", false, 0),
-            new SiteDirective.RemoteSite("c", false, 0));
-    return new SiteDirective(1, 1, "a", null, false, sites, List.of(changedSites));
+            new SiteDirective.RemoteSite("a", false, 0, true),
+            new SiteDirective.RemoteSite("c", false, 0, true));
+    return new SiteDirective(1, 1, "a", 0, false, sites, List.of());
   }
 
   /** Format 2 has two more bytes after its version, and appends fields. */
