@@ -1,7 +1,5 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.partition.Role;
-import io.headwater.record.Epochs;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,11 +15,7 @@ final class AvailableSource {
 
   private record Outage(long startNanos, int attemptCount) {}
 
-  /** The first write attempt at a partition in one of its epochs as the source. */
-  private record EpochStart(long epoch, long nanos, boolean writeAcknowledged) {}
-
   private final Deployment deployment;
-  private final Map<PartitionLog, EpochStart> epochStarts = new HashMap<>();
   private final Map<PartitionLog, Outage> outages = new HashMap<>();
 
   AvailableSource(Deployment deployment) {
@@ -30,26 +24,11 @@ final class AvailableSource {
 
   void recordSuccess(PartitionLog log) {
     outages.remove(log);
-    epochStarts.put(log, new EpochStart(log.position.epoch(), 0, true));
-  }
-
-  /** The wait for the sinks' offers starts with the epoch, which can be long after the command. */
-  private boolean mayAwaitOffers(PartitionLog log, long nowNanos) {
-    EpochStart start =
-        epochStarts.merge(
-            log,
-            new EpochStart(log.position.epoch(), nowNanos, false),
-            (known, current) ->
-                Epochs.hasSameIdentifier(known.epoch, current.epoch) ? known : current);
-    return !start.writeAcknowledged && nowNanos - start.nanos < RECOVERY_NANOS;
   }
 
   void checkAttempt(PartitionLog log) {
     long nowNanos = deployment.simulator.getNanoTime();
-    // A restored source has its data only once it has adopted from every sink.
-    if (log.role != Role.SOURCE
-        || !log.hasData
-        || mayAwaitOffers(log, nowNanos)
+    if (!log.isSource()
         || log.site.activeFaultCount > 0
         || nowNanos
                 - Math.max(log.site.lastFaultEndNanos, deployment.operator.getLastTakeoverNanos())

@@ -1,6 +1,5 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.partition.PartitionState;
 import java.time.Duration;
 
 /** The queue stays within its bound, and an idle node holds no storage snapshot that it leaked. */
@@ -13,17 +12,17 @@ final class BoundedResources {
   private BoundedResources() {}
 
   static void checkQueue(
-      PartitionLog log, PartitionState state, RunParameters parameters, RunLog runLog) {
+      PartitionLog log, long queueBytes, RunParameters parameters, RunLog runLog) {
     // The bound is a node's, and with added nodes the fullest one has fewer replicas to share it.
     int replicaCount =
         Math.ceilDiv(parameters.partitionCount() * log.site.initialNodeCount, log.site.nextNodeId);
     long maxBytes = parameters.queueMaxBytes() * parameters.partitionCount() / replicaCount;
     long inFlightBytes = ROWS_BEFORE_TRIM * (log.maxQueueRowBytes + ROW_OVERHEAD_BYTES);
-    if (state.getQueueBytes() > Math.max(maxBytes, maxBytes * 3 / 4 + inFlightBytes)) {
+    if (queueBytes > Math.max(maxBytes, maxBytes * 3 / 4 + inFlightBytes)) {
       runLog.reportViolation(
           BoundedResources.class,
           "%s has queueBytes=%d; queueMaxBytes=%d, and the largest row has %d bytes"
-              .formatted(log, state.getQueueBytes(), maxBytes, log.maxQueueRowBytes));
+              .formatted(log, queueBytes, maxBytes, log.maxQueueRowBytes));
     }
   }
 

@@ -6,7 +6,6 @@ import io.headwater.keyspace.Operation;
 import io.headwater.partition.UnappliedReads;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
-import io.headwater.record.Version;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -72,7 +71,6 @@ final class ClientOperation implements Operation {
 
   boolean readUnappliedEntry;
 
-  final long initialEpoch;
   final byte[][] readRecords;
   final byte[][] writtenRecords;
   long submittedNanos;
@@ -113,7 +111,7 @@ final class ClientOperation implements Operation {
         keys.stream()
             .map(key -> key.getTimeline(partitionLog.site).unappliedWrite)
             .toArray(EarlyRead[]::new);
-    initialEpoch = partitionLog.position.epoch();
+
     readRecords = new byte[keys.size()][];
     writtenRecords = new byte[keys.size()][];
   }
@@ -165,11 +163,12 @@ final class ClientOperation implements Operation {
     }
     if (kind == Kind.FLUSH) {
       keyspace.recordFlush();
-      // It also deletes the records of earlier epochs that only a sink has.
-      keys.forEach(key -> key.deleteVersions.add(new Version(executedEpoch, 0)));
     }
     for (int index = 0; index < keys.size(); index++) {
       Key key = keys.get(index).key;
+      if (readRecords[index] == null && deletesKey(index)) {
+        keys.get(index).getTimeline(partitionLog.site).samePayloadWrites.add(this);
+      }
       if (kind == Kind.READ
           || (readRecords[index] == null && (kind == Kind.FLUSH || kind.keepsPayload()))) {
         writtenRecords[index] = readRecords[index];

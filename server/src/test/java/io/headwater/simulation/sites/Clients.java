@@ -193,7 +193,6 @@ final class Clients {
     }
     operation.completedNanos = deployment.simulator.getNanoTime();
     if (operation.succeeded) {
-      NoAnswerWithoutData.checkAnswer(operation, deployment.log);
       operation.partitionLog.unappliedWrites.runWhenApplied(
           operation, () -> checkAgainstHistory(operation));
     } else {

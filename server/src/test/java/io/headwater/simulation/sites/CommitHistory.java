@@ -1,125 +1,52 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.partition.AppliedHeader;
-import io.headwater.partition.PartitionState;
 import io.headwater.partition.Role;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
-import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
-import io.headwater.record.Version;
-import io.headwater.replication.protocol.CoveredSite;
-import io.headwater.replication.state.ReplicationState;
-import io.headwater.replication.state.StoredReplicationState;
+import io.headwater.simulation.sites.ExactGroups.Observation;
+import io.headwater.storage.PartitionStore;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 
-/** Records what each site commits, and passes each new change to the checkers. */
+/** Records what each site commits, and passes each new state to the checkers. */
 final class CommitHistory {
-  /**
-   * A change of a replica's store; a null {@code next} removes {@code purgedTombstone}.
-   *
-   * @param superseded whether reads already see a published change instead of that tombstone
-   */
-  record KeyChange(Key key, KeyState next, KeyMetadata purgedTombstone, boolean superseded) {
-    KeyChange(Key key, KeyState next) {
-      this(key, next, null, false);
-    }
-
-    boolean isPurge() {
-      return next == null;
-    }
-  }
-
-  /** The record of one partition at all sites. */
-  static final class Partition {
-    final List<KeyHistory> keys = new ArrayList<>();
-    final NavigableMap<Long, EpochHistory> epochs = new TreeMap<>();
-    final Map<Version, SourceWrite> writes = new HashMap<>();
-    final List<PartitionLog> logs = new ArrayList<>();
-    boolean tombstoneBoundExceeded;
-
-    /** Whether some site has carried out a {@code sink reset}, which discards tombstones. */
-    boolean resetStarted;
-
-    /** A site keeps tombstones only for the sinks of its source. */
-    void recordPurge(PartitionLog purging) {
-      List<CoveredSite> members =
-          purging.role == Role.SOURCE
-              ? purging.storedState.source.listCoveredSites(purging.site.name)
-              : purging.storedState.sink.coveredSites;
-      purging.purgedWithoutSinks |= members.size() == 1;
-      for (PartitionLog log : logs) {
-        log.omittedFromPurge |=
-            log.site.membershipChanged
-                && members.stream().noneMatch(member -> member.name().equals(log.site.name));
-      }
-    }
-
-    /**
-     * Returns the size of the clock jumps that can affect a time that {@code reporter} reports
-     * about {@code epoch}: its own, and those of earlier sources, whose marks it falls back to when
-     * the epoch changes.
-     */
-    long getClockToleranceNanos(Site reporter, long epoch) {
-      return Stream.concat(
-              Stream.of(reporter),
-              epochs.headMap(epoch).values().stream().map(earlier -> earlier.source.site))
-          .distinct()
-          .mapToLong(Site::getClockSpreadNanos)
-          .sum();
-    }
-  }
+  /** A change of a replica's records; a null {@code next} removes the key without a tombstone. */
+  record KeyChange(Key key, KeyState next) {}
 
   final RunLog log;
-  final List<Partition> partitions = new ArrayList<>();
+  final List<PartitionHistory> partitions = new ArrayList<>();
   final DurableLinearizableSource durability;
-  final MonotonicSinkReads monotonicReads = new MonotonicSinkReads(this);
   final LossWithinReportedWindow loss = new LossWithinReportedWindow(this);
   final AtomicTransactions transactions = new AtomicTransactions(this);
   final SafeLostWriteRecovery lostWrites = new SafeLostWriteRecovery(this);
-  final NoReplacedValueReturns replacedValues = new NoReplacedValueReturns(this);
   final NoSilentLoss silentLoss = new NoSilentLoss(this);
-  final FollowedSourceWins promotions = new FollowedSourceWins(this);
+  final MajoritySourceWins promotions = new MajoritySourceWins(this);
 
-  /** A test clears this before it replaces all disks of a site, which rewrites that site's log. */
+  /** A test clears this before it changes a site's disks without telling the checkers. */
   boolean recording = true;
 
+  /** Whether the run had a forced command, a removal, or a rollback of a whole site's disks. */
+  boolean quorumOverridden;
+
+  /** Whether an operator has started {@code restore --as source}. */
+  boolean sourceRestored;
+
   private final RunParameters parameters;
+  private final NoReplacedValueReturns replacedValues;
   private final Map<Key, KeyHistory> keys = new HashMap<>();
 
   CommitHistory(RunParameters parameters, List<Site> sites, RunLog log, long wallTimeOriginMillis) {
-    durability = new DurableLinearizableSource(this, wallTimeOriginMillis);
     this.parameters = parameters;
     this.log = log;
+    durability = new DurableLinearizableSource(this, wallTimeOriginMillis);
+    replacedValues = new NoReplacedValueReturns(log);
     for (int index = 0; index < parameters.partitionCount(); index++) {
-      Partition partition = new Partition();
-      for (Site site : sites) {
-        partition.logs.add(new PartitionLog(site, index));
-      }
-      for (int keyIndex = 0; keyIndex < parameters.keyCount(); keyIndex++) {
-        partition.keys.add(
-            new KeyHistory(
-                index, KeyLayout.createKey(index, parameters.partitionCount(), keyIndex)));
-        keys.put(partition.keys.getLast().key, partition.keys.getLast());
-      }
-      for (int start = 0; start < parameters.keyCount() - 1; start += KeyLayout.PERIOD) {
-        var bank =
-            new Bank(
-                partition.keys.subList(
-                    start, Math.min(start + KeyLayout.BANK_SIZE, parameters.keyCount())));
-        bank.accounts.forEach(account -> account.bank = bank);
-      }
-      partitions.add(partition);
+      partitions.add(new PartitionHistory(index, parameters, sites));
+      partitions.getLast().keys.forEach(key -> keys.put(key.key, key));
     }
   }
 
@@ -131,256 +58,185 @@ final class CommitHistory {
     return partitions.get(partition).logs.get(site.index);
   }
 
+  List<PartitionLog> listLogs(Site site) {
+    return partitions.stream().map(partition -> partition.logs.get(site.index)).toList();
+  }
+
+  /** Returns whether a sink may have served a write that the current history lacks. */
+  boolean mayDiverge() {
+    return quorumOverridden || sourceRestored;
+  }
+
   /** Returns the site that started the highest epoch and has kept its disks since, or null. */
   Site findNewestSource() {
     return partitions.stream()
         .flatMap(partition -> partition.epochs.values().stream())
         .filter(epoch -> !epoch.sourceDataLost)
-        .max(Comparator.comparing(epoch -> epoch.start))
+        .max(Comparator.comparingLong(epoch -> epoch.epoch))
         .map(epoch -> epoch.source.site)
         .orElse(null);
   }
 
   int getHighestEpochNumber() {
-    return partitions.getFirst().epochs.keySet().stream()
+    return partitions.stream()
+        .flatMap(partition -> partition.epochs.keySet().stream())
         .mapToInt(Epochs::getNumber)
         .max()
         .orElse(0);
   }
 
   boolean hasData(Site site) {
-    return partitions.stream().allMatch(partition -> partition.logs.get(site.index).hasData);
+    return listLogs(site).stream().allMatch(partitionLog -> partitionLog.hasData);
   }
 
   /** All nodes of {@code site} have stopped, and will start with empty disks. */
   void recordDataLoss(Site site) {
     site.dataLossNanos = log.getNanoTime();
     durability.recordDataLoss(site);
-    loss.recordDataLoss(site);
     silentLoss.recordDataLoss(site);
-    transactions.recordDataLoss(site);
-    for (Partition partition : partitions) {
+    for (PartitionHistory partition : partitions) {
       PartitionLog partitionLog = partition.logs.get(site.index);
-      partition
-          .epochs
-          .values()
-          .forEach(epoch -> epoch.sourceDataLost |= epoch.source.equals(partitionLog));
-      if (partitionLog.hasData) {
-        partitionLog.lostEpoch =
-            partitionLog.isHidden() ? Epochs.NONE : partitionLog.position.epoch();
+      for (EpochHistory epoch : partition.epochs.values()) {
+        epoch.sourceDataLost |= epoch.source.equals(partitionLog);
       }
-      // One element of the log stands for the removal of all keys.
-      partitionLog.changeHashes.add(0);
+      partitionLog.dataLossNanos = site.dataLossNanos;
       partitionLog.clearState();
-      partition.keys.forEach(
-          key -> key.getTimeline(site).recordDataLoss(partitionLog.changeHashes.size()));
+      partition.keys.forEach(key -> key.getTimeline(site).recordDataLoss());
     }
   }
 
-  boolean isOwnEpoch(PartitionLog partitionLog, long epoch) {
-    EpochHistory history = partitions.get(partitionLog.partition).epochs.get(epoch);
-    return history != null && history.source.equals(partitionLog);
+  /** All nodes of {@code site} have stopped, and will reboot with older copies of their disks. */
+  void recordRollback(Site site) {
+    recordDataLoss(site);
+    site.rollbackNanos = site.dataLossNanos;
+    quorumOverridden = true;
+    partitions.forEach(partition -> partition.keys.forEach(key -> forgetShownWrites(site, key)));
   }
 
-  /** A replica has applied {@code changes}, which follow log index {@code startIndex}. */
+  /**
+   * Exempts what {@code site} has served of {@code key} so far from promise 3. The callers are
+   * {@code lost-writes discard} of that quarantined key, {@code sink reset} of the site, a rollback
+   * of all its disks, and the cases of {@link #recordUncertainRefill}.
+   */
+  private void forgetShownWrites(Site site, KeyHistory key) {
+    KeyHistory.Timeline timeline = key.getTimeline(site);
+    timeline.shownWrite = key.initialAbsence;
+    replacedValues.forgetAnswers(timeline);
+  }
+
+  /** A replica of {@code partitionLog} has committed {@code changes} to {@code store}. */
   void recordBatch(
       PartitionLog partitionLog,
-      long startIndex,
-      List<KeyChange> changes,
-      AppliedHeader header,
-      long tombstoneBytes) {
+      ReplicaState before,
+      PartitionStore store,
+      List<KeyChange> changes) {
     if (!recording) {
       return;
     }
-    Partition partition = partitions.get(partitionLog.partition);
-    partition.tombstoneBoundExceeded |= tombstoneBytes > parameters.tombstoneMaxBytes();
-    List<KeyChange> newChanges =
-        durability.selectNewChanges(partitionLog, startIndex, changes, header);
-    if (header.index() <= partitionLog.appliedIndex) {
-      return;
+    PartitionHistory partition = partitions.get(partitionLog.partition);
+    partition.tombstoneBoundExceeded |= store.getTombstoneBytes() > parameters.tombstoneMaxBytes();
+    ReplicaState after = ReplicaState.loadState(store);
+    durability.checkReplicaAgreement(partitionLog, after);
+    List<Observation> observations;
+    try (ReplicaState.KeyReader reader = after.openReader(store)) {
+      new SourceRecorder(this, partitionLog, before, after, reader, changes).recordBatch();
+      observations = new ExactGroups(this, partitionLog, reader).checkBatch(before, after, changes);
     }
-    var replication = StoredReplicationState.decodeState(header.replicationState());
-    Role role = header.state().role();
-    boolean reset =
-        partitionLog.site.resetRequested
-            && replication.resetId() != partitionLog.replication.resetId();
-    partitionLog.resetInProgress |= reset;
-    partition.resetStarted |= reset;
-    boolean wasHidden = reset || (partitionLog.isHidden() && !partitionLog.adoptingExclusively);
-    boolean hidden = wasHidden || role == Role.REJOINING;
-    boolean hadData = partitionLog.hasData;
-    // One batch can close the last gap and then open another, or enter a higher epoch.
-    boolean claimsData = !hadData && role == Role.SINK && replication.seeded();
-    boolean equalledSource =
-        claimsData && NoAnswerWithoutData.equalsSource(partitionLog, partition);
-
-    List<KeyHistory> changedKeys = new ArrayList<>();
-    for (KeyChange change : newChanges) {
-      (change.isPurge() ? partitionLog.purgeHashes : partitionLog.changeHashes)
-          .add(DurableLinearizableSource.hashChange(change));
-      log.traceEvent(
-          () ->
-              "commit %s key=%s %s"
-                  .formatted(partitionLog, change.key, describeState(change.next)));
-      if (change.next != null) {
-        changedKeys.add(keys.get(change.key));
-        recordChange(partitionLog, changedKeys.getLast(), change.next, hidden);
-      } else if (!change.superseded) {
-        KeyHistory.Timeline timeline = keys.get(change.key).getTimeline(partitionLog.site);
-        timeline.purgedDelete = timeline.currentWrite;
-      }
-    }
-    boolean onlyStreamed =
-        partitionLog.isStreaming()
-            && header.state().position().sequence() - partitionLog.position.sequence()
-                == changedKeys.size();
-    recordHeader(partitionLog, header, replication);
-    if (newChanges.stream().anyMatch(KeyChange::isPurge)) {
-      partition.recordPurge(partitionLog);
-    }
-    partitionLog.hasData |=
-        equalledSource || (claimsData && NoAnswerWithoutData.equalsSource(partitionLog, partition));
-    if (wasHidden && !partitionLog.isHidden()) {
-      log.countEvent(hadData ? "rejoins" : "first fullsyncs");
-      monotonicReads.checkRejoinedPartition(partitionLog, !hadData);
-      partitionLog.resetInProgress = false;
-      if (role == Role.SINK && isOwnEpoch(partitionLog, partitionLog.position.epoch())) {
-        partitionLog.offeredThrough = partitionLog.position;
-      }
-      Site source = partition.epochs.get(partitionLog.position.epoch()).source.site;
-      partition.keys.forEach(key -> key.getTimeline(partitionLog.site).recordRejoin(source));
-    }
-
-    // A source can adopt and then be fenced in one batch.
-    if (partitionLog.hasData && !partitionLog.adoptingExclusively && !partitionLog.isHidden()) {
-      transactions.checkShownKeys(
-          partitionLog, wasHidden || !hadData ? partition.keys : changedKeys, List.of());
-    }
-    transactions.checkStreamingSink(partitionLog, onlyStreamed ? changedKeys : partition.keys);
-    BoundedResources.checkQueue(partitionLog, header.state(), parameters, log);
-    partitionLog.unappliedWrites.checkAppliedWrites();
-  }
-
-  private void recordHeader(
-      PartitionLog partitionLog, AppliedHeader header, StoredReplicationState replication) {
-    PartitionState state = header.state();
-    partitionLog.storedState = ReplicationState.decodeState(header.replicationState());
-    if (state.role() == Role.SOURCE) {
-      partitionLog.sourcePeriod += partitionLog.role == Role.SINK ? 1 : 0;
-      partitions
-          .get(partitionLog.partition)
-          .epochs
-          .computeIfAbsent(
-              state.position().epoch(),
-              _ ->
-                  new EpochHistory(
-                      partitionLog,
-                      state.position(),
-                      partitions.get(partitionLog.partition).logs,
-                      partitions.get(partitionLog.partition).epochs));
-    }
-    if (isOwnEpoch(partitionLog, state.position().epoch())) {
-      partitions
-          .get(partitionLog.partition)
-          .epochs
-          .get(state.position().epoch())
-          .skipThrough(state.position().sequence());
-    }
-    if (state.role() != partitionLog.role || !replication.equals(partitionLog.replication)) {
-      log.traceEvent(
-          () ->
-              "state %s role=%s position=%s epoch=%s gapFree=%b"
-                  .formatted(
-                      partitionLog,
-                      state.role(),
-                      state.position(),
-                      Epochs.formatEpoch(replication.epoch()),
-                      replication.gapFree()));
-    }
-    if (replication.epoch() != partitionLog.replication.epoch()) {
-      promotions.checkEpochChange(partitionLog, replication.epoch(), replication.sourceSite());
-    }
-    Optional.ofNullable(partitions.get(partitionLog.partition).epochs.get(state.position().epoch()))
-        .ifPresent(epoch -> epoch.memberNames.add(partitionLog.site.name));
-    partitionLog.appliedIndex = header.index();
-    partitionLog.role = state.role();
-    partitionLog.position = state.position();
-    promotions.recordPosition(partitionLog);
-    partitionLog.replication = replication;
-
-    partitionLog.hasData |= partitionLog.isStreaming() || partitionLog.isRestoredSource();
-  }
-
-  void recordChange(PartitionLog partitionLog, KeyHistory key, KeyState next, boolean hidden) {
-    Partition partition = partitions.get(partitionLog.partition);
-    Version version = next.metadata().version();
-    EpochHistory epoch = partition.epochs.get(version.epoch());
-    boolean sourceChange =
-        isOwnEpoch(partitionLog, version.epoch()) && version.sequence() > epoch.getLastSequence();
-    if (sourceChange) {
-      epoch.skipThrough(version.sequence() - 1);
-      epoch.changeCounts.add(partitionLog.changeHashes.size());
-
-      SourceWrite write =
-          new SourceWrite(partitionLog.site, version, key, next.record(), log.getNanoTime());
-      partition.writes.put(version, write);
-      durability.checkWriteWasSubmitted(write);
-      silentLoss.recordWrite(write);
-      key.writes.add(write);
-      if (key.bank != null) {
-        key.bank.writes.add(write);
-        if (!next.metadata().lastTransaction().equals(version)) {
-          transactions.recordSingleKeyWrite(write);
+    if (after.getIndex() > partitionLog.appliedIndex) {
+      recordState(partitionLog, after);
+      observations.forEach(observation -> recordKey(partitionLog, observation));
+      partitionLog.resetInProgress &= !after.isServing();
+      BoundedResources.checkQueue(partitionLog, after.getQueueBytes(), parameters, log);
+      partitionLog.unappliedWrites.checkAppliedWrites();
+    } else if (after.isServing()) {
+      for (Observation observation : observations) {
+        if (!observation.quarantined()) {
+          observation.write().key.getTimeline(partitionLog.site).revealState(observation.write());
         }
       }
-      if (write.record == null) {
-        key.deleteVersions.add(version);
-      }
-    }
-    SourceWrite write = partition.writes.get(version);
-    if (write == null || !write.key.equals(key) || !Arrays.equals(write.record, next.record())) {
-      if (next.record() != null) {
-        loss.reportInventedRecord(partitionLog, key, next);
-        return;
-      }
-      write = null;
-    } else {
-      write.recordReceipt(partitionLog.site, log.getNanoTime());
-    }
-    KeyHistory.State state =
-        new KeyHistory.State(partitionLog.changeHashes.size(), next.record(), write);
-    List<KeyHistory.State> states = key.getTimeline(partitionLog.site).states;
-    KeyHistory.State previous = states.getLast();
-    KeyHistory.Timeline timeline = key.getTimeline(partitionLog.site);
-    timeline.currentWrite = write;
-    if (write != null) {
-      timeline.maxReceivedVersion = Version.max(timeline.maxReceivedVersion, write.version);
-    }
-    if (previous.record == null) {
-      timeline.lastAbsentPosition = Version.max(timeline.lastAbsentPosition, partitionLog.position);
-    }
-    if (!sourceChange) {
-      loss.recordOverwrite(partitionLog, previous, state);
-    }
-    if (state.record != null || previous.record != null) {
-      states.add(state);
-    } else if (!sourceChange && !Objects.equals(write, previous.write)) {
-      previous.tombstoneReplaced = true;
-    }
-    boolean clientWrite = write != null && !write.replayed && write.version.equals(version);
-    // A restored source shows nothing while it adopts. One batch can end that and hold a write.
-    previous.hidden &= partitionLog.hasData || !(sourceChange && clientWrite);
-    state.hidden = hidden && !(sourceChange && (partitionLog.hasData || clientWrite));
-    if (!state.hidden) {
-      monotonicReads.checkShownState(partitionLog, key, previous.record != null, state);
-      replacedValues.checkShownState(partitionLog.site, key, state);
     }
   }
 
-  private static String describeState(KeyState state) {
-    return state == null
-        ? "purge"
-        : "%s version=%s "
-            .formatted(Values.describeRecord(state.record()), state.metadata().version());
+  /** Call this once the fork positions of {@code epoch} are known. */
+  void recordFork(PartitionHistory partition, EpochHistory epoch) {
+    log.countEvent("forks");
+    PromotionKeepsShownWrites.checkFork(this, partition, epoch);
+    recordUncertainRefill(epoch.source);
+  }
+
+  /**
+   * A site that has lost its disks, and becomes the source without an admission, cannot know what
+   * it has served. That needs a restore or a forced promotion.
+   */
+  private void recordUncertainRefill(PartitionLog source) {
+    if (source.dataLossNanos >= 0 && !source.hasData && mayDiverge()) {
+      partitions.get(source.partition).keys.forEach(key -> forgetShownWrites(source.site, key));
+    }
+  }
+
+  private void recordState(PartitionLog partitionLog, ReplicaState state) {
+    ReplicaState previous = partitionLog.state;
+    if (log.traced && !state.toString().equals(previous.toString())) {
+      log.traceEvent(
+          () -> "state %s %s position=%s".formatted(partitionLog, state, state.getPosition()));
+    }
+    if (state.getPromise() != previous.getPromise()) {
+      promotions.checkPromise(partitionLog, state.getPromise());
+    }
+    if (partitionLog.site.resetRequested && state.hasStartedResetSince(previous)) {
+      log.countEvent("resets started");
+      partitionLog.resetInProgress = true;
+      partitions.get(partitionLog.partition).keys.stream()
+          .forEach(key -> forgetShownWrites(partitionLog.site, key));
+    }
+    if (state.isServing() && !previous.isServing()) {
+      log.countEvent(partitionLog.hasData ? "rejoins" : "first fullsyncs");
+    }
+    if (state.getRole() == Role.SOURCE && previous.getRole() != Role.SOURCE) {
+      partitionLog.sourcePeriod += partitionLog.hasFollowedSource ? 1 : 0;
+      partitionLog.hasFollowedSource = false;
+    }
+    partitionLog.hasFollowedSource |= state.isStreaming();
+    partitionLog.setState(state);
+  }
+
+  private void recordKey(PartitionLog partitionLog, Observation observation) {
+    Site site = partitionLog.site;
+    SourceWrite write = observation.write();
+    KeyHistory key = write.key;
+    KeyHistory.Timeline timeline = key.getTimeline(site);
+    SourceWrite previous = timeline.getCurrentWrite();
+    if (!write.equals(previous)) {
+      log.traceEvent(() -> "commit %s has %s".formatted(partitionLog, write));
+      if (!write.reflectsWrite(previous)) {
+        silentLoss.recordDivergence(partitionLog, write);
+        lostWrites.recordLostWrite(partitionLog, previous);
+      }
+      timeline.moveTo(write, site, log.getNanoTime());
+    }
+    timeline.hasTombstone = observation.hasTombstone();
+    if (observation.quarantined() != key.isQuarantined(site)) {
+      recordQuarantineChange(partitionLog, key);
+    }
+    timeline.readable = partitionLog.state.isServing() && !observation.quarantined();
+    if (timeline.readable) {
+      timeline.states.getLast().hidden = false;
+      MonotonicSinkReads.checkServedKey(partitionLog, key, log);
+      replacedValues.checkServedKey(partitionLog, key);
+    }
+  }
+
+  private void recordQuarantineChange(PartitionLog partitionLog, KeyHistory key) {
+    Site site = partitionLog.site;
+    KeyHistory.Timeline timeline = key.getTimeline(site);
+    boolean released = key.isQuarantined(site);
+    log.traceEvent(() -> "%s %s %s".formatted(site, released ? "releases" : "quarantines", key));
+    log.countEvent(released ? "keys released" : "keys quarantined");
+    if (!released) {
+      NoRefusalWithoutForce.checkRefusal(this, partitionLog, key);
+    } else if (site.discardPeriod.mayHaveActedSince(timeline.quarantinedNanos)) {
+      forgetShownWrites(site, key);
+    }
+    timeline.quarantinedNanos = released ? -1 : log.getNanoTime();
   }
 }

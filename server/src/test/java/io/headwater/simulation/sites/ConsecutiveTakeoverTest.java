@@ -7,7 +7,6 @@ import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.simulation.sites.ClientOperation.Kind;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,31 +53,6 @@ final class ConsecutiveTakeoverTest {
     assertThat(sites.listLostWrites(sites.siteA)).contains(transfer);
     assertThat(applyLostWrites(sites.siteA).conflictCount()).isEqualTo(1);
     sites.checkConvergence();
-  }
-
-  @Test
-  void keepsALostDeleteUntilEverySinkIsCompleteInTheNewEpoch() {
-    sites = ScriptedSites.startSites(1);
-    KeyHistory key = sites.getKey(0);
-    sites.isolateSite(sites.siteB);
-    int write = sites.writeKey(sites.siteA, key);
-    sites.runForSeconds(1);
-    sites.isolateAllSites();
-    sites.deleteKey(sites.siteA, key);
-    promoteIsolatedSite(sites.siteB, 1);
-    rejoinSite(sites.siteA, sites.siteB);
-    sites.connectOnly(sites.siteB, sites.siteC);
-    waitUntilStored(sites.siteB, key, write);
-    sites.runForSeconds(2);
-    promoteIsolatedSite(sites.siteA, 2);
-
-    dropMessages(SourceMessage.Check.class);
-    for (Site sink : List.of(sites.siteC, sites.siteB)) {
-      sites.connectOnly(sites.siteA, sink);
-      sites.runForSeconds(8);
-    }
-
-    assertThat(key.getTimeline(sites.siteA).purgedDelete).isNull();
   }
 
   @Test

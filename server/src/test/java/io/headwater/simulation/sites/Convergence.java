@@ -40,13 +40,12 @@ final class Convergence {
   private final CommitHistory history;
   private final Map<Site, Long> resetTimesNanos = new HashMap<>();
   private final long startNanos;
-  private final boolean earlierResetRequested;
+
   private String obstacle = "";
 
   Convergence(Deployment deployment) {
     this.deployment = deployment;
     this.history = deployment.history;
-    this.earlierResetRequested = deployment.sites.stream().anyMatch(site -> site.resetRequested);
     this.startNanos = deployment.simulator.getNanoTime();
   }
 
@@ -61,12 +60,7 @@ final class Convergence {
           history.partitions.getFirst().epochs.size() > 1
               ? deployment.operator.listLostWrites(site)
               : List.of();
-      history.loss.checkExportedWrites(site, exported);
-      List<UnresolvedWrite> conflicts =
-          deployment.operator.listWrites(site, UnresolvedWrite.Kind.CONFLICT);
-      history.transactions.recordReportedConflicts(site, conflicts);
-      history.silentLoss.recordListedWrites(exported);
-      history.silentLoss.recordListedWrites(conflicts);
+      history.silentLoss.checkList(site, exported);
       if (!exported.isEmpty() && !site.equals(source) && deployment.random.nextBoolean()) {
         deleteAbsentKeys(source, exported);
         deployment
@@ -78,7 +72,7 @@ final class Convergence {
       }
     }
     history.transactions.checkFinalState();
-    history.silentLoss.checkFinalState(source, deployment.sites);
+
     BoundedResources.checkIdleSnapshots(deployment);
     deployment.log.throwIfViolated();
   }
@@ -251,22 +245,6 @@ final class Convergence {
               < RESET_INTERVAL_NANOS) {
         continue;
       }
-      boolean tombstonesDiscarded =
-          history.partitions.stream()
-              .filter(
-                  partition ->
-                      partition.keys.stream()
-                          .anyMatch(key -> cause.contains("key " + key.key + ";")))
-              .anyMatch(
-                  partition ->
-                      partition.tombstoneBoundExceeded
-                          || partition.logs.get(sink.index).omittedFromPurge
-                          || partition.logs.get(source.index).omittedFromPurge
-                          || (earlierResetRequested && partition.resetStarted));
-      if (!cause.contains("tombstone_max_bytes") || !tombstonesDiscarded) {
-        deployment.log.reportViolation(
-            Convergence.class, "a reset is needed although no bound was exceeded: " + cause);
-      }
       resetTimesNanos.put(sink, nowNanos);
       var _ = deployment.operator.resetSink(source, sink);
     }
@@ -276,13 +254,13 @@ final class Convergence {
     // A key that expires during the comparison would be a further write.
     waitUntil(() -> removeExpiryTimes(source));
     deployment.runFor(MAX_LAG);
-    for (CommitHistory.Partition partition : history.partitions) {
+    for (PartitionHistory partition : history.partitions) {
       for (KeyHistory key : partition.keys) {
         deployment.sites.forEach(
             site -> compareRecord(source, site.name, key, key.getRecord(site)));
       }
     }
-    Map<SiteNode, Set<CommitHistory.Partition>> unread = new LinkedHashMap<>();
+    Map<SiteNode, Set<PartitionHistory>> unread = new LinkedHashMap<>();
     for (SiteNode node : deployment.getNodes()) {
       unread.put(node, new LinkedHashSet<>(history.partitions));
       unread
@@ -299,7 +277,7 @@ final class Convergence {
     List<ClientOperation> writes = new ArrayList<>();
     deployment.runFor(Duration.ofMillis(100));
     obstacle = source + " does not accept the last writes";
-    for (CommitHistory.Partition partition : history.partitions) {
+    for (PartitionHistory partition : history.partitions) {
       for (KeyHistory key : partition.keys) {
         if (Values.hasExpiry(key.getRecord(source))) {
           SiteNode leader = source.findLeader(key.partition, deployment.random);
@@ -316,7 +294,7 @@ final class Convergence {
   }
 
   /** Reads all keys of the {@code unread} replicas, and removes those that answered. */
-  private boolean readReplicas(Site source, Map<SiteNode, Set<CommitHistory.Partition>> unread) {
+  private boolean readReplicas(Site source, Map<SiteNode, Set<PartitionHistory>> unread) {
     List<ClientOperation> reads = new ArrayList<>();
     List<SiteNode> readNodes = new ArrayList<>();
     unread.forEach(

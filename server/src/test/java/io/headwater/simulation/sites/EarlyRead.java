@@ -19,7 +19,8 @@ record EarlyRead(ClientOperation operation, int keyIndex, int firstStateIndex) {
     int index = Math.max(firstStateIndex, operation.findMinIndex(keyIndex));
     while (index < states.size()
         && (states.get(index).hidden
-            || !Arrays.equals(states.get(index).record, operation.writtenRecords[keyIndex]))) {
+            || !Arrays.equals(
+                states.get(index).write.record, operation.writtenRecords[keyIndex]))) {
       index++;
     }
     return index;

@@ -57,7 +57,7 @@ final class EmptySinkContacts {
         .anyMatch(
             contact ->
                 contact.source.equals(epoch.source)
-                    && contact.epoch == epoch.start.epoch()
+                    && contact.epoch == epoch.epoch
                     && contact.sinkName.equals(sink.name)
                     && contact.timeNanos > sink.dataLossNanos
                     && contact.timeNanos + COMMIT_NANOS < timeNanos

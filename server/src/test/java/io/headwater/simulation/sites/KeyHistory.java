@@ -1,43 +1,29 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.record.Key;
-import io.headwater.record.Version;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** Every state that one key has had at each site. */
+/** Every write of one key, and every state that the key has had at each site. */
 final class KeyHistory {
   /** A committed state of the key at one site. */
   static final class State {
-    /** The number of changes in the site's {@link PartitionLog} through this one. */
-    final int changeCount;
-
-    /** Null if the key is absent. */
-    final byte[] record;
-
-    /** Null for an absence whose delete the site does not know. */
     final SourceWrite write;
 
-    /** Whether the site has held this state only while it was rejoining or refilling. */
+    /** Whether no client may see this state, because the site refused the key meanwhile. */
     boolean hidden;
 
-    /** Whether the tombstone of another delete has replaced that of {@link #write}. */
-    boolean tombstoneReplaced;
-
-    State(int changeCount, byte[] record, SourceWrite write) {
-      this.changeCount = changeCount;
-      this.record = record;
+    State(SourceWrite write, boolean hidden) {
       this.write = write;
+      this.hidden = hidden;
     }
   }
 
   /** The key at one site. */
   static final class Timeline {
-    /** Consecutive absences are one element. */
-    final List<State> states = new ArrayList<>(List.of(new State(0, null, null)));
+    /** Includes the states between two observed ones, which a replica may have served. */
+    final List<State> states = new ArrayList<>();
 
     /** The index in {@link #states} that completed operations prove the site to have reached. */
     int observedIndex;
@@ -48,72 +34,76 @@ final class KeyHistory {
     /** The last acknowledged write, until a replica applies it. */
     EarlyRead unappliedWrite;
 
-    /** The original version of the newest write that the site has made readable. */
-    Version shownVersion = Version.ZERO;
+    /** Whether the site serves the last state. */
+    boolean readable;
 
-    /** The write behind the last stored record or tombstone; null if that has no known origin. */
-    SourceWrite currentWrite;
+    /** Whether the site stores a tombstone for the last state. */
+    boolean hasTombstone;
 
-    /** The delete whose tombstone was purged last. */
-    SourceWrite purgedDelete;
+    /** Since when the site has refused the key as diverged, or -1. */
+    long quarantinedNanos = -1;
 
-    /** The highest original version that the site has ever held. */
-    Version maxReceivedVersion = Version.ZERO;
+    /** The last write that the site has served as a sink. */
+    SourceWrite shownWrite;
 
-    /** The site's position when its last absence ended. */
-    Version lastAbsentPosition = Version.ZERO;
+    /** The writes that the site has left for a state that does not reflect them. */
+    final List<SourceWrite> abandonedWrites = new ArrayList<>();
 
-    /** The executed operations that wrote the key and kept its payload, oldest first. */
+    /** The executed writes that kept the key's payload or absence, oldest first. */
     final List<ClientOperation> samePayloadWrites = new ArrayList<>();
 
-    /** Returns the {@link #samePayloadWrites} of {@code epoch} that read the current payload. */
-    List<ClientOperation> listSamePayloadWrites(long epoch) {
-      int writeId = Values.getWriteId(states.getLast().record);
-      return samePayloadWrites.stream()
-          .filter(
-              write ->
-                  write.executedEpoch == epoch
-                      && Values.getWriteId(write.readRecords[0]) == writeId)
-          .toList();
+    private Timeline(SourceWrite initialAbsence) {
+      states.add(new State(initialAbsence, /* hidden= */ true));
+      shownWrite = initialAbsence;
     }
 
-    Version getAbsentThrough() {
-      return states.getLast().record == null ? new Version(Long.MAX_VALUE, 0) : lastAbsentPosition;
+    SourceWrite getCurrentWrite() {
+      return states.getLast().write;
     }
 
-    /** A rejoin of {@code source} rolls a purged delete back without a change of the key. */
-    void recordRejoin(Site source) {
-      if (purgedDelete != null
-          && purgedDelete.equals(currentWrite)
-          && purgedDelete.getReceivedNanos(source) == Long.MAX_VALUE) {
-        currentWrite = null;
-        states.getLast().tombstoneReplaced |= purgedDelete.equals(states.getLast().write);
+    /** Appends the states that lead to {@code next}, which are hidden unless it is a descendant. */
+    void moveTo(SourceWrite next, Site site, long nowNanos) {
+      SourceWrite current = getCurrentWrite();
+      SourceWrite ancestor = next.findCommonAncestor(current);
+      boolean diverged = !ancestor.equals(current);
+      if (diverged) {
+        abandonedWrites.add(current);
+      }
+      for (SourceWrite write : next.listPathFrom(ancestor)) {
+        if (!write.equals(current)) {
+          write.recordReceipt(site, nowNanos);
+          states.add(new State(write, diverged || !readable));
+        }
       }
     }
 
-    void recordDataLoss(int changeCount) {
-      states.add(new State(changeCount, null, null));
-      states.getLast().hidden = true;
-      observedIndex = states.size() - 1;
-      lastEarlyRead = null;
-      currentWrite = null;
-      unappliedWrite = null;
-      maxReceivedVersion = Version.ZERO;
-      lastAbsentPosition = Version.ZERO;
-    }
-
-    State findState(int changeCount) {
+    /** A replica serves {@code write}, possibly after another one has applied later states. */
+    void revealState(SourceWrite write) {
       int index = states.size() - 1;
-      while (states.get(index).changeCount > changeCount) {
+      while (index >= 0 && !states.get(index).write.equals(write)) {
         index--;
       }
-      return states.get(index);
+      if (index >= 0) {
+        states.subList(index, readable ? states.size() : index + 1).stream()
+            .filter(state -> state.write.reflectsWrite(write))
+            .forEach(state -> state.hidden = false);
+      }
+    }
+
+    void recordDataLoss() {
+      states.add(new State(states.getFirst().write, /* hidden= */ true));
+      observedIndex = states.size() - 1;
+      lastEarlyRead = null;
+      unappliedWrite = null;
+      readable = false;
+      hasTombstone = false;
+      quarantinedNanos = -1;
     }
   }
 
   final Key key;
   final int partition;
-  final NavigableSet<Version> deleteVersions = new TreeSet<>();
+  final SourceWrite initialAbsence = new SourceWrite(this);
 
   /** What all sources have written to this key. */
   final List<SourceWrite> writes = new ArrayList<>();
@@ -125,7 +115,9 @@ final class KeyHistory {
   Bank bank;
 
   private final List<Timeline> timelines =
-      Stream.generate(Timeline::new).limit(RunParameters.MAX_SITE_COUNT).toList();
+      Stream.generate(() -> new Timeline(initialAbsence))
+          .limit(RunParameters.MAX_SITE_COUNT)
+          .toList();
 
   KeyHistory(int partition, Key key) {
     this.key = key;
@@ -137,25 +129,11 @@ final class KeyHistory {
   }
 
   byte[] getRecord(Site site) {
-    return getTimeline(site).states.getLast().record;
+    return getTimeline(site).getCurrentWrite().record;
   }
 
-  /**
-   * Returns the deletes that an absence may stand for if it replaces the record of {@code write}.
-   */
-  List<SourceWrite> listDeletesAfter(SourceWrite write) {
-    return writes.stream()
-        .filter(later -> later.record == null && later.version.isAfter(write.version))
-        .toList();
-  }
-
-  /** Returns whether {@code site} has held {@code write} or a state that supersedes it. */
-  boolean hasReceived(Site site, SourceWrite write) {
-    Timeline timeline = getTimeline(site);
-    Version nextDelete = deleteVersions.ceiling(write.version);
-    // An absence supersedes the write only if the key was deleted with or after it.
-    return !write.version.isAfter(timeline.maxReceivedVersion)
-        || (nextDelete != null && !nextDelete.isAfter(timeline.getAbsentThrough()));
+  boolean isQuarantined(Site site) {
+    return getTimeline(site).quarantinedNanos >= 0;
   }
 
   @Override

@@ -15,9 +15,9 @@ import java.util.stream.Stream;
  * acknowledged at the reported {@code complete_through}, and at the time of the report minus the
  * reported lag, and lacks at most {@code pending_writes} of those acknowledged before the request.
  * A time that survives a restart is a wall-clock time, so jumps of some clocks are tolerated; see
- * {@link CommitHistory.Partition#getClockToleranceNanos}. Offsets between sites get no tolerance. A
- * source cannot know that a sink has lost its disks before it hears from it; until then its report
- * may advance to the first write after the loss.
+ * {@link PartitionHistory#getClockToleranceNanos}. Offsets between sites get no tolerance. A source
+ * cannot know that a sink has lost its disks before it hears from it; until then its report may
+ * advance to the first write after the loss.
  */
 final class LagNeverUnderstated {
   private final Deployment deployment;
@@ -30,8 +30,8 @@ final class LagNeverUnderstated {
   LagNeverUnderstated(Deployment deployment) {
     this.deployment = deployment;
     this.requestNanos = deployment.simulator.getNanoTime();
-    for (CommitHistory.Partition partition : deployment.history.partitions) {
-      partition.logs.forEach(log -> epochsAtRequest.put(log, log.getStreamEpoch()));
+    for (PartitionHistory partition : deployment.history.partitions) {
+      partition.logs.forEach(log -> epochsAtRequest.put(log, log.state.getStreamEpoch()));
     }
   }
 
@@ -57,18 +57,17 @@ final class LagNeverUnderstated {
     }
     deployment.log.countEvent("counts of pending writes checked");
     Set<SourceWrite> missing = new LinkedHashSet<>();
-    for (CommitHistory.Partition partition : deployment.history.partitions) {
+    for (PartitionHistory partition : deployment.history.partitions) {
       for (EpochHistory epoch : partition.epochs.values()) {
-        if (!Epochs.formatEpoch(epoch.start.epoch()).equals(epochId)) {
+        if (!Epochs.formatEpoch(epoch.epoch).equals(epochId)) {
           continue;
         }
+        PartitionLog sinkLog = partition.logs.get(sink.index);
         boolean lossKnown = !mayPrecedeContact(partition, epoch, sink, report, 0);
         for (KeyHistory key : partition.keys) {
-          Stream.concat(
-                  Stream.ofNullable(epoch.findAcknowledgedWrite(key, requestNanos)),
-                  key.writes.stream().filter(write -> write.version.epoch() == epoch.start.epoch()))
-              .filter(
-                  write -> write.acknowledgedNanos < requestNanos && !key.hasReceived(sink, write))
+          Stream.iterate(epoch.findLastWrite(key), write -> write.parent)
+              .takeWhile(write -> write.parent != null && !write.isReceivedBy(sinkLog))
+              .filter(write -> write.acknowledgedNanos < requestNanos)
               .filter(write -> lossKnown || write.committedNanos > sink.dataLossNanos)
               .forEach(missing::add);
         }
@@ -94,7 +93,7 @@ final class LagNeverUnderstated {
 
   /** Returns whether the source may not know yet that {@code sink} has lost its disks. */
   private boolean mayPrecedeContact(
-      CommitHistory.Partition partition,
+      PartitionHistory partition,
       EpochHistory epoch,
       Site sink,
       SiteStatus.Sink report,
@@ -104,8 +103,8 @@ final class LagNeverUnderstated {
     }
     PartitionLog sinkLog = partition.logs.get(sink.index);
     boolean restarted =
-        sinkLog.getStreamEpoch() == epoch.start.epoch()
-            && epochsAtRequest.get(sinkLog) == epoch.start.epoch();
+        sinkLog.state.getStreamEpoch() == epoch.epoch
+            && epochsAtRequest.get(sinkLog) == epoch.epoch;
     // Without pending_writes, the report may repeat an earlier one of a leaderless partition.
     if (report.pendingWrites() != null
         && (restarted || deployment.packets.emptySinks.isLossKnown(epoch, sink, requestNanos))) {
@@ -117,7 +116,7 @@ final class LagNeverUnderstated {
     }
     return (!restarted || state == ReplicationStatus.State.DISCONNECTED)
         && partition.keys.stream()
-            .map(key -> epoch.findAcknowledgedWrite(key, timeNanos))
+            .map(key -> epoch.findLastWrite(key).findAcknowledgedWrite(timeNanos))
             .allMatch(write -> write == null || write.acknowledgedNanos < sink.dataLossNanos);
   }
 
@@ -139,20 +138,21 @@ final class LagNeverUnderstated {
                 deployment.simulator.getNanoTime() - (long) (progress.lagSeconds() * 1e9))
             - 1_000_000;
     deployment.log.countEvent("lag reports checked");
-    for (CommitHistory.Partition partition : deployment.history.partitions) {
+    for (PartitionHistory partition : deployment.history.partitions) {
       for (EpochHistory epoch : partition.epochs.values()) {
-        if (!Epochs.formatEpoch(epoch.start.epoch()).equals(epochId)) {
+        if (!Epochs.formatEpoch(epoch.epoch).equals(epochId)) {
           continue;
         }
-        long toleranceNanos = partition.getClockToleranceNanos(reporter, epoch.start.epoch());
+        long toleranceNanos = partition.getClockToleranceNanos(reporter, epoch.epoch);
         if (report != null
             && mayPrecedeContact(partition, epoch, sink, report, timeNanos - toleranceNanos)) {
           continue;
         }
 
         for (KeyHistory key : partition.keys) {
-          SourceWrite write = epoch.findAcknowledgedWrite(key, timeNanos - toleranceNanos);
-          if (write != null && !key.hasReceived(sink, write)) {
+          SourceWrite write =
+              epoch.findLastWrite(key).findAcknowledgedWrite(timeNanos - toleranceNanos);
+          if (write != null && !write.isReceivedBy(partition.logs.get(sink.index))) {
             reportViolation(
                 "%s reports %s in epoch=%s for %s, which lacks %s, acknowledged at %.3f s"
                     .formatted(

@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * With healthy sites and links, neither {@code promote} nor {@code switchover} loses a write: the
- * new source starts its epoch with everything that the former source ever acknowledged.
+ * new source starts its epoch with everything that the former source ever committed.
  */
 final class LosslessHandover {
   private LosslessHandover() {}
@@ -32,12 +32,11 @@ final class LosslessHandover {
     new Convergence(deployment).waitUntilStreaming();
     deployment.log.countEvent("handovers without a fault");
     for (EpochHistory former : formerEpochs) {
-      CommitHistory.Partition partition =
-          deployment.history.partitions.get(former.source.partition);
+      PartitionHistory partition = deployment.history.partitions.get(former.source.partition);
       EpochHistory next = partition.epochs.get(partition.logs.get(target.index).position.epoch());
       for (KeyHistory key : partition.keys) {
-        SourceWrite write = former.findAcknowledgedWrite(key, Long.MAX_VALUE);
-        if (write != null && !next.startsWith(write)) {
+        SourceWrite write = former.findLastWrite(key);
+        if (!next.findInheritedWrite(key).reflectsWrite(write)) {
           deployment.log.reportViolation(LosslessHandover.class, description + " lost " + write);
         }
       }

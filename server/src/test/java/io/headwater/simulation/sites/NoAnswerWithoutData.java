@@ -1,25 +1,15 @@
 package io.headwater.simulation.sites;
 
 import java.time.Duration;
-import java.util.Arrays;
 
 /**
  * A site that has lost its data, or has not received it yet, answers no client and is not ready. A
- * partition has its data from its creation at the first source, or once it has equalled a source.
+ * partition has its data once each of its slot groups equals a state of a source.
  */
 final class NoAnswerWithoutData {
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(2);
 
   private NoAnswerWithoutData() {}
-
-  /** Returns whether {@code log} holds the records that a source had at its position. */
-  static boolean equalsSource(PartitionLog log, CommitHistory.Partition partition) {
-    EpochHistory epoch = partition.epochs.get(log.position.epoch());
-    return epoch != null
-        && partition.keys.stream()
-            .allMatch(
-                key -> Arrays.equals(epoch.findRecord(key, log.position), key.getRecord(log.site)));
-  }
 
   /** Checks a successful {@code operation}. */
   static void checkAnswer(ClientOperation operation, RunLog log) {

@@ -1,70 +1,61 @@
 package io.headwater.simulation.sites;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * Promise 3, without the order of the product's versions. Once a site has shown a payload and then
- * another state, it never shows that payload again, or one that clients had replaced by it.
+ * Promise 3, over all of a site's answers. No site returns a payload, or an absence, that one of
+ * its answers as a sink had superseded, on whichever branch. A repetition by {@code lost-writes
+ * apply} is a new payload. {@link CommitHistory#forgetShownWrites} has the exemptions.
  */
 final class NoReplacedValueReturns {
-  /** What one site has shown of one key. A payload is identified by its write identifier. */
-  private static final class ShownPayloads {
-    int currentId = -1;
+  /** What one site has answered for one key. */
+  private static final class Answers {
+    /** All writes that its answers as a sink have reflected. */
+    final Set<SourceWrite> reflectedWrites = new HashSet<>();
 
-    /** Whether the site, as a source, made the last change of the payload. */
-    boolean ownChange;
+    /** The payload of its last answer as a sink, and its last answer in any role. */
+    SourceWrite shownPayload;
 
-    final Set<Integer> replacedIds = new HashSet<>();
-    final Set<SourceWrite> repetitions = new HashSet<>();
+    SourceWrite lastWrite;
   }
 
-  private final CommitHistory history;
-  private final Map<KeyHistory.Timeline, ShownPayloads> shownPayloads = new HashMap<>();
+  private final RunLog runLog;
+  private final Map<KeyHistory.Timeline, Answers> answersByTimeline = new HashMap<>();
 
-  NoReplacedValueReturns(CommitHistory history) {
-    this.history = history;
+  NoReplacedValueReturns(RunLog runLog) {
+    this.runLog = runLog;
   }
 
-  /** {@code state} has become readable. */
-  void checkShownState(Site site, KeyHistory key, KeyHistory.State state) {
-    ShownPayloads shown =
-        shownPayloads.computeIfAbsent(key.getTimeline(site), _ -> new ShownPayloads());
-    int writeId = Values.getWriteId(state.record);
-    if (writeId == shown.currentId) {
-      return;
-    }
-    int replacedId = shown.currentId;
-    while (replacedId >= 0 && shown.replacedIds.add(replacedId)) {
-      ClientOperation operation = history.durability.operations.get(replacedId);
-      replacedId = Values.getWriteId(operation.readRecords[operation.keys.indexOf(key)]);
-    }
-    if (shown.replacedIds.contains(writeId) && !consumeRepetition(shown, state.write)) {
-      history.log.reportViolation(
+  /** Checks the current state of {@code key}, which {@code log} serves. */
+  void checkServedKey(PartitionLog log, KeyHistory key) {
+    KeyHistory.Timeline timeline = key.getTimeline(log.site);
+    Answers answers = answersByTimeline.computeIfAbsent(timeline, _ -> new Answers());
+    SourceWrite served = timeline.getCurrentWrite();
+    SourceWrite payload = served.findPayloadWrite();
+    boolean superseded =
+        answers.reflectedWrites.contains(payload) && !payload.equals(answers.shownPayload);
+    if (superseded
+        && !payload.equals(answers.lastWrite.findPayloadWrite())
+        && !Arrays.equals(served.record, answers.lastWrite.record)) {
+      runLog.reportViolation(
           NoReplacedValueReturns.class,
-          "%s went back to the replaced payload of %s".formatted(site, state.write));
+          "%s went from %s back to the replaced %s".formatted(log, answers.lastWrite, served));
     }
-    shown.currentId = writeId;
-    shown.ownChange = state.write != null && state.write.site.equals(site);
+    answers.lastWrite = served;
+    if (!log.isSource()) {
+      answers.shownPayload = payload;
+      SourceWrite write = served;
+      while (write != null && answers.reflectedWrites.add(write)) {
+        write = write.parent;
+      }
+    }
   }
 
-  /** {@code site} has finished rejoining, which may take an {@code exempt} key back. */
-  void checkRejoinedKey(Site site, KeyHistory key, boolean exempt) {
-    KeyHistory.Timeline timeline = key.getTimeline(site);
-    shownPayloads.computeIfPresent(
-        timeline, (_, shown) -> exempt || shown.ownChange ? null : shown);
-    checkShownState(site, key, timeline.states.getLast());
-  }
-
-  /** Each repetition by {@code lost-writes apply} permits one return of its payload at a site. */
-  private static boolean consumeRepetition(ShownPayloads shown, SourceWrite shownWrite) {
-    int writeId = Values.getWriteId(shownWrite.record);
-    return shown.repetitions.addAll(
-        shownWrite.key.writes.stream()
-            .filter(write -> write.repeated && Values.getWriteId(write.record) == writeId)
-            .filter(write -> !write.version.isAfter(shownWrite.version))
-            .toList());
+  void forgetAnswers(KeyHistory.Timeline timeline) {
+    answersByTimeline.remove(timeline);
   }
 }

@@ -1,142 +1,93 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.record.Key;
-import io.headwater.record.Records;
 import io.headwater.replication.state.UnresolvedWrite;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 
 /**
- * Promise 4, without the order of the product's versions. In the end, each committed payload is
- * present, is listed as a lost write or a conflict, or was overwritten by a write at a site that
- * had it. An adoption keeps the effect of an acknowledged write that kept the payload, or lists its
- * key.
+ * Promise 4. A site that replaces a key's state with one that does not reflect it lists the
+ * replaced record until an operator applies or discards it, and lists no record that it never held.
+ *
+ * <p>A site need not list what a {@code sink reset} replaces, or a delete without a tombstone. It
+ * may lack one only if tombstones exceeded their bound, or if the sites {@link
+ * CommitHistory#mayDiverge}.
  */
 final class NoSilentLoss {
-  private record Payload(KeyHistory key, int writeId) {}
+  private record DroppedWrite(Site site, SourceWrite write, long droppedNanos) {}
 
   private final CommitHistory history;
-
-  /** The payloads that are not yet known to be overwritten or listed, with their last writes. */
-  private final Map<Payload, SourceWrite> unaccountedPayloads = new LinkedHashMap<>();
-
-  /** The writes that kept a payload, and that an adoption has undone without a known listing. */
-  private final List<ClientOperation> undoneWrites = new ArrayList<>();
-
-  /**
-   * The unaccounted payloads that each site has stored in its list since it last lost its disks.
-   */
-  private final Map<Site, Map<Payload, SourceWrite>> storedPayloadsBySite = new HashMap<>();
+  private final List<DroppedWrite> unlistedWrites = new ArrayList<>();
 
   NoSilentLoss(CommitHistory history) {
     this.history = history;
   }
 
-  /** Call this before {@code write} replaces its key's record. */
-  void recordWrite(SourceWrite write) {
-    if (write.replayed) {
-      recordAdoption(write.site, write.key, write.version.epoch(), write.record);
-      return;
-    }
-    if (write.expiryOnly) {
-      return;
-    }
-    unaccountedPayloads.remove(
-        new Payload(write.key, Values.getWriteId(write.key.getRecord(write.site))));
-    if (write.record != null) {
-      unaccountedPayloads.put(new Payload(write.key, Values.getWriteId(write.record)), write);
-    }
-  }
-
-  /**
-   * Call this before the source of {@code epoch} replaces its record of {@code key} by {@code
-   * adopted}.
-   */
-  void recordAdoption(Site site, KeyHistory key, long epoch, byte[] adopted) {
-    if (Values.getWriteId(adopted) == Values.getWriteId(key.getRecord(site))) {
-      return;
-    }
-    boolean expiryKept = adopted == null;
-    for (ClientOperation write : key.getTimeline(site).listSamePayloadWrites(epoch).reversed()) {
-      boolean setsExpiry = write.kind != ClientOperation.Kind.NO_OP;
-      expiryKept =
-          expiryKept
-              || (setsExpiry
-                  && Records.getExpiryMillis(adopted)
-                      == Records.getExpiryMillis(write.writtenRecords[0]));
-      if (write.succeeded && !(setsExpiry && expiryKept)) {
-        history.log.countEvent("writes of the same payload undone by an adoption");
-        undoneWrites.add(write);
-      }
+  /** Call this before {@code next}, which does not reflect the state of its key, replaces that. */
+  void recordDivergence(PartitionLog log, SourceWrite next) {
+    KeyHistory.Timeline timeline = next.key.getTimeline(log.site);
+    SourceWrite dropped = timeline.getCurrentWrite();
+    boolean purged =
+        dropped.record == null
+            && !timeline.hasTombstone
+            && (history.partitions.get(log.partition).tombstoneBoundExceeded
+                || history.mayDiverge());
+    if (!log.resetInProgress && !purged && !next.continuesRecordOf(dropped)) {
+      history.log.countEvent(
+          log.site.equals(dropped.site) ? "own writes lost" : "other writes lost");
+      unlistedWrites.add(new DroppedWrite(log.site, dropped, history.log.getNanoTime()));
     }
   }
 
-  void recordListedWrites(List<UnresolvedWrite> listed) {
-    for (UnresolvedWrite write : listed) {
-      KeyHistory key = history.getKey(new Key(write.key()));
-      unaccountedPayloads.remove(new Payload(key, Values.getWriteId(write.record())));
-      undoneWrites.removeIf(
-          undone ->
-              undone.keys.contains(key)
-                  && Values.getWriteId(undone.writtenRecords[0])
-                      == Values.getWriteId(write.record()));
-    }
-  }
-
-  /** {@code site} has stored {@code record} of {@code key} as a lost write or a conflict. */
-  void recordStoredRow(Site site, KeyHistory key, byte[] record) {
-    var payload = new Payload(key, Values.getWriteId(record));
-    SourceWrite write = unaccountedPayloads.get(payload);
-    if (write != null) {
-      storedPayloadsBySite.computeIfAbsent(site, _ -> new HashMap<>()).putIfAbsent(payload, write);
-    }
-  }
-
-  /** The rows that {@code site} had stored were listed, but no command can read them any more. */
+  /** The list of {@code site} was on the disks that it has lost. */
   void recordDataLoss(Site site) {
-    storedPayloadsBySite.getOrDefault(site, Map.of()).forEach(unaccountedPayloads::remove);
-    storedPayloadsBySite.remove(site);
+    unlistedWrites.removeIf(dropped -> dropped.site.equals(site));
   }
 
-  /** A write is listed by its own source, as lost, or by a later one, as a conflict. */
-  private boolean mayHaveLostList(SourceWrite write) {
-    return history
-        .partitions
-        .get(write.key.partition)
-        .epochs
-        .tailMap(write.version.epoch())
-        .values()
-        .stream()
-        .anyMatch(
-            epoch ->
-                epoch.sourceDataLost
-                    && (epoch.source.site.equals(write.site) || write.isReplicated()));
-  }
-
-  /** Call this once the sites have converged on {@code source} and all lists are recorded. */
-  void checkFinalState(Site source, List<Site> sites) {
-    unaccountedPayloads.forEach(
-        (payload, write) -> {
-          boolean destroyed =
-              mayHaveLostList(write)
-                  || sites.stream()
-                      .anyMatch(
-                          site ->
-                              site.resetRequested
-                                  && write.getReceivedNanos(site) != Long.MAX_VALUE);
-          if (!destroyed && payload.writeId != Values.getWriteId(payload.key.getRecord(source))) {
-            history.log.reportViolation(
-                NoSilentLoss.class, write + " is not present, listed or overwritten");
-          }
-        });
-    for (ClientOperation write : undoneWrites) {
-      if (write.partitionLog.site.dataLossNanos < write.submittedNanos) {
+  /** Checks the complete output of {@code lost-writes list} at {@code site}, which streams. */
+  void checkList(Site site, List<UnresolvedWrite> rows) {
+    for (UnresolvedWrite row : rows) {
+      history.log.countEvent("lost writes listed");
+      KeyHistory key = history.getKey(new Key(row.key()));
+      if (row.record() != null
+          && key.getTimeline(site).abandonedWrites.stream()
+              .noneMatch(abandoned -> hasRecordOrSuccessor(abandoned, row.record()))) {
         history.log.reportViolation(
-            NoSilentLoss.class, "an adoption listed no conflict and undid " + write);
+            NoSilentLoss.class,
+            "%s lists %s of %s, which it has not lost"
+                .formatted(site, Values.describeRecord(row.record()), key));
+      }
+      unlistedWrites.removeIf(
+          dropped ->
+              dropped.site.equals(site)
+                  && dropped.write.key.equals(key)
+                  && hasRecordOrSuccessor(dropped.write, row.record()));
+    }
+    for (DroppedWrite dropped : unlistedWrites) {
+      if (dropped.site.equals(site) && !mayBeResolved(dropped)) {
+        history.log.reportViolation(
+            NoSilentLoss.class,
+            "%s dropped %s at %.3f s and does not list it"
+                .formatted(site, dropped.write, dropped.droppedNanos / 1e9));
       }
     }
+  }
+
+  /** One batch can hold further writes of the old branch, and then the divergence. */
+  private static boolean hasRecordOrSuccessor(SourceWrite write, byte[] record) {
+    return write.key.writes.stream()
+        .anyMatch(listed -> Arrays.equals(listed.record, record) && listed.reflectsWrite(write));
+  }
+
+  /** An apply needs no new write if the source has the record already. */
+  private boolean mayBeResolved(DroppedWrite dropped) {
+    SourceWrite write = dropped.write;
+    return dropped.site.discardPeriod.mayHaveActedSince(dropped.droppedNanos)
+        || (dropped.site.applyPeriod.mayHaveActedSince(dropped.droppedNanos)
+            && (write.record == null
+                || write.key.writes.stream()
+                    .filter(other -> !other.reflectsWrite(write))
+                    .anyMatch(other -> hasRecordOrSuccessor(write, other.record))));
   }
 }

@@ -162,7 +162,7 @@ final class Operator {
         submitCommand(site, SiteOperations::getStatus),
         status -> {
           lagChecker.checkStatus(site, status);
-          deployment.history.promotions.recordStatus(status);
+
           if (status.promotion() != null) {
             deployment.history.loss.checkReport(
                 site, status.promotion(), deployment.wallTimeOriginMillis);
@@ -172,11 +172,17 @@ final class Operator {
 
   CompletableFuture<PromotionReport> promoteSite(Site site, int aboveEpoch) {
     deployment.log.traceEvent(() -> "promote " + site + " above epoch " + aboveEpoch);
-    return submitPromotion(site, operations -> operations.promoteSite(false, aboveEpoch));
+    deployment.history.promotions.aboveEpochRequested |= aboveEpoch != 0;
+    long startNanos = deployment.simulator.getNanoTime();
+    return checkResult(
+        submitPromotion(site, operations -> operations.promoteSite(false, aboveEpoch)),
+        _ -> deployment.history.promotions.recordPromotion(site, startNanos));
   }
 
   CompletableFuture<PromotionReport> forcePromotion(Site site, int aboveEpoch) {
     deployment.log.traceEvent(() -> "promote " + site + " by force above epoch " + aboveEpoch);
+    deployment.history.promotions.aboveEpochRequested |= aboveEpoch != 0;
+    deployment.history.quorumOverridden = true;
     return submitPromotion(site, operations -> operations.forcePromotion(false, aboveEpoch));
   }
 
@@ -222,11 +228,29 @@ final class Operator {
     deployment.log.traceEvent(
         () -> "apply the lost writes of " + site + ", overwrite=" + overwrite);
     deployment.history.lostWrites.recordRequest(site, overwrite);
-    return submitAction(
-        site.pickActiveNode(deployment.random),
-        Action.APPLY_LOST_WRITES,
-        site.name,
-        operations -> operations.getLostWrites().applyWrites(WriteSelection.DEFAULT, overwrite));
+    return trackEndTime(
+        submitAction(
+            site.pickActiveNode(deployment.random),
+            Action.APPLY_LOST_WRITES,
+            site.name,
+            operations ->
+                operations.getLostWrites().applyWrites(WriteSelection.DEFAULT, overwrite)),
+        site.applyPeriod);
+  }
+
+  CompletableFuture<UnresolvedWrite.Counts> discardLostWrites(Site site) {
+    deployment.log.traceEvent(() -> "discard the lost writes of " + site);
+    return trackEndTime(
+        submitCommand(
+            site, operations -> operations.getLostWrites().discardWrites(WriteSelection.DEFAULT)),
+        site.discardPeriod);
+  }
+
+  private <T> CompletableFuture<T> trackEndTime(
+      CompletableFuture<T> command, CommandPeriod period) {
+    period.recordStart();
+    return command.whenComplete(
+        (_, failure) -> period.recordEnd(deployment.simulator.getNanoTime(), failure == null));
   }
 
   void addSink(Site source, Site sink) {
@@ -246,6 +270,7 @@ final class Operator {
 
   void removeSink(Site source, Site sink) {
     deployment.log.traceEvent(() -> source + " removes " + sink);
+    deployment.history.quorumOverridden = true;
 
     sink.membershipChanged = true;
     var _ =

@@ -26,7 +26,7 @@ record RunParameters(
     Duration fullsyncInterval,
     boolean tinyLog) {
   static final long LARGE_BOUND = 1L << 30;
-  static final int MAX_SITE_COUNT = 4;
+  static final int MAX_SITE_COUNT = 5;
 
   /** Returns parameters with bounds that no test reaches. */
   static RunParameters createDefault(int nodeCount, int partitionCount, int keyCount) {
@@ -75,11 +75,11 @@ record RunParameters(
   }
 
   /**
-   * Returns these parameters with 3 or 4 small sites, and up to 6 partitions with one bank each.
+   * Returns these parameters with 2 to 5 small sites, and up to 6 partitions with one bank each.
    */
   RunParameters drawSmallSites(RandomGenerator random) {
     return new RunParameters(
-        IntStream.range(0, random.nextInt(3) == 0 ? MAX_SITE_COUNT : 3)
+        IntStream.range(0, pickElement(random, List.of(2, 3, 3, 3, 3, 3, 4, 4, 5, 5)))
             .mapToObj(_ -> random.nextInt(6) == 0 ? 3 : 1)
             .toList(),
         pickElement(random, List.of(1, 2, 4, 6)),
@@ -93,8 +93,13 @@ record RunParameters(
 
   /** Returns these parameters with another single-node site. */
   RunParameters withFourthSite() {
+    return withSiteCount(4);
+  }
+
+  /** Returns these parameters with the first {@code siteCount} sites; new ones have one node. */
+  RunParameters withSiteCount(int siteCount) {
     return new RunParameters(
-        Stream.concat(nodeCounts.stream(), Stream.of(1)).toList(),
+        Stream.concat(nodeCounts.stream(), Stream.generate(() -> 1)).limit(siteCount).toList(),
         partitionCount,
         keyCount,
         bodyBytes,

@@ -1,96 +1,90 @@
 package io.headwater.simulation.sites;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
- * A source repeats a write only if its site ran {@code lost-writes apply} before it was the source
- * again. Without {@code --overwrite}, that never replaces a newer write or delete of a client, a
- * delete of an absent key included.
+ * A source repeats a write only if a site that has lost it ran {@code lost-writes apply} before it
+ * was the source again. Without {@code --overwrite}, that never replaces a client's write or delete
+ * that the lost write does not reflect, a delete of an absent key included.
  */
 final class SafeLostWriteRecovery {
-  boolean applyRequested;
+  /** {@code log} has lost {@code write} in its {@link PartitionLog#sourcePeriod}. */
+  private record LostWrite(PartitionLog log, SourceWrite write, int sourcePeriod) {}
+
   boolean overwriteRequested;
 
   /** Gets the source of each repetition, and the names of the sites whose write it may repeat. */
   BiConsumer<Site, List<String>> repetitionListener = (_, _) -> {};
 
   private final CommitHistory history;
+  private final List<LostWrite> lostWrites = new ArrayList<>();
 
   SafeLostWriteRecovery(CommitHistory history) {
     this.history = history;
   }
 
+  void recordLostWrite(PartitionLog log, SourceWrite write) {
+    lostWrites.add(new LostWrite(log, write, log.sourcePeriod));
+  }
+
   void recordRequest(Site site, boolean overwrite) {
-    applyRequested = true;
     overwriteRequested |= overwrite;
-    for (CommitHistory.Partition partition : history.partitions) {
+    for (PartitionHistory partition : history.partitions) {
       PartitionLog log = partition.logs.get(site.index);
       log.appliedPeriods.set(log.sourcePeriod);
     }
   }
 
   /**
-   * Checks a {@code write} that no client submitted, before it is added to its key's states.
+   * Checks a {@code write} that no client has submitted.
    *
-   * @return whether it repeats an earlier write at an operator's request
+   * @return whether it repeats a lost write
    */
   boolean checkRepeatedWrite(SourceWrite write) {
-    // A delete has no write identifier, so it may repeat any earlier one.
-    List<SourceWrite> candidates =
-        write.key.writes.stream()
-            .filter(
-                earlier ->
-                    Arrays.equals(earlier.record, write.record)
-                        && earlier.version.epoch() != write.version.epoch())
+    // A delete has no write identifier, so it may repeat any lost one.
+    List<LostWrite> candidates =
+        lostWrites.stream()
+            .filter(lost -> lost.write.key.equals(write.key))
+            .filter(lost -> Arrays.equals(lost.write.record, write.record))
             .toList();
-    if (!applyRequested || candidates.isEmpty()) {
+    if (candidates.isEmpty()) {
       return false;
     }
     history.log.countEvent("lost writes repeated");
-    write.repeated = true;
+    write.repeatedWrites = candidates.stream().map(LostWrite::write).toList();
     repetitionListener.accept(
-        write.site, candidates.stream().map(lost -> lost.site.name).distinct().toList());
-    if (candidates.stream().noneMatch(this::wasRequested)) {
-      history.log.reportViolation(
-          SafeLostWriteRecovery.class,
-          "the declined %s was repeated as %s".formatted(candidates.getLast(), write));
+        write.site, candidates.stream().map(lost -> lost.log.site.name).distinct().toList());
+    if (candidates.stream().noneMatch(lost -> lost.log.appliedPeriods.get(lost.sourcePeriod))) {
+      reportViolation(
+          "the declined %s was repeated as %s".formatted(write.repeatedWrites.getLast(), write));
     }
     if (!overwriteRequested
-        && !Arrays.equals(write.record, write.key.getRecord(write.site))
+        && !Arrays.equals(write.record, write.parent.record)
         && (followsSamePayloadWrite(write)
-            || candidates.stream().allMatch(lost -> hasNewerChange(write.site, lost)))) {
-      history.log.reportViolation(
-          SafeLostWriteRecovery.class,
-          "the change %s repeats %s over a client's newer %s"
-              .formatted(
-                  write,
-                  candidates.getLast(),
-                  Values.describeRecord(write.key.getRecord(write.site))));
+            || write.repeatedWrites.stream().noneMatch(lost -> isBasedOn(lost, write.parent)))) {
+      reportViolation(
+          "the change %s repeats %s over the newer %s"
+              .formatted(write, write.repeatedWrites.getLast(), write.parent));
     }
     return true;
   }
 
+  /** Returns whether {@code lost} reflects {@code current}, or the write that this repeats. */
+  private static boolean isBasedOn(SourceWrite lost, SourceWrite current) {
+    return lost.reflectsWrite(current)
+        || current.repeatedWrites.stream().anyMatch(original -> isBasedOn(lost, original));
+  }
+
   private static boolean followsSamePayloadWrite(SourceWrite write) {
-    return write.key.getTimeline(write.site).listSamePayloadWrites(write.version.epoch()).stream()
+    return write.key.getTimeline(write.site).samePayloadWrites.stream()
+        .filter(operation -> operation.executedEpoch == write.version.epoch())
         .anyMatch(operation -> operation.succeeded && !operation.awaitingApply);
   }
 
-  boolean wasRequested(SourceWrite lost) {
-    EpochHistory epoch =
-        history.partitions.get(lost.key.partition).epochs.get(lost.version.epoch());
-    return epoch.source.appliedPeriods.get(epoch.sourcePeriod);
-  }
-
-  /** A change is newer if it has a higher version, or if {@code source} made it later. */
-  private boolean hasNewerChange(Site source, SourceWrite lost) {
-    KeyHistory.Timeline timeline = lost.key.getTimeline(source);
-    SourceWrite current = timeline.states.getLast().write;
-    return (current == null || !current.repeated)
-        && (timeline.shownVersion.isAfter(lost.version)
-            || (current != null
-                && current.site.equals(source)
-                && current.committedNanos > lost.committedNanos));
+  private void reportViolation(String description) {
+    history.log.reportViolation(SafeLostWriteRecovery.class, description);
   }
 }

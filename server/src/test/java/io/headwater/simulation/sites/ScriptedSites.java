@@ -22,6 +22,8 @@ final class ScriptedSites {
   final Deployment deployment;
   final Site siteA;
   final Site siteB;
+
+  /** Null in a deployment of two sites. */
   final Site siteC;
 
   /** Creates stopped sites; {@code siteA} is the initial source. */
@@ -29,7 +31,7 @@ final class ScriptedSites {
     deployment = new Deployment(seed, parameters, Boolean.getBoolean("simulation.trace"));
     siteA = deployment.sites.get(0);
     siteB = deployment.sites.get(1);
-    siteC = deployment.sites.get(2);
+    siteC = deployment.sites.size() > 2 ? deployment.sites.get(2) : null;
   }
 
   /** Returns streaming sites with {@code nodeCount} nodes each and one partition. */
@@ -83,7 +85,7 @@ final class ScriptedSites {
 
   /** Waits until {@code site} has committed the epoch; its stream need not have started. */
   void waitUntilEpochEntered(Site site, int epochNumber) {
-    waitUntil(() -> Epochs.getNumber(getLog(site).replication.epoch()) == epochNumber);
+    waitUntil(() -> Epochs.getNumber(getLog(site).state.getPromise()) == epochNumber);
   }
 
   void waitUntilPositionInEpoch(Site site, int epochNumber) {

@@ -2,6 +2,7 @@ package io.headwater.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.record.Epochs;
 import io.headwater.replication.protocol.SinkMessage;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +28,7 @@ final class SeededSinkFailoverTest {
             message instanceof SinkMessage.VersionReply
                 || message instanceof SinkMessage.CheckReply;
     sites.deployment.operator.resumeSink(sites.siteA, sites.siteC);
-    sites.waitUntil(() -> sites.getLog(sites.siteC).storedState.sink.runId != 0);
+    sites.waitUntil(() -> sites.getLog(sites.siteC).state.getStreamEpoch() != Epochs.NONE);
     sites.deleteKey(sites.siteA, key);
     sites.waitUntil(() -> key.getRecord(sites.siteC) == null);
     assertThat(sites.deployment.history.hasData(sites.siteC)).isFalse();

@@ -48,8 +48,7 @@ final class SimulationRun {
     if (extended) {
       deployment.clients.extendedWorkload = true;
       faults.addAll(FaultInjector.drawExtendedFaults(random));
-      deployment.sites.getLast().configured =
-          deployment.sites.size() < RunParameters.MAX_SITE_COUNT || random.nextBoolean();
+      deployment.sites.getLast().configured = deployment.sites.size() <= 3 || random.nextBoolean();
     }
     if (seed >= FIRST_RESTORE_SEED) {
       faults.addAll(FaultInjector.drawRestoreFaults(random));

@@ -26,8 +26,16 @@ final class Site {
 
   int nextNodeId;
 
-  /** When the site last lost the disks of a majority or of all nodes, or -1. */
+  /** When the site last lost, or rolled back, the disks of a majority or of all nodes, or -1. */
   long dataLossNanos = -1;
+
+  /** When all its nodes last rebooted with older copies of their disks, or -1. */
+  long rollbackNanos = -1;
+
+  /** When {@code lost-writes discard} and {@code lost-writes apply} may have acted here. */
+  final CommandPeriod discardPeriod = new CommandPeriod();
+
+  final CommandPeriod applyPeriod = new CommandPeriod();
 
   /** The range of the wall-clock offsets that the site's nodes have had. */
   long minClockOffsetMillis;

@@ -47,6 +47,7 @@ final class SiteRestore {
   }
 
   void startRestore(Runnable onEnded) {
+    deployment.history.sourceRestored |= asSource;
     deployment.operator.trackProcedure(() -> ended);
     pollAttempt(onEnded);
   }
@@ -61,7 +62,8 @@ final class SiteRestore {
       deployment.log.countEvent("restores refused");
       ended = true;
       if (IntStream.range(0, backup.size())
-          .mapToObj(partition -> deployment.history.getLog(site, partition).storedState)
+          .mapToObj(
+              partition -> deployment.history.getLog(site, partition).state.getReplicationState())
           .anyMatch(state -> state.restorePending && !state.seeded)) {
         reinstallSite.run();
       }

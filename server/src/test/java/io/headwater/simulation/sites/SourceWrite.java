@@ -1,17 +1,21 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.record.Version;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 
-/** A put or delete that a source committed for a client. Adopted changes refer to one. */
+/**
+ * A put or delete that a source has committed. The writes of a key form a tree, whose root is the
+ * key's initial absence. A state of the key reflects one write and all its ancestors.
+ */
 final class SourceWrite {
+  /** Null for the root. */
   final Site site;
+
+  /** The write that this one has replaced at its source; null for the root. */
+  final SourceWrite parent;
+
   final Version version;
   final KeyHistory key;
 
@@ -24,51 +28,109 @@ final class SourceWrite {
   /** Whether the site had a fault between the submission of the write and its acknowledgement. */
   boolean replyDelayed;
 
-  /** Whether {@code lost-writes apply} made this write. */
-  boolean repeated;
-
-  /** Whether an adoption made this write, from a sink's state and a client's expiry time. */
-  boolean replayed;
+  /** The lost writes of which {@code lost-writes apply} has repeated one with this write. */
+  List<SourceWrite> repeatedWrites = List.of();
 
   /** Whether a client changed only the expiry time. */
   boolean expiryOnly;
 
-  /** The writes of the key's bank that {@link #site} held when it made this one. */
-  private final List<SourceWrite> baseWrites;
+  private final int depth;
 
-  /** When each site first held this write. */
-  private final Map<Site, Long> receivedNanos = new HashMap<>();
+  /** By site index, when the site's state last began to reflect this write, or -1. */
+  private final long[] receivedNanos = new long[RunParameters.MAX_SITE_COUNT];
 
-  SourceWrite(Site site, Version version, KeyHistory key, byte[] record, long committedNanos) {
-    this.committedNanos = committedNanos;
+  /** Creates the initial absence of {@code key}. */
+  SourceWrite(KeyHistory key) {
+    this(null, null, Version.ZERO, key, null, 0);
+  }
+
+  SourceWrite(
+      Site site,
+      SourceWrite parent,
+      Version version,
+      KeyHistory key,
+      byte[] record,
+      long committedNanos) {
     this.site = site;
+    this.parent = parent;
     this.version = version;
     this.key = key;
     this.record = record;
-    baseWrites = key.bank == null ? List.of() : key.bank.listCurrentWrites(site);
+    this.committedNanos = committedNanos;
+    depth = parent == null ? 0 : parent.depth + 1;
+    Arrays.fill(receivedNanos, -1);
   }
 
-  /** Returns {@code writes} and all writes of their bank on which they are based, transitively. */
-  static Set<SourceWrite> collectAncestors(List<SourceWrite> writes) {
-    Set<SourceWrite> ancestors = new HashSet<>(writes);
-    Deque<SourceWrite> pending = new ArrayDeque<>(writes);
-    while (!pending.isEmpty()) {
-      pending.remove().baseWrites.stream().filter(ancestors::add).forEach(pending::add);
+  /** Returns whether {@code other} is this write or one of its ancestors. */
+  boolean reflectsWrite(SourceWrite other) {
+    return findAncestor(other.depth).equals(other);
+  }
+
+  SourceWrite findCommonAncestor(SourceWrite other) {
+    SourceWrite first = findAncestor(other.depth);
+    SourceWrite second = other.findAncestor(depth);
+    while (!first.equals(second)) {
+      first = first.parent;
+      second = second.parent;
     }
-    return ancestors;
+    return first;
+  }
+
+  private SourceWrite findAncestor(int maxDepth) {
+    SourceWrite ancestor = this;
+    while (ancestor.depth > maxDepth) {
+      ancestor = ancestor.parent;
+    }
+    return ancestor;
+  }
+
+  /** Returns the writes from {@code ancestor} through this one, both included. */
+  List<SourceWrite> listPathFrom(SourceWrite ancestor) {
+    List<SourceWrite> path = new ArrayList<>(List.of(this));
+    while (!path.getLast().equals(ancestor)) {
+      path.add(path.getLast().parent);
+    }
+    return path.reversed();
+  }
+
+  /**
+   * Returns whether the branch of this write has had the record of {@code other} since the two
+   * branches separated. No client can tell the two branches apart by that key then.
+   */
+  boolean continuesRecordOf(SourceWrite other) {
+    return listPathFrom(findCommonAncestor(other)).stream()
+        .anyMatch(write -> Arrays.equals(write.record, other.record));
+  }
+
+  /** Returns the write that has produced the payload, or the absence, of this one. */
+  SourceWrite findPayloadWrite() {
+    SourceWrite write = this;
+    while (write.expiryOnly) {
+      write = write.parent;
+    }
+    return write;
+  }
+
+  /** Returns this write or its last ancestor that was acknowledged before {@code timeNanos}. */
+  SourceWrite findAcknowledgedWrite(long timeNanos) {
+    SourceWrite write = this;
+    while (write != null && write.acknowledgedNanos >= timeNanos) {
+      write = write.parent;
+    }
+    return write;
+  }
+
+  boolean isRepetition() {
+    return !repeatedWrites.isEmpty();
   }
 
   void recordReceipt(Site receiver, long nowNanos) {
-    receivedNanos.putIfAbsent(receiver, nowNanos);
+    receivedNanos[receiver.index] = nowNanos;
   }
 
-  /** Returns {@link Long#MAX_VALUE} if {@code receiver} has never held this write. */
-  long getReceivedNanos(Site receiver) {
-    return receivedNanos.getOrDefault(receiver, Long.MAX_VALUE);
-  }
-
-  boolean isReplicated() {
-    return receivedNanos.size() > 1;
+  /** Returns whether {@code log} has reflected this write since it last lost its disks. */
+  boolean isReceivedBy(PartitionLog log) {
+    return receivedNanos[log.site.index] > log.dataLossNanos;
   }
 
   /**
@@ -81,7 +143,9 @@ final class SourceWrite {
 
   @Override
   public String toString() {
-    return "%s of %s at version=%s by %s"
-        .formatted(Values.describeRecord(record), key, version, site);
+    return parent == null
+        ? "the initial absence of " + key
+        : "%s of %s at version=%s by %s"
+            .formatted(Values.describeRecord(record), key, version, site);
   }
 }

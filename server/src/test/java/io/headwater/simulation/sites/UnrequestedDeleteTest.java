@@ -2,11 +2,8 @@ package io.headwater.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.headwater.record.Key;
-import io.headwater.record.KeyState;
 import io.headwater.record.Version;
 import io.headwater.simulation.sites.ClientOperation.Kind;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** {@link DurableLinearizableSource} rejects a tombstone that no client or expiry explains. */
@@ -23,27 +20,30 @@ final class UnrequestedDeleteTest {
       writeId = sites.runOperation(sites.siteA, Kind.SET_EXPIRY, key).writeId;
     } while (writeId % 4 == 0);
 
-    assertTombstoneIsRejected(Set.of());
+    assertTombstoneIsRejected();
   }
 
   @Test
-  void rejectsAnAdoptedDeleteThatPrecedesTheValue() {
+  void rejectsARepetitionOfADeleteThatPrecedesTheValue() {
     sites.writeKey(sites.siteA, key);
     sites.deleteKey(sites.siteA, key);
     sites.writeKey(sites.siteA, key);
     sites.runOperation(sites.siteA, Kind.PERSIST, key);
 
-    assertTombstoneIsRejected(Set.of(key.key));
+    assertTombstoneIsRejected();
   }
 
-  private void assertTombstoneIsRejected(Set<Key> adoptedKeys) {
+  private void assertTombstoneIsRejected() {
     sites.runForSeconds(1);
     CommitHistory history = sites.deployment.history;
     PartitionLog log = sites.getLog(sites.siteA);
-    log.adoptedKeys = adoptedKeys;
+
     var version = new Version(log.position.epoch(), log.position.sequence() + 1);
 
-    history.recordChange(log, key, KeyState.createState(key.key, version, null), false);
+    SourceWrite current = key.getTimeline(sites.siteA).getCurrentWrite();
+
+    history.durability.checkWriteWasSubmitted(
+        new SourceWrite(sites.siteA, current, version, key, null, history.log.getNanoTime()));
 
     assertThatThrownBy(history.log::throwIfViolated)
         .hasMessageContaining("DurableLinearizableSource");

@@ -1,0 +1,39 @@
+package io.headwater.simulation.sites;
+
+import io.headwater.record.Epochs;
+
+/**
+ * Promise 4. An epoch starts with every write of a lower epoch that any sink has served, unless the
+ * run had a forced command, a removal or a rollback of a whole site's disks. After a restore of a
+ * source, only the sites that have kept their disks count.
+ */
+final class PromotionKeepsShownWrites {
+  private PromotionKeepsShownWrites() {}
+
+  static void checkFork(CommitHistory history, PartitionHistory partition, EpochHistory promoted) {
+    if (history.quorumOverridden) {
+      return;
+    }
+    history.log.countEvent("unforced forks checked");
+    for (PartitionLog sink : partition.logs) {
+      if (history.sourceRestored && sink.dataLossNanos >= 0) {
+        continue;
+      }
+      for (KeyHistory key : partition.keys) {
+        SourceWrite shown = key.getTimeline(sink.site).shownWrite;
+        SourceWrite inherited = promoted.findInheritedWrite(key);
+        if (shown.version.epoch() < promoted.epoch && !inherited.reflectsWrite(shown)) {
+          history.log.reportViolation(
+              PromotionKeepsShownWrites.class,
+              "%s starts epoch=%s with %s, although %s has served %s"
+                  .formatted(
+                      promoted.source,
+                      Epochs.formatEpoch(promoted.epoch),
+                      inherited,
+                      sink.site,
+                      shown));
+        }
+      }
+    }
+  }
+}

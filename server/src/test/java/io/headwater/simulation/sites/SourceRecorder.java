@@ -1,0 +1,162 @@
+package io.headwater.simulation.sites;
+
+import io.headwater.partition.Role;
+import io.headwater.record.Version;
+import io.headwater.simulation.sites.CommitHistory.KeyChange;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/** Adds the forks and the writes in one batch of a replica to a {@link PartitionHistory}. */
+final class SourceRecorder {
+  private final CommitHistory history;
+  private final PartitionHistory partition;
+  private final PartitionLog log;
+  private final ReplicaState before;
+  private final ReplicaState after;
+  private final ReplicaState.KeyReader reader;
+  private final List<KeyChange> changes;
+
+  /** The epoch in which the batch has acted as the source so far, or null. */
+  private EpochHistory currentEpoch;
+
+  /** The last sequence number of {@link #currentEpoch} that the batch has passed. */
+  private long currentSequence;
+
+  SourceRecorder(
+      CommitHistory history,
+      PartitionLog log,
+      ReplicaState before,
+      ReplicaState after,
+      ReplicaState.KeyReader reader,
+      List<KeyChange> changes) {
+    this.history = history;
+    this.partition = history.partitions.get(log.partition);
+    this.log = log;
+    this.before = before;
+    this.after = after;
+    this.reader = reader;
+    this.changes = changes;
+  }
+
+  void recordBatch() {
+    if (before.getRole() == Role.SOURCE) {
+      enterEpoch(before.getPosition().epoch());
+      currentSequence = before.getPosition().sequence();
+    }
+    boolean endsAsSource = after.getRole() == Role.SOURCE;
+    for (KeyChange change : changes) {
+      if (change.next() == null) {
+        continue;
+      }
+      Version version = change.next().metadata().version();
+      // A source applies its epoch before any other site can, so only it applies an unknown one.
+      if (!partition.epochs.containsKey(version.epoch())
+          || (endsAsSource && version.epoch() == after.getPosition().epoch())) {
+        enterEpoch(version.epoch());
+      }
+      if (currentEpoch != null
+          && version.epoch() == currentEpoch.epoch
+          && version.sequence() > currentSequence) {
+        recordWrite(change, version);
+      }
+    }
+    if (endsAsSource) {
+      enterEpoch(after.getPosition().epoch());
+      skipThrough(after.getPosition().sequence());
+      currentEpoch.sourceDataLost = false;
+    }
+  }
+
+  private void enterEpoch(long epoch) {
+    if (currentEpoch == null || currentEpoch.epoch != epoch) {
+      currentEpoch =
+          partition.epochs.containsKey(epoch) ? partition.epochs.get(epoch) : fork(epoch);
+      currentSequence = 0;
+      if (!currentEpoch.source.equals(log)) {
+        reportViolation("is the source of an epoch of " + currentEpoch.source.site);
+      }
+    }
+  }
+
+  /** {@link ExactGroups} verifies the stored fork positions by the records that follow them. */
+  private EpochHistory fork(long epoch) {
+    var created = new EpochHistory(log, epoch, history.log.getNanoTime());
+    for (int group : partition.keysByGroup.keySet()) {
+      Version fork = after.findForkPosition(epoch, group);
+      if (fork != null) {
+        if (!partition.epochs.containsKey(fork.epoch())) {
+          // The batch also holds the start of that epoch, which has no write.
+          var _ = fork(fork.epoch());
+        }
+        created.forks[group] = partition.findPosition(group, fork, this::findInheritedRecord);
+      }
+    }
+    partition.epochs.put(epoch, created);
+    history.recordFork(partition, created);
+    return created;
+  }
+
+  /** Only a source that raises its epoch writes in the batch of its fork. */
+  private byte[] findInheritedRecord(KeyHistory key) {
+    return currentEpoch != null ? currentEpoch.findLastWrite(key).record : reader.readRecord(key);
+  }
+
+  private void recordWrite(KeyChange change, Version version) {
+    skipThrough(version.sequence() - 1);
+    KeyHistory key = history.getKey(change.key());
+    byte[] record = change.next().record();
+    Map.Entry<Long, SourceWrite> known =
+        currentEpoch.writesBySequence.ceilingEntry(version.sequence());
+    if (known != null
+        && known.getKey() == version.sequence()
+        && known.getValue().key.equals(key)
+        && Arrays.equals(known.getValue().record, record)) {
+      currentSequence = version.sequence();
+      return;
+    }
+    if (known != null) {
+      reuseSequence(known.getValue());
+    } else if (after.getIndex() <= log.appliedIndex) {
+      reportViolation("applies a write at version=" + version + " that an earlier replica lacks");
+    }
+    var write =
+        new SourceWrite(
+            log.site,
+            currentEpoch.findLastWrite(key),
+            version,
+            key,
+            record,
+            history.log.getNanoTime());
+    currentSequence = version.sequence();
+    currentEpoch.addWrite(write);
+    history.durability.checkWriteWasSubmitted(write);
+    history.transactions.recordWrite(currentEpoch, write);
+    key.writes.add(write);
+  }
+
+  /** The batch has reached {@code sequence} without a further write. */
+  private void skipThrough(long sequence) {
+    Map.Entry<Long, SourceWrite> known = currentEpoch.writesBySequence.higherEntry(currentSequence);
+    if (known != null && known.getKey() <= sequence) {
+      reuseSequence(known.getValue());
+    }
+  }
+
+  /** The batch contradicts the recorded {@code write}, which only older disks can cause. */
+  private void reuseSequence(SourceWrite write) {
+    if (write.committedNanos > log.site.rollbackNanos) {
+      reportViolation("lacks the committed " + write);
+    }
+    history.log.countEvent("versions reused after a rollback");
+    currentEpoch = new EpochHistory(currentEpoch, currentSequence);
+    partition.epochs.put(currentEpoch.epoch, currentEpoch);
+  }
+
+  private void reportViolation(String description) {
+    history.log.reportViolation(
+        DurableLinearizableSource.class,
+        "at indexes (%d, %d], a replica of %s %s"
+            .formatted(before.getIndex(), after.getIndex(), log, description));
+  }
+}
