@@ -40,7 +40,7 @@ final class DataLossFaults {
     context.sleepRandomly(0.7);
     deployment.setLink(FaultContext.LINK_MBPS, null);
     try {
-      operator.awaitRecovery(source);
+      operator.awaitRejoin(source, context.shuffleSinks(source));
     } finally {
       recordLoss(sink, lossMicros);
     }

@@ -55,14 +55,14 @@ public final class FailoverRunbook {
   private void runFailoverAndFailback(long sourceLossMicros)
       throws IOException, InterruptedException {
     operator.printProgress(source.name() + " is unreachable; promoting " + target.name());
-    operator.promoteSite(target, sourceLossMicros, false);
+    operator.promoteSite(target, sourceLossMicros, /* steadyState= */ false, /* forced= */ false);
     operator.printProgress(target.name() + " is the source; waiting for " + source.name());
     workload.readAllKeys(target, false, operator.timeout());
     operator.awaitRecovery(target);
     operator.printProgress(source.name() + " has rejoined");
     operator.recordRejoin(source);
     var lostWrites = new LostWriteRunbook(operator, workload);
-    lostWrites.recordConflicts();
+
     lostWrites.applyWrites(source, target);
     operator.runSwitchover(target, source);
     operator.printProgress(source.name() + " is the source again");

@@ -14,8 +14,7 @@ import java.util.List;
  * What all faults act on.
  *
  * @param faultDuration the mean time for which a fault lasts
- * @param smallBounds whether a queue may overflow without a fault, and a promotion may need a
- *     {@code sink reset}
+ * @param smallBounds whether a queue may overflow without a fault
  */
 public record FaultContext(
     LocalDeployment deployment,

@@ -17,9 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/**
- * Lists, applies or declines the lost writes of a former source, and records reported conflicts.
- */
+/** Lists, applies, declines or discards the lost writes of a site. */
 final class LostWriteRunbook {
   private final Operator operator;
   private final Recorder recorder;
@@ -31,14 +29,13 @@ final class LostWriteRunbook {
     recorder = operator.recorder();
   }
 
-  /** Applies the writes that {@code formerSource} lost in its last takeover at {@code source}. */
-  void applyWrites(Site formerSource, Site source) throws IOException, InterruptedException {
-    List<JsonNode> writes = listTokenWrites(formerSource);
+  /** Applies the writes that {@code site} lost last, at {@code source}. */
+  void applyWrites(Site site, Site source) throws IOException, InterruptedException {
+    List<JsonNode> writes = listTokenWrites(site);
     long startMicros = recorder.getTimeMicros();
-    JsonNode report =
-        operator.runCommand(formerSource, "/v1/lost-writes/apply", Map.of("yes", true));
+    JsonNode report = operator.runCommand(site, "/v1/lost-writes/apply", Map.of("yes", true));
     long endMicros = recorder.getTimeMicros();
-    operator.printProgress("  lost writes of " + formerSource.name() + ": " + report);
+    operator.printProgress("  lost writes of " + site.name() + ": " + report);
     for (JsonNode write : writes) {
       recorder.recordEvent(
           new Operation(
@@ -56,43 +53,57 @@ final class LostWriteRunbook {
     }
   }
 
-  /** Leaves the lost writes of {@code formerSource} in its list. */
-  void declineWrites(Site formerSource) throws IOException, InterruptedException {
-    for (JsonNode write : listTokenWrites(formerSource)) {
+  /** Leaves the lost writes of {@code site} in its list. */
+  void declineWrites(Site site) throws IOException, InterruptedException {
+    for (JsonNode write : listTokenWrites(site)) {
       recorder.recordEvent(
           new Event.DeclinedWrite(parseKey(write), parseState(write), recorder.getTimeMicros()));
     }
   }
 
-  /** Records the conflicts of each site whose status reports some. */
-  void recordConflicts() throws IOException, InterruptedException {
-    for (Site site : operator.sites()) {
-      long conflictCount =
-          operator
-              .waitForStatus(site, status -> status.path("unavailable_partitions").isEmpty())
-              .path("conflict_count")
-              .asLong();
-      if (conflictCount > 0) {
-        operator.printProgress(
-            "  %s reports conflicts on %d keys".formatted(site.name(), conflictCount));
-        listWrites(site, Map.of("conflicts", true))
-            .forEach(
-                write -> recorder.recordEvent(new Event.Conflict(site.name(), parseKey(write))));
-      }
+  /**
+   * Ends the quarantine at {@code sink}, which streams from {@code source}: applies its lost
+   * writes, and discards those that conflict with a newer write.
+   */
+  void resolveQuarantine(Site sink, Site source) throws IOException, InterruptedException {
+    if (getQuarantinedKeyCount(sink) > 0) {
+      applyWrites(sink, source);
+      // An applied key is released once the sink has received the repeated write.
+      operator.monitor().awaitRecovery(List.of(source, sink), source.name(), operator.timeout());
     }
+    List<String> discardedKeys =
+        listWrites(sink).stream()
+            .filter(write -> write.path("quarantined").asBoolean())
+            .map(LostWriteRunbook::parseKey)
+            .distinct()
+            .toList();
+    long startMicros = recorder.getTimeMicros();
+    if (getQuarantinedKeyCount(sink) > 0) {
+      JsonNode report = operator.runCommand(sink, "/v1/lost-writes/discard", Map.of("yes", true));
+      operator.printProgress("  discarded at " + sink.name() + ": " + report);
+    }
+    operator.waitForStatus(sink, status -> status.required("quarantined_key_count").asLong() == 0);
+    recorder.recordEvent(
+        new Event.Resolution(sink.name(), discardedKeys, startMicros, recorder.getTimeMicros()));
+  }
+
+  private long getQuarantinedKeyCount(Site site) throws IOException, InterruptedException {
+    return operator
+        .waitForStatus(site, status -> status.path("unavailable_partitions").isEmpty())
+        .required("quarantined_key_count")
+        .asLong();
   }
 
   /** Omits accounts, since one account has no state of its own. */
   private List<JsonNode> listTokenWrites(Site site) throws IOException, InterruptedException {
-    return listWrites(site, Map.of()).stream()
+    return listWrites(site).stream()
         .filter(write -> KeyKind.parseKind(parseKey(write)) != KeyKind.BANK)
         .toList();
   }
 
-  private List<JsonNode> listWrites(Site site, Map<String, Object> selection)
-      throws IOException, InterruptedException {
+  private List<JsonNode> listWrites(Site site) throws IOException, InterruptedException {
     List<JsonNode> writes = new ArrayList<>();
-    Map<String, Object> options = new HashMap<>(selection);
+    Map<String, Object> options = new HashMap<>();
     JsonNode page;
     do {
       page = operator.runCommand(site, "/v1/lost-writes/list", options);

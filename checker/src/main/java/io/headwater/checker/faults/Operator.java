@@ -14,9 +14,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Runs admin commands, and records those that change the source.
@@ -114,10 +116,13 @@ public record Operator(
     }
   }
 
-  void promoteSite(Site target, long sourceLossMicros, boolean steadyState)
+  void promoteSite(Site target, long sourceLossMicros, boolean steadyState, boolean forced)
       throws IOException, InterruptedException {
     long startMicros = recorder.getTimeMicros();
-    JsonNode report = runCommand(target, "/v1/promote", Map.of("yes", true));
+    if (forced) {
+      recorder.recordEvent(new Event.ForcedPromotion(target.name(), startMicros));
+    }
+    JsonNode report = runCommand(target, "/v1/promote", Map.of("yes", true, "force", forced));
     recorder.recordEvent(
         new Event.SourceChange(
             target.name(),
@@ -132,6 +137,33 @@ public record Operator(
                 .toList(),
             sourceLossMicros,
             steadyState));
+  }
+
+  /** Records a failure unless {@code promote} at {@code target} fails and changes nothing. */
+  void requireRefusedPromotion(Site target) throws IOException, InterruptedException {
+    JsonNode before = waitForStatus(target, _ -> true);
+    String outcome;
+    try {
+      outcome =
+          "returned "
+              + target
+                  .adminClients()
+                  .getFirst()
+                  .postJson("/v1/promote", Map.of("yes", true), timeout);
+    } catch (AdminClient.RejectedException refusal) {
+      JsonNode after = waitForStatus(target, _ -> true);
+      if (String.valueOf(refusal.getMessage()).contains("--force")
+          && after.required("epoch_id").equals(before.required("epoch_id"))) {
+        return;
+      }
+      outcome =
+          "failed with '%s' in epoch_id=%s".formatted(refusal.getMessage(), after.get("epoch_id"));
+    }
+    recorder.recordEvent(
+        new Event.Failure(
+            recorder.getTimeMicros(),
+            "without a majority, promote at %s %s; expected a refusal that names --force, in epoch_id=%s"
+                .formatted(target.name(), outcome, before.get("epoch_id"))));
   }
 
   /** Promotes a sink of a healthy source, which must lose no write. */
@@ -158,5 +190,53 @@ public record Operator(
           }
           return status;
         });
+  }
+
+  /** Waits until {@code sinks} stream from {@code source}, and resets those that wait for that. */
+  void awaitRejoin(Site source, List<Site> sinks) throws IOException, InterruptedException {
+    Map<String, Long> resetStarts = new TreeMap<>();
+    try {
+      Polling.retryUntilSuccess(
+          "streaming from " + source.name(),
+          timeout,
+          () -> resetLearners(source, sinks, resetStarts));
+      monitor.awaitRecovery(
+          Stream.concat(Stream.of(source), sinks.stream()).toList(), source.name(), timeout);
+    } finally {
+      resetStarts.forEach(
+          (site, startMicros) ->
+              recorder.recordEvent(
+                  new Event.SinkReset(site, startMicros, recorder.getTimeMicros())));
+    }
+  }
+
+  /**
+   * Resets, once, each of {@code sinks} for which the status asks for that. Throws until all
+   * stream.
+   */
+  private List<JsonNode> resetLearners(Site source, List<Site> sinks, Map<String, Long> resetStarts)
+      throws IOException, InterruptedException {
+    List<String> names = sinks.stream().map(Site::name).toList();
+    List<JsonNode> reports =
+        monitor
+            .recordStatus(source.adminClients().getFirst())
+            .required("sinks")
+            .valueStream()
+            .filter(report -> names.contains(report.required("name").asText()))
+            .toList();
+    for (JsonNode report : reports) {
+      String name = report.required("name").asText();
+      if (report.path("cause").asText().contains("sink reset")
+          && resetStarts.putIfAbsent(name, recorder.getTimeMicros()) == null) {
+        printProgress("  reset of " + name);
+        runCommand(source, "/v1/sink/reset", Map.of("sink", name, "yes", true));
+      }
+    }
+    if (reports.size() < names.size()
+        || !reports.stream()
+            .allMatch(report -> report.path("state").asText().equals("streaming"))) {
+      throw new IOException(reports.toString());
+    }
+    return reports;
   }
 }

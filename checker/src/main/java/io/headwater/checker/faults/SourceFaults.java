@@ -1,16 +1,11 @@
 package io.headwater.checker.faults;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import io.headwater.checker.history.Event;
 import io.headwater.checker.history.Recorder;
-import io.headwater.checker.load.Polling;
 import io.headwater.checker.load.Site;
 import io.headwater.local.LocalDeployment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Changes of the source. Each method returns the new source. */
@@ -26,6 +21,7 @@ final class SourceFaults {
   private final List<String> killedNodeNames = new ArrayList<>();
   private final LostWriteRunbook lostWrites;
   private long sourceLossMicros;
+  private boolean forced;
 
   SourceFaults(FaultContext context, Site source) {
     this.context = context;
@@ -70,8 +66,8 @@ final class SourceFaults {
   }
 
   /**
-   * Promotes a sink that is behind the other, which is reachable during the promotion or only
-   * later.
+   * Promotes a sink that is behind the other. If that one is unreachable, the promotion needs
+   * force, and the other sink quarantines its lead.
    */
   Site promoteLaggingSink(boolean otherSinkReachable) throws IOException, InterruptedException {
     deployment.cutLink(target.name(), operator.random().nextBoolean());
@@ -81,7 +77,12 @@ final class SourceFaults {
       deployment.cutLink(otherSink.name(), operator.random().nextBoolean());
     }
     deployment.healLink(target.name());
-    promoteSite(target, false);
+    if (otherSinkReachable) {
+      promoteSite(target, false);
+    } else {
+      operator.requireRefusedPromotion(target);
+      forcePromotion(target, false);
+    }
     if (operator.random().nextBoolean()) {
       deployment.healLink(otherSink.name());
       context.sleepRandomly(0.5);
@@ -101,7 +102,7 @@ final class SourceFaults {
     operator.waitForStatus(
         otherSink, status -> status.path("source").asText().equals(target.name()));
     loseSite(target);
-    promoteSite(otherSink, false);
+    forcePromotion(otherSink, false);
     return recoverLostWrites(otherSink, target, source);
   }
 
@@ -112,12 +113,14 @@ final class SourceFaults {
   Site promoteUnordered() throws IOException, InterruptedException {
     loseSite(source);
     deployment.cutLink(target.name(), true);
-    promoteSite(target, true);
+    forcePromotion(target, true);
     loseSite(target);
-    promoteSite(otherSink, false);
+    forcePromotion(otherSink, false);
     deployment.startNodes(context.listNodeNames(source));
     deployment.healLink(source.name());
-    awaitRejoin(otherSink, List.of(source));
+    operator.awaitRejoin(otherSink, List.of(source));
+    operator.waitForStatus(
+        otherSink, status -> !status.path("promotion").path("revocable").asBoolean(true));
     context.workload().readAllKeys(source, false, operator.timeout());
     return recoverLostWrites(otherSink, source, target);
   }
@@ -162,9 +165,15 @@ final class SourceFaults {
     deployment.cutLink(site.name(), operator.random().nextBoolean());
   }
 
+  private void forcePromotion(Site site, boolean steadyState)
+      throws IOException, InterruptedException {
+    forced = true;
+    promoteSite(site, steadyState);
+  }
+
   private void promoteSite(Site site, boolean steadyState)
       throws IOException, InterruptedException {
-    operator.promoteSite(site, sourceLossMicros, steadyState);
+    operator.promoteSite(site, sourceLossMicros, steadyState, forced);
     context.workload().readAllKeys(site, false, operator.timeout());
     context.sleepRandomly(0.5);
   }
@@ -174,6 +183,11 @@ final class SourceFaults {
     rejoinSites(newSource, formerSources);
     for (Site formerSource : formerSources) {
       lostWrites.applyWrites(formerSource, newSource);
+    }
+    if (forced) {
+      for (Site sink : context.shuffleSinks(newSource)) {
+        lostWrites.resolveQuarantine(sink, newSource);
+      }
     }
     context.workload().readAllKeys(newSource, false, operator.timeout());
     return newSource;
@@ -188,67 +202,9 @@ final class SourceFaults {
       context.sleepRandomly(0.5);
     }
     deployment.healAllLinks();
-    awaitRejoin(newSource, context.shuffleSinks(newSource));
+    operator.awaitRejoin(newSource, context.shuffleSinks(newSource));
     Stream.of(formerSources).forEach(operator::recordRejoin);
-    lostWrites.recordConflicts();
+
     context.sleepRandomly(0.5);
-  }
-
-  private void awaitRejoin(Site newSource, List<Site> sinks)
-      throws IOException, InterruptedException {
-    Map<String, Long> resetStarts = new TreeMap<>();
-    try {
-      if (context.smallBounds()) {
-        Polling.retryUntilSuccess(
-            "streaming from " + newSource.name(),
-            operator.timeout(),
-            () -> resetRefusedSinks(newSource, sinks, resetStarts));
-      }
-      operator
-          .monitor()
-          .awaitRecovery(
-              Stream.concat(Stream.of(newSource), sinks.stream()).toList(),
-              newSource.name(),
-              operator.timeout());
-    } finally {
-      resetStarts.forEach(
-          (site, startMicros) ->
-              recorder.recordEvent(
-                  new Event.SinkReset(site, startMicros, recorder.getTimeMicros())));
-    }
-  }
-
-  /**
-   * Resets, once, each of {@code sinks} for which the status asks for that. Throws until all
-   * stream.
-   */
-  private List<JsonNode> resetRefusedSinks(
-      Site newSource, List<Site> sinks, Map<String, Long> resetStarts)
-      throws IOException, InterruptedException {
-    List<JsonNode> reports =
-        operator
-            .monitor()
-            .recordStatus(newSource.adminClients().getFirst())
-            .required("sinks")
-            .valueStream()
-            .filter(
-                report ->
-                    sinks.stream()
-                        .map(Site::name)
-                        .anyMatch(report.required("name").asText()::equals))
-            .toList();
-    for (JsonNode report : reports) {
-      String name = report.required("name").asText();
-      if (report.path("cause").asText().contains("tombstone_max_bytes")
-          && resetStarts.putIfAbsent(name, recorder.getTimeMicros()) == null) {
-        operator.printProgress("  reset of " + name);
-        operator.runCommand(
-            newSource, "/v1/sink/reset", Map.of("sink", name, "yes", true, "force", true));
-      }
-    }
-    if (!reports.stream().allMatch(report -> report.path("state").asText().equals("streaming"))) {
-      throw new IOException(reports.toString());
-    }
-    return reports;
   }
 }

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.SinkReset.class),
   @JsonSubTypes.Type(Event.DataLoss.class),
   @JsonSubTypes.Type(Event.DeclinedWrite.class),
-  @JsonSubTypes.Type(Event.Conflict.class),
+  @JsonSubTypes.Type(Event.ForcedPromotion.class),
+  @JsonSubTypes.Type(Event.Resolution.class),
   @JsonSubTypes.Type(Event.LostSwitchoverReply.class),
   @JsonSubTypes.Type(Event.VerifyWithGaps.class),
   @JsonSubTypes.Type(Event.FinalPhase.class),
@@ -107,8 +108,16 @@ public interface Event {
   /** An entry of {@code lost-writes list} that the operator has not applied. */
   record DeclinedWrite(String key, String state, long timeMicros) implements Event {}
 
-  /** {@code site} reports that an adoption has kept only part of a transaction on {@code key}. */
-  record Conflict(String site, String key) implements Event {}
+  /** The start of a {@code promote --force}, which its {@link SourceChange} has too. */
+  record ForcedPromotion(String site, long startMicros) implements Event {}
+
+  /**
+   * The commands that have ended the quarantine at {@code site}.
+   *
+   * @param discardedKeys the keys that {@code lost-writes apply} had left quarantined
+   */
+  record Resolution(String site, List<String> discardedKeys, long startMicros, long endMicros)
+      implements Event {}
 
   /** A switchover to {@code site} got no reply, and {@code status} showed that it had committed. */
   record LostSwitchoverReply(String site, long timeMicros) implements Event {}

@@ -18,7 +18,7 @@ import java.util.zip.GZIPInputStream;
  * of completion, starting with the header.
  */
 public record History(Event.Header header, List<Event> events) {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
   public static final ObjectMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

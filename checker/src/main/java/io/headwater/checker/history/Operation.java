@@ -1,5 +1,6 @@
 package io.headwater.checker.history;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.headwater.client.Reply.Outcome;
 import java.util.List;
 
@@ -58,6 +59,12 @@ public record Operation(
 
   public boolean hasSucceeded() {
     return outcome == Outcome.SUCCEEDED;
+  }
+
+  /** Returns whether the site refused the key, because a promotion lacked what it had shown. */
+  @JsonIgnore
+  public boolean isDiverged() {
+    return error.startsWith("DIVERGED");
   }
 
   /** Returns whether the reply reveals the key's state, which is then {@link #result}. */

@@ -9,7 +9,8 @@ import java.util.stream.Collectors;
 
 /**
  * A lost write that the operator has not applied stays lost, also when the lost writes of a later
- * takeover are applied. A write that the first read at the source returns was adopted from a sink.
+ * takeover are applied. A write that the first read at the source returns was applied by another
+ * site that had lost it too.
  */
 final class DeclinedWritesStayLost implements Checker {
   @Override

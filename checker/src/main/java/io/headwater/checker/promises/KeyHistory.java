@@ -60,6 +60,10 @@ final class KeyHistory {
     }
   }
 
+  String getName() {
+    return operations.getFirst().key();
+  }
+
   KeyKind getKind() {
     return kind;
   }

@@ -30,6 +30,7 @@ final class LagNeverUnderstated implements Checker {
     Map<Subject, NavigableMap<Long, Claim>> claims = collectClaims(history, samples);
     List<Event.SinkReset> resets = history.history().listEvents(Event.SinkReset.class);
     for (KeyHistory key : history.listOrderedKeys()) {
+      List<Timeline.Demotion> discards = history.timeline().listDiscards(key.getName());
       for (Operation read : key.listSuccessfulReads()) {
         claims.forEach(
             (subject, claimsByTime) -> {
@@ -38,6 +39,7 @@ final class LagNeverUnderstated implements Checker {
                       ? claimsByTime.lowerEntry(read.startMicros())
                       : null;
               if (entry != null
+                  && discards.stream().noneMatch(discard -> isVoidedBy(discard, read, subject))
                   && resets.stream()
                       .noneMatch(reset -> isVoidedBy(reset, read, subject, history.timeline()))) {
                 Operation missed =
@@ -59,6 +61,12 @@ final class LagNeverUnderstated implements Checker {
         .history()
         .listEvents(Event.Cut.class)
         .forEach(cut -> checkPendingWrites(history, cut, samples, findings));
+  }
+
+  private static boolean isVoidedBy(Timeline.Demotion discard, Operation read, Subject subject) {
+    return discard.site().equals(read.site())
+        && discard.startMicros() <= read.endMicros()
+        && subject.segment() <= discard.lostSegment();
   }
 
   /** A reset discards what the sink had from the sources before the current one. */

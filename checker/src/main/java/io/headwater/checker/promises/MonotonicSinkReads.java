@@ -13,9 +13,10 @@ import java.util.stream.Collectors;
 
 /**
  * At each site, over all its nodes and across promotions, a read never returns an older version
- * than a read that ended before it began. Absence is a version, so this covers revived deletes. The
- * exceptions are a former source, which rolls back its unreplicated writes when it rejoins, and a
- * sink that an operator resets.
+ * than a read that ended before it began. Absence is a version, so this covers revived deletes. A
+ * counter never decreases and a list never loses an element, whichever source wrote the new
+ * version. The exceptions are a former source, which rolls back its unreplicated writes when it
+ * rejoins, a sink that an operator resets, and a quarantined key that an operator discards.
  */
 final class MonotonicSinkReads implements Checker {
   /** The reads of one site between two rollbacks. */
@@ -26,8 +27,8 @@ final class MonotonicSinkReads implements Checker {
 
   @Override
   public void checkHistory(IndexedHistory history, Findings findings) {
-    List<Timeline.Demotion> demotions = history.timeline().getDemotions();
     for (KeyHistory key : history.listOrderedKeys()) {
+      List<Timeline.Demotion> demotions = history.timeline().listDemotions(key.getName());
       key.listSuccessfulReads().stream()
           .collect(
               Collectors.groupingBy(
@@ -44,10 +45,10 @@ final class MonotonicSinkReads implements Checker {
           .forEach(
               reads -> {
                 checkPositions(key, reads, demotions, findings);
-                checkRepeatedVersions(
-                    key,
-                    reads.stream().filter(read -> findLostSegment(read, demotions) < 0).toList(),
-                    findings);
+                List<Operation> settledReads =
+                    reads.stream().filter(read -> findLostSegment(read, demotions) < 0).toList();
+                checkRepeatedVersions(key, settledReads, findings);
+                checkAccumulatedValues(key, settledReads, findings);
               });
     }
   }
@@ -120,5 +121,42 @@ final class MonotonicSinkReads implements Checker {
           });
       currentTokens.keySet().removeIf(replacedTokens::containsKey);
     }
+  }
+
+  /**
+   * A write of a later source has a higher position even if it is based on an older value, so
+   * positions cannot show that such a value has gone back.
+   */
+  private static void checkAccumulatedValues(
+      KeyHistory key, List<Operation> reads, Findings findings) {
+    if (key.getKind() != KeyKind.COUNTER && key.getKind() != KeyKind.LIST) {
+      return;
+    }
+    NavigableMap<Long, Operation> largestByEnd = new TreeMap<>();
+    for (Operation read : reads) {
+      Map.Entry<Long, Operation> earlier = largestByEnd.lowerEntry(read.startMicros());
+      if (earlier != null) {
+        findings.checkCondition(
+            includesState(key.getKind(), read.result(), earlier.getValue().result()),
+            "%s lacks part of the earlier %s",
+            read,
+            earlier.getValue());
+      }
+      if (largestByEnd.isEmpty()
+          || includesState(
+              key.getKind(), read.result(), largestByEnd.lastEntry().getValue().result())) {
+        largestByEnd.put(read.endMicros(), read);
+      }
+    }
+  }
+
+  private static boolean includesState(KeyKind kind, String state, String earlierState) {
+    if (kind == KeyKind.LIST) {
+      return earlierState.isEmpty() || (state + ",").startsWith(earlierState + ",");
+    }
+    // Counts have no sign and no leading zero.
+    return state.length() == earlierState.length()
+        ? state.compareTo(earlierState) >= 0
+        : state.length() > earlierState.length();
   }
 }

@@ -23,11 +23,12 @@ final class ReadYourWrites implements Checker {
             .collect(
                 Collectors.groupingBy(entry -> List.of(entry.write.key(), entry.write.site())));
     for (KeyHistory key : history.listOrderedKeys()) {
+      List<Timeline.Demotion> demotions = history.timeline().listDemotions(key.getName());
       for (Operation read : key.listSuccessfulReads()) {
         acknowledgementsByKeyAndSite
             .getOrDefault(List.of(read.key(), read.site()), List.of())
             .stream()
-            .filter(entry -> mustBeVisible(history.timeline(), entry.write, read))
+            .filter(entry -> mustBeVisible(demotions, entry.write, read))
             .max(Comparator.comparingLong(Acknowledgement::position))
             .ifPresent(
                 newest ->
@@ -51,9 +52,10 @@ final class ReadYourWrites implements Checker {
     return Timeline.createPosition(Math.max(0, segment), write.startMicros());
   }
 
-  private static boolean mustBeVisible(Timeline timeline, Operation write, Operation read) {
+  private static boolean mustBeVisible(
+      List<Timeline.Demotion> demotions, Operation write, Operation read) {
     return write.endMicros() < read.startMicros()
-        && timeline.getDemotions().stream()
+        && demotions.stream()
             .noneMatch(
                 demotion ->
                     demotion.site().equals(read.site())

@@ -5,6 +5,7 @@ import io.headwater.checker.history.History;
 import io.headwater.checker.history.Operation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +24,14 @@ final class Timeline {
       String site, int number, int segment, long commandStartMicros, long commandEndMicros) {}
 
   /**
-   * The time from a promotion until the former source {@code site} has rejoined, or the time of a
-   * sink's reset. Its reads may come from before or after its unreplicated writes were rolled back.
+   * The time from a promotion until the former source {@code site} has rejoined, of a sink's reset,
+   * or of a discard. Its reads may come from before or after its lost writes were taken back.
    */
   record Demotion(String site, int lostSegment, long startMicros, long endMicros) {}
 
   private final List<Epoch> epochs = new ArrayList<>();
   private final List<Demotion> demotions = new ArrayList<>();
+  private final List<Event.Resolution> resolutions;
   private final List<Event.SourceChange> promotions = new ArrayList<>();
 
   Timeline(History history) {
@@ -39,6 +41,7 @@ final class Timeline {
             .findFirst()
             .orElse(1);
     epochs.add(new Epoch(history.header().sites().getFirst(), initialEpoch, 0, 0, 0));
+    resolutions = history.listEvents(Event.Resolution.class);
     List<Event.Rejoin> rejoins = history.listEvents(Event.Rejoin.class);
     for (Event.SourceChange change : history.listEvents(Event.SourceChange.class)) {
       Epoch previous = epochs.getLast();
@@ -110,8 +113,28 @@ final class Timeline {
         .orElse(first);
   }
 
-  List<Demotion> getDemotions() {
-    return demotions;
+  /** Returns the former source of {@code segment}, which a promotion has ended. */
+  Demotion getFormerSource(int segment) {
+    return demotions.get(segment);
+  }
+
+  /** Returns the periods in which a site may take back a state of {@code key}. */
+  List<Demotion> listDemotions(String key) {
+    return Stream.concat(demotions.stream(), listDiscards(key).stream()).toList();
+  }
+
+  /** Returns the periods in which an operator has discarded the quarantined {@code key}. */
+  List<Demotion> listDiscards(String key) {
+    return resolutions.stream()
+        .filter(resolution -> resolution.discardedKeys().contains(key))
+        .map(
+            discard ->
+                new Demotion(
+                    discard.site(),
+                    findSegmentAt(discard.startMicros()) - 1,
+                    discard.startMicros(),
+                    discard.endMicros()))
+        .toList();
   }
 
   String getFinalSource() {

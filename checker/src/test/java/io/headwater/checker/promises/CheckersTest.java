@@ -6,6 +6,7 @@ import static io.headwater.checker.history.Operation.Action.INCREMENT;
 import static io.headwater.checker.history.Operation.Action.SET;
 import static io.headwater.checker.history.Operation.Action.SET_EXPIRING;
 import static io.headwater.checker.promises.HistoryBuilder.toMicros;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.checker.history.Event;
 import io.headwater.checker.history.Operation;
@@ -185,26 +186,98 @@ final class CheckersTest {
   }
 
   @Test
-  void rejectsPartOfATransactionUnlessTwoSourcesWroteItAndItIsReported() {
+  void rejectsPartOfATransactionEvenAfterAPromotion() {
     var checker = new AtomicTransactions();
-    var conflict = new Event.Conflict("b", "run:pair:0");
     new HistoryBuilder("bank")
         .addRead("b", 20, "x,y")
         .assertAccepted(checker)
         .addRead("b", 30, "x,y|z")
         .assertRejected(checker, "part of a transaction");
-    var history =
-        new HistoryBuilder("pair")
-            .addSet("a", 1, "x")
-            .addPromotion(10, 0)
-            .addSet("b", 30, "y")
-            .addRead("b", 40, "x|y");
-    history.assertRejected(checker, "no reported conflict");
-    history
-        .addEvent(conflict)
-        .assertAccepted(checker)
-        .addRead("b", 20, "x|")
+    new HistoryBuilder("pair")
+        .addSet("a", 1, "x")
+        .addForcedPromotion(10)
+        .addSet("b", 30, "y")
+        .addRead("b", 40, "x|y")
         .assertRejected(checker, "part of a transaction");
+  }
+
+  @Test
+  void acceptsARefusalOnlyBetweenAForcedPromotionAndItsResolution() {
+    var checker = new NoRefusalWithoutForce();
+    createTwoWrites()
+        .addPromotion(30, 0)
+        .addDivergedRead("c", 40)
+        .assertRejected(checker, "was refused");
+    createTwoWrites()
+        .addForcedPromotion(30)
+        .addDivergedRead("c", 40)
+        .addResolution("c", 50, false)
+        .assertAccepted(checker)
+        .addDivergedRead("c", 60)
+        .assertRejected(checker, "was refused");
+    createTwoWrites()
+        .addDivergedRead("c", 20)
+        .addForcedPromotion(30)
+        .assertRejected(checker, "was refused");
+    createTwoWrites()
+        .addEvent(new Event.SinkReset("c", toMicros(40), toMicros(45)))
+        .assertRejected(checker, "was needed");
+  }
+
+  @Test
+  void rejectsAnUnforcedPromotionThatLacksWhatASinkHasShown() {
+    var checker = new PromotionKeepsShownWrites();
+    createTwoWrites()
+        .addRead("c", 20, "y")
+        .addPromotion(30, 0)
+        .addRead("b", 50, "y")
+        .assertAccepted(checker)
+        .addRead("b", 40, "x")
+        .assertRejected(checker, "older than the sink's");
+    // Neither a read at the former source nor a forced promotion binds the new source.
+    createTwoWrites()
+        .addRead("c", 20, "x")
+        .addRead("a", 20, "y")
+        .addPromotion(30, 0)
+        .addRead("b", 40, "x")
+        .assertAccepted(checker);
+    assertThat(
+            createTwoWrites()
+                .addRead("c", 20, "y")
+                .addForcedPromotion(30)
+                .addRead("b", 40, "x")
+                .runChecker(checker)
+                .violations())
+        .isEmpty();
+  }
+
+  @Test
+  void rejectsALowerCountFromALaterSourceUnlessTheKeyWasDiscarded() {
+    var checker = new MonotonicSinkReads();
+    var history = new HistoryBuilder("counter");
+    for (int count = 1; count <= 10; count++) {
+      history.addWrite(2L * count, Action.INCREMENT, "", Integer.toString(count));
+    }
+    history
+        .addRead("c", 25, "10")
+        .addForcedPromotion(30)
+        .addOperation("b", 40, 41, Action.INCREMENT, "", "", "6")
+        .addRead("c", 60, "6")
+        .assertRejected(checker, "lacks part of the earlier");
+    history.addResolution("c", 45, false).assertRejected(checker, "lacks part of the earlier");
+    assertThat(history.addResolution("c", 50, true).runChecker(checker).violations()).isEmpty();
+  }
+
+  @Test
+  void rejectsAListFromALaterSourceThatLacksAShownElement() {
+    new HistoryBuilder("list")
+        .addWrite(1, Action.APPEND, "x", "1")
+        .addWrite(10, Action.APPEND, "y", "2")
+        .addRead("c", 20, "x,y")
+        .addForcedPromotion(30)
+        .addOperation("b", 40, 41, Action.APPEND, "z", "", "2")
+        .addRead("c", 60, "x,z")
+        .assertRejected(new MonotonicSinkReads(), "lacks part of the earlier");
   }
 
   @Test

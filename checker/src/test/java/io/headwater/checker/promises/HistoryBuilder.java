@@ -85,6 +85,33 @@ final class HistoryBuilder {
     return addOperation(site, start, start + 1, Action.READ, "", "", state);
   }
 
+  HistoryBuilder addDivergedRead(String site, long start) {
+    return addEvent(
+        new Operation(
+            site,
+            "node",
+            key,
+            Action.READ,
+            "",
+            "",
+            Outcome.NOT_APPLIED,
+            "",
+            "DIVERGED",
+            toMicros(start),
+            toMicros(start + 1)));
+  }
+
+  HistoryBuilder addForcedPromotion(long start) {
+    return addEvent(new Event.ForcedPromotion("b", toMicros(start))).addPromotion(start, 0);
+  }
+
+  /** Ends the quarantine at {@code site}, with a discard of the key if {@code discarded}. */
+  HistoryBuilder addResolution(String site, long start, boolean discarded) {
+    return addEvent(
+        new Event.Resolution(
+            site, discarded ? List.of(key) : List.of(), toMicros(start), toMicros(start + 1)));
+  }
+
   HistoryBuilder addPromotion(long start, long windowStart) {
     return addEvent(
         new Event.SourceChange(
