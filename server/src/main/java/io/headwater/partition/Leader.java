@@ -56,6 +56,7 @@ public final class Leader implements KeyStates {
 
   private long entryBytes;
   private long restoredCopyId;
+  public @Nullable StagedChangePublisher publisher;
 
   Leader(Replica replica, long term) {
     this.replica = replica;

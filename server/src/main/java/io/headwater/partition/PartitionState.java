@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param queueStart where the real-time queue begins; it ends at {@code position}
  * @param confirmedPosition at the source, the position through which every sink is complete
  * @param purgedThrough the highest version of a tombstone that this site has removed
- * @param publishingLeaves at a sink, the leaves whose {@link StagedChange}s are visible to reads
+ * @param publishingGroups at a sink, the leaves whose {@link StagedChange}s are visible to reads
  *     although they are still being moved to the records
  */
 public record PartitionState(
@@ -26,7 +26,7 @@ public record PartitionState(
     long queueEndOffset,
     Version confirmedPosition,
     Version purgedThrough,
-    @Nullable LeafRange publishingLeaves) {
+    long publishingGroups) {
   /** Shares a byte with the ordinal of the role. */
   private static final int PUBLISHING_FLAG = 0x80;
 
@@ -40,7 +40,7 @@ public record PartitionState(
           0,
           Version.ZERO,
           Version.ZERO,
-          null);
+          0);
 
   static PartitionState readFrom(ByteReader reader) {
     int flags = reader.readByte();
@@ -57,18 +57,18 @@ public record PartitionState(
         reader.readVarint(),
         Version.readRelative(reader, epoch),
         Version.readRelative(reader, epoch),
-        (flags & PUBLISHING_FLAG) != 0 ? LeafRange.readFrom(reader) : null);
+        (flags & PUBLISHING_FLAG) != 0 ? reader.readLong() : 0);
   }
 
   void writeTo(ByteWriter writer) {
     position.writeTo(
-        writer.writeByte(ROLES.indexOf(role) | (publishingLeaves != null ? PUBLISHING_FLAG : 0)));
+        writer.writeByte(ROLES.indexOf(role) | (publishingGroups != 0 ? PUBLISHING_FLAG : 0)));
     queueStart.position().writeRelative(writer, position.epoch());
     writer.writeVarint(queueStart.byteOffset()).writeVarint(queueEndOffset);
     confirmedPosition.writeRelative(writer, position.epoch());
     purgedThrough.writeRelative(writer, position.epoch());
-    if (publishingLeaves != null) {
-      publishingLeaves.writeTo(writer);
+    if (publishingGroups != 0) {
+      writer.writeLong(publishingGroups);
     }
   }
 
@@ -89,7 +89,7 @@ public record PartitionState(
         queueEndOffset,
         confirmedPosition,
         purgedThrough,
-        publishingLeaves);
+        publishingGroups);
   }
 
   /** Returns the state of a former source. It keeps its queue, which delimits its transactions. */
@@ -101,7 +101,7 @@ public record PartitionState(
         queueEndOffset,
         confirmedPosition,
         purgedThrough,
-        publishingLeaves);
+        publishingGroups);
   }
 
   public PartitionState withPosition(Version newPosition) {
@@ -116,20 +116,21 @@ public record PartitionState(
         queueEndOffset,
         newConfirmedPosition,
         purgedThrough,
-        publishingLeaves);
+        publishingGroups);
   }
 
-  public PartitionState withPublishingLeaves(@Nullable LeafRange leaves) {
+  public PartitionState withPublishingGroups(long groups) {
     return new PartitionState(
-        role, position, queueStart, queueEndOffset, confirmedPosition, purgedThrough, leaves);
+        role, position, queueStart, queueEndOffset, confirmedPosition, purgedThrough, groups);
   }
 
   /**
    * Returns whether a read of {@code keys}, or a scan if there are none, must see staged changes.
    */
   boolean isPublishing(List<Key> keys) {
-    LeafRange leaves = publishingLeaves;
-    return leaves != null && (keys.isEmpty() || keys.stream().anyMatch(leaves::containsKey));
+    return publishingGroups != 0
+        && (keys.isEmpty()
+            || keys.stream().anyMatch(key -> (publishingGroups >>> key.getSlotGroup() & 1) != 0));
   }
 
   PartitionState withQueueEnd(Version newPosition, long newQueueEndOffset) {
@@ -140,7 +141,7 @@ public record PartitionState(
         newQueueEndOffset,
         confirmedPosition,
         purgedThrough,
-        publishingLeaves);
+        publishingGroups);
   }
 
   PartitionState withPurgedThrough(Version version) {
@@ -151,6 +152,6 @@ public record PartitionState(
         queueEndOffset,
         confirmedPosition,
         Version.max(purgedThrough, version),
-        publishingLeaves);
+        publishingGroups);
   }
 }

@@ -283,8 +283,8 @@ final class ReadPipeline {
       Map<Key, KeyState> committedStates = overlay.states;
       if (snapshot != null) {
         StoreHeader header = StoreHeader.decodeHeader(snapshot.readHeader());
-        LeafRange publishingLeaves = header.state().publishingLeaves();
-        view = publishingLeaves == null ? snapshot : new StagedView(snapshot, publishingLeaves);
+        long groups = header.state().publishingGroups();
+        view = groups == 0 ? snapshot : new StagedView(snapshot, groups);
         committedStates = overlay.selectStates(header);
       }
       ReadKeyspace keyspace =

@@ -13,14 +13,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves the {@link StagedChange}s of {@link PartitionState#publishingLeaves} to the records, one
+ * Moves the {@link StagedChange}s of {@link PartitionState#publishingGroups} to the records, one
  * bounded entry at a time. Reads already see them, so the move changes no answer, and any later
  * leader continues it. Nothing else may change a record until it has ended. A tombstone may be
  * purged meanwhile, because no staged change is a delta from one.
  */
 public final class StagedChangePublisher {
   private static final int MAX_ENTRY_KEYS = 256;
-  private static final long MAX_ENTRY_BYTES = 256 << 10;
+  private static final long MAX_ENTRY_BYTES = 128 << 10;
 
   /** Sees each change while the leader still has the key's previous state. */
   public interface Listener {
@@ -31,7 +31,9 @@ public final class StagedChangePublisher {
   private final Listener listener;
   private final Consumer<Runnable> committer;
   private final EntryReservation memory;
-  private boolean committing;
+  private final java.util.Set<Key> movedKeys = new java.util.HashSet<>();
+  private @Nullable Key cursor;
+  private int unappliedCount;
   private boolean awaitingMemory;
 
   /** {@code committer} commits the entry, with the state that {@code listener} has changed. */
@@ -40,17 +42,39 @@ public final class StagedChangePublisher {
     this.leader = leader;
     this.listener = listener;
     this.memory = new EntryReservation(leader, this::resumePublication);
+    leader.publisher = this;
   }
 
-  /**
-   * Proposes the next entry of a publication, if there is one and its earlier entries are applied.
-   */
-  public void publishChanges() {
-    LeafRange leaves = leader.getReplica().getAppliedState().publishingLeaves();
-    if (leaves == null || committing || awaitingMemory) {
-      return;
+  /** Moves the staged change of {@code key} ahead of the cursor, so that the stream can go on. */
+  public void moveIfStaged(Key key) {
+    if ((leader.getState().publishingGroups() >>> key.getSlotGroup() & 1) != 0
+        && !(cursor != null
+            && cursor.getSlotGroup() == key.getSlotGroup()
+            && key.compareTo(cursor) <= 0)
+        && movedKeys.add(key)) {
+      StagedChange change = StagedChange.findChange(leader.getReplica().getStore(), key);
+      if (change != null) {
+        moveChange(key, change);
+        leader.changeRow(Table.STAGED_CHANGES, StagedChange.encodeRowKey(key), null);
+      }
     }
-    NavigableMap<Key, StagedChange> changes = readChanges(leaves);
+  }
+
+  /** Proposes the next entries of the publications. */
+  public void publishChanges() {
+    while (unappliedCount < 3 && !awaitingMemory) {
+      long groups =
+          leader.getReplica().getAppliedState().publishingGroups()
+              & leader.getState().publishingGroups();
+      if (groups == 0) {
+        return;
+      }
+      movePage(cursor != null ? cursor.getSlotGroup() : Long.numberOfTrailingZeros(groups));
+    }
+  }
+
+  private void movePage(int group) {
+    NavigableMap<Key, StagedChange> changes = readChanges(LeafRange.getSlotGroupLeaves(group));
     long byteCount =
         changes.entrySet().stream()
             .mapToLong(staged -> countBytes(staged.getKey(), staged.getValue()))
@@ -59,27 +83,30 @@ public final class StagedChangePublisher {
     if (awaitingMemory) {
       return;
     }
-    Key lastKey = null;
-    leader.prefetchKeys(List.copyOf(changes.keySet()));
-    while (!changes.isEmpty() && leader.getEntryBytes() < MAX_ENTRY_BYTES) {
-      Map.Entry<Key, StagedChange> staged = changes.pollFirstEntry();
-      lastKey = staged.getKey();
-      moveChange(lastKey, staged.getValue());
+    boolean last = changes.size() < MAX_ENTRY_KEYS && byteCount < MAX_ENTRY_BYTES;
+    if (!changes.isEmpty()) {
+      leader.prefetchKeys(List.copyOf(changes.keySet()));
+      changes.forEach(
+          (key, change) -> {
+            if (!movedKeys.contains(key)) {
+              moveChange(key, change);
+            }
+          });
+      cursor = changes.lastKey();
+      byte[] lastRowKey = StagedChange.encodeRowKey(cursor);
+      leader.deleteRows(
+          Table.STAGED_CHANGES,
+          StagedChange.encodeRowKey(changes.firstKey()),
+          java.util.Arrays.copyOf(lastRowKey, lastRowKey.length + 1));
     }
-    boolean[] remaining = {false};
-    StagedChange.scanChanges(
-        leader.getReplica().getStore(),
-        leaves,
-        lastKey,
-        (_, _) -> {
-          remaining[0] = true;
-          return false;
-        });
-    if (!remaining[0]) {
-      leader.setState(leader.getState().withPublishingLeaves(null));
+    if (last) {
+      cursor = null;
+      movedKeys.removeIf(key -> key.getSlotGroup() == group);
+      PartitionState state = leader.getState();
+      leader.setState(state.withPublishingGroups(state.publishingGroups() & ~(1L << group)));
     }
-    committing = true;
-    committer.accept(() -> committing = false);
+    unappliedCount++;
+    committer.accept(() -> unappliedCount--);
     memory.cancelReservation();
   }
 
@@ -105,7 +132,7 @@ public final class StagedChangePublisher {
     StagedChange.scanChanges(
         leader.getReplica().getStore(),
         leaves,
-        null,
+        cursor,
         (key, change) -> {
           changes.put(key, change);
           byteCount[0] += countBytes(key, change);
@@ -118,6 +145,5 @@ public final class StagedChangePublisher {
     KeyState next = change.computeState(key, leader.getKeyState(key));
     listener.beforeChange(key, next, change.streamedBaseVersion());
     leader.changeKey(key, next, change.delta() ? change.payload() : null);
-    leader.changeRow(Table.STAGED_CHANGES, StagedChange.encodeRowKey(key), null);
   }
 }

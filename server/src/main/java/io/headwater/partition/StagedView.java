@@ -31,11 +31,15 @@ public final class StagedView implements PartitionView {
   private static final long KEY_LOOKUP_UNITS = 128 << 10;
 
   private final PartitionView snapshot;
-  private final LeafRange leaves;
+  private final long groups;
 
   public StagedView(PartitionView snapshot, LeafRange leaves) {
+    this(snapshot, leaves.getSlotGroups());
+  }
+
+  StagedView(PartitionView snapshot, long groups) {
     this.snapshot = snapshot;
-    this.leaves = leaves;
+    this.groups = groups;
   }
 
   @Override
@@ -102,12 +106,12 @@ public final class StagedView implements PartitionView {
   static long countKeys(PartitionStore store) {
     PartitionStore.CountedSnapshot counted = store.openCountedSnapshot();
     try (PartitionSnapshot snapshot = counted.snapshot()) {
-      LeafRange leaves = StoreHeader.decodeHeader(snapshot.readHeader()).state().publishingLeaves();
+      long groups = StoreHeader.decodeHeader(snapshot.readHeader()).state().publishingGroups();
       long[] keyCount = {counted.keyCount()};
-      if (leaves != null) {
+      for (; groups != 0; groups &= groups - 1) {
         StagedChange.scanChanges(
             snapshot,
-            leaves,
+            LeafRange.getSlotGroupLeaves(Long.numberOfTrailingZeros(groups)),
             null,
             (key, change) -> {
               WorkMeter.chargeWork(KEY_LOOKUP_UNITS);
@@ -125,7 +129,7 @@ public final class StagedView implements PartitionView {
   }
 
   private @Nullable StagedChange findChange(Key key) {
-    return leaves.containsKey(key) ? StagedChange.findChange(snapshot, key) : null;
+    return (groups >>> key.getSlotGroup() & 1) != 0 ? StagedChange.findChange(snapshot, key) : null;
   }
 
   /** Inserts the staged keys, which it reads page by page, into a scan of the stored ones. */
@@ -141,7 +145,7 @@ public final class StagedView implements PartitionView {
 
     MergingScan(HashRange range, BiPredicate<Key, KeyMetadata> visitor) {
       this.visitor = visitor;
-      stagedHashes = range.findIntersection(HashRange.convertLeaves(leaves));
+      stagedHashes = range;
     }
 
     boolean visitStoredKey(Key key, KeyMetadata metadata) {
@@ -166,7 +170,9 @@ public final class StagedView implements PartitionView {
             stagedHashes,
             lastReadKey,
             (key, change) -> {
-              page.put(key, change.metadata());
+              if ((groups >>> key.getSlotGroup() & 1) != 0) {
+ page.put(key, change.metadata());
+}
               lastReadKey = key;
               return page.size() < PAGE_SIZE;
             });

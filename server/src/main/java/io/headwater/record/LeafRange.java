@@ -54,6 +54,11 @@ public record LeafRange(int start, int end) {
     return Math.ceilDiv(end, SLOT_GROUP_LEAF_COUNT);
   }
 
+  /** Returns the slot groups that have a leaf in this range, as a bit mask. */
+  public long getSlotGroups() {
+    return (-1L >>> (Long.SIZE - getEndSlotGroup())) & (-1L << getFirstSlotGroup());
+  }
+
   public boolean hasWholeSlotGroups() {
     return start % SLOT_GROUP_LEAF_COUNT == 0 && end % SLOT_GROUP_LEAF_COUNT == 0;
   }

@@ -1,5 +1,6 @@
 package io.headwater.replication;
 
+import io.headwater.record.LeafRange;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Packet;
 import io.headwater.link.Statement;
@@ -244,7 +245,7 @@ final class InboundSession {
    * grant would block the pool, on which a publication depends.
    */
   private void useMemoryGrant() {
-    if (inbox.isEmpty() || staging.isPublishing()) {
+    if (inbox.isEmpty()) {
       entryMemory.cancelReservation();
     }
     scheduleInbox();
@@ -256,10 +257,18 @@ final class InboundSession {
     }
   }
 
+  private boolean isBlocked(Received next) {
+    return switch (next.message) {
+      case SourceMessage.Check check -> staging.isPublishing(check.range());
+      case SourceMessage.Skip _, SourceMessage.Open _ -> staging.isPublishing(LeafRange.ALL);
+      default -> false;
+    };
+  }
+
   private boolean isBatchAllowed() {
     // After a cut, the link back may connect a little later. It would drop the Hello until then.
     return !inbox.isEmpty()
-        && !staging.isPublishing()
+        && !isBlocked(inbox.element())
         && (evaluatedOffset > 0 || channel.getLink().isConnected())
         && batches.getUnappliedCount() < (inbox.element().hasChanges() ? MAX_UNAPPLIED_ENTRIES : 1);
   }
@@ -267,7 +276,7 @@ final class InboundSession {
   /** Returns whether the next packet can be evaluated now; a throttled one starts its wait. */
   private boolean admitNextPacket() {
     Received next = inbox.peek();
-    if (next == null || failed || staging.isPublishing()) {
+    if (next == null || failed || isBlocked(next)) {
       return false;
     }
     if (next.message instanceof SourceMessage.Stream stream && stream.throttled()) {

@@ -577,7 +577,7 @@ final class PartitionReplicator implements LeaderListener {
   }
 
   private void changeEpoch(long epoch, String sourceSite, Runnable onChanged) {
-    if (context.leader().getState().publishingLeaves() != null) {
+    if (context.leader().getState().publishingGroups() != 0) {
       // Reads have seen the staged changes, so they are moved first. The cause of this call recurs.
       return;
     }

@@ -36,7 +36,7 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
     if (state.coverage.hasGap()
         || !state.hasData()
         || partition.role() == Role.REJOINING
-        || partition.publishingLeaves() != null) {
+        || partition.publishingGroups() != 0) {
       export.exporter().close();
       throw new RequestRefusedException(
           "its data is incomplete until a fullsync has finished; wait, or back up another site");

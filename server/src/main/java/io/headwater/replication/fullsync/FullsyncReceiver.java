@@ -93,10 +93,10 @@ public final class FullsyncReceiver {
     if (!equal) {
       state.coverage.openGap(range, context.leader().getState().position());
       sendPartHashes(check);
-    } else if (staging.hasChanges(range)) {
-      staging.publishChanges(range);
-      return false;
     } else {
+      if (staging.hasChanges(range)) {
+        staging.publishChanges(range);
+      }
       closeGap(range);
       sendCheckReply(check, null);
     }

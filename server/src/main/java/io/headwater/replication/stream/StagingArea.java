@@ -43,9 +43,11 @@ public final class StagingArea {
   }
 
   /** Returns whether a publication has begun and its last entry is not applied. */
-  public boolean isPublishing() {
-    return context.leader().getState().publishingLeaves() != null
-        || context.getAppliedState().publishingLeaves() != null;
+  public boolean isPublishing(LeafRange range) {
+    long groups =
+        context.leader().getState().publishingGroups()
+            | context.getAppliedState().publishingGroups();
+    return (groups & range.getSlotGroups()) != 0;
   }
 
   /**
@@ -59,13 +61,7 @@ public final class StagingArea {
     if (!state.isPromotable() || !state.coverage.hasGap(key.getLeaf())) {
       return false;
     }
-    Version complete =
-        state.coverage.getCompletePosition(key.getLeaf(), context.leader().getState().position());
-    // A transaction that the source lacks must be rolled back whole too. A purged tombstone
-    // may have been part of one.
-    return transactional
-        || (visible != null && visible.lastTransaction().isAfter(complete))
-        || context.leader().getState().purgedThrough().isAfter(complete);
+    return true;
   }
 
   @Nullable StagedChange findChange(Key key) {
@@ -108,7 +104,7 @@ public final class StagingArea {
   /** Makes the staged changes of {@code slotGroups} visible, with the current batch. */
   public void publishChanges(LeafRange slotGroups) {
     getHashDifferences(slotGroups).clear();
-    context.leader().setState(context.leader().getState().withPublishingLeaves(slotGroups));
+    context.leader().setState(context.leader().getState().withPublishingGroups(context.leader().getState().publishingGroups() | slotGroups.getSlotGroups()));
     batches.requireEntry();
   }
 

@@ -179,6 +179,7 @@ public final class StatementApplier {
       Statement statement,
       @Nullable Version baseVersion,
       Version position) {
+    java.util.Objects.requireNonNull(leader.publisher).moveIfStaged(key);
     StagedChange stagedChange = earlier != null ? null : staging.findChange(key);
     KeyState pending = earlier != null ? earlier.state : null;
     if (stagedChange != null) {
